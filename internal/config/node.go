@@ -1,0 +1,58 @@
+// Package config describes a cluster, and gives each of its nodes an identity
+// that lives outside the node's data directory.
+package config
+
+import "time"
+
+// Role is what a node does.
+type Role string
+
+// The roles.
+const (
+	Meta     Role = "meta"
+	Store    Role = "store"
+	Gateway  Role = "gateway"
+	Repacker Role = "repacker"
+)
+
+// Node is all that a process needs to know to take its place in a cluster.
+type Node struct {
+	// ID is unique in the cluster and never zero. Meta nodes use it in Raft.
+	ID   uint64 `json:"id"`
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// Rack is the node's failure domain.
+	Rack string `json:"rack"`
+	// Address is where other nodes reach this one, and Listen what it binds for them.
+	Address string `json:"address"`
+	Listen  string `json:"listen"`
+	// HTTPListen serves /metrics and /healthz, and on a gateway the public API.
+	HTTPListen string `json:"http_listen"`
+	// PublicTLS makes a gateway serve HTTPListen over TLS.
+	PublicTLS bool `json:"public_tls,omitempty"`
+	// Token and AdminToken are given to gateways only.
+	Token      string `json:"token,omitempty"`
+	AdminToken string `json:"admin_token,omitempty"`
+
+	Cluster Cluster `json:"cluster"`
+}
+
+// Cluster is what is fixed when a cluster is founded.
+type Cluster struct {
+	ID     string `json:"id"`
+	Shards int    `json:"shards"`
+	// Replicas is how many meta nodes hold each shard.
+	Replicas          int           `json:"replicas"`
+	ExpiryGranularity time.Duration `json:"expiry_granularity_ns"`
+	// Founders are the nodes that the cluster began with. Others join later.
+	Founders []Founder `json:"founders"`
+}
+
+// Founder is a node that the cluster began with.
+type Founder struct {
+	ID      uint64 `json:"id"`
+	Name    string `json:"name"`
+	Role    Role   `json:"role"`
+	Rack    string `json:"rack"`
+	Address string `json:"address"`
+}

@@ -1,0 +1,85 @@
+// Package rpc carries protobuf messages between nodes, over gRPC and mutual TLS.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// MaxMessageBytes bounds one request or response.
+const MaxMessageBytes = 64 << 20
+
+// ErrNotSent means that a request never left this process. After any other
+// error the peer may or may not have acted on it.
+var ErrNotSent = errors.New("peer is unreachable")
+
+// RemoteError is an error that the peer's handler returned.
+type RemoteError struct{ Message string }
+
+func (e *RemoteError) Error() string { return e.Message }
+
+// Message is a protobuf message with generated marshalling. A decoded message
+// shares memory with the buffer that it came in, and that buffer is never
+// reused: clone what is kept for long.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVTUnsafe(buffer []byte) error
+}
+
+// Lane says how a call travels.
+type Lane int
+
+const (
+	// Express calls to one peer share a stream, and leave in batches.
+	Express Lane = iota
+	// Bulk calls use other connections, so that megabytes delay no small call.
+	Bulk
+)
+
+// Route names a handler, and the way to it.
+type Route struct {
+	Name string
+	Lane Lane
+}
+
+// Network reaches other nodes by address. It is done with a request when the
+// method that took it returns.
+type Network interface {
+	// Call waits for the peer's response, or for ctx to end.
+	Call(ctx context.Context, address string, route Route, request, response Message) error
+	// Send queues a message that has no response, and never blocks. Messages
+	// may be lost; those that arrive are usually in order.
+	Send(address string, route Route, message Message) error
+}
+
+// Handler serves one route. The handler of a sent message returns nil, and
+// must not block: the peer's later messages wait for it.
+type Handler func(ctx context.Context, request []byte) (Message, error)
+
+// Mux holds a node's handlers by route name. It is filled before serving starts.
+type Mux map[string]Handler
+
+// Handle registers a typed handler for calls.
+func Handle[R any, Request interface {
+	*R
+	Message
+}, Response Message](mux Mux, route Route, serve func(context.Context, Request) (Response, error)) {
+	mux[route.Name] = func(ctx context.Context, buffer []byte) (Message, error) {
+		request := Request(new(R))
+		if err := request.UnmarshalVTUnsafe(buffer); err != nil {
+			return nil, fmt.Errorf("decode %s: %w", route.Name, err)
+		}
+		return serve(ctx, request)
+	}
+}
+
+// Marshal encodes a message into a new buffer.
+func Marshal(message Message) []byte {
+	buffer := make([]byte, message.SizeVT())
+	if _, err := message.MarshalToSizedBufferVT(buffer); err != nil {
+		panic(err) // Generated proto3 marshalling has no way to fail.
+	}
+	return buffer
+}

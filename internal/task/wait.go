@@ -1,0 +1,116 @@
+package task
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// Sleep pauses, and reports whether ctx is still alive afterwards.
+func Sleep(ctx context.Context, rt Runtime, pause time.Duration) bool {
+	rt.Wait(ctx, nil, max(pause, 0))
+	return ctx.Err() == nil
+}
+
+// Signal wakes one waiter. Notifications that nobody has taken yet merge.
+type Signal chan struct{}
+
+// NewSignal returns a Signal that has not been notified.
+func NewSignal() Signal { return make(Signal, 1) }
+
+// Notify never blocks.
+func (s Signal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Each calls work for 0 to count-1, at most limit at a time, and returns when
+// all calls have.
+func Each(rt Runtime, count, limit int, work func(i int)) {
+	workers := min(count, limit)
+	if workers == 0 {
+		return
+	}
+	var next, finished atomic.Int64
+	done := make(chan struct{})
+	run := func() {
+		for i := next.Add(1) - 1; i < int64(count); i = next.Add(1) - 1 {
+			work(int(i))
+		}
+		if finished.Add(1) == int64(workers) {
+			close(done)
+		}
+	}
+	for range workers - 1 {
+		rt.Go(run)
+	}
+	run()
+	rt.Wait(context.Background(), done, Forever)
+}
+
+// All runs the jobs concurrently and returns when all have.
+func All(rt Runtime, jobs ...func()) {
+	Each(rt, len(jobs), len(jobs), func(i int) { jobs[i]() })
+}
+
+// Future is the result of work that runs in the background.
+type Future[T any] struct {
+	rt    Runtime
+	done  chan struct{}
+	value T
+	err   error
+}
+
+// Start runs work in the background.
+func Start[T any](rt Runtime, work func() (T, error)) *Future[T] {
+	f := &Future[T]{rt: rt, done: make(chan struct{})}
+	rt.Go(func() {
+		f.value, f.err = work()
+		close(f.done)
+	})
+	return f
+}
+
+// Result waits for the work, which must end by itself.
+func (f *Future[T]) Result() (T, error) {
+	f.rt.Wait(context.Background(), f.done, Forever)
+	return f.value, f.err
+}
+
+// Backoff spaces out retries: each pause is about twice the last, up to Longest.
+type Backoff struct {
+	First, Longest time.Duration
+	last           time.Duration
+}
+
+// Sleep takes the next pause, and reports whether ctx is still alive.
+func (b *Backoff) Sleep(ctx context.Context, rt Runtime) bool {
+	b.last = min(max(2*b.last, b.First), b.Longest)
+	return Sleep(ctx, rt, b.last/2+time.Duration(rt.Random()%uint64(b.last)))
+}
+
+// Slots bounds how many goroutines do something at once. With one slot it is
+// a mutex that may be held while blocking.
+type Slots struct {
+	rt   Runtime
+	free chan struct{}
+}
+
+// NewSlots returns count free slots.
+func NewSlots(rt Runtime, count int) Slots {
+	s := Slots{rt: rt, free: make(chan struct{}, count)}
+	for range count {
+		s.Release()
+	}
+	return s
+}
+
+// Acquire reports whether it got a slot before ctx ended or the timeout passed.
+func (s Slots) Acquire(ctx context.Context, timeout time.Duration) bool {
+	return s.rt.Wait(ctx, s.free, timeout)
+}
+
+// Release returns a slot.
+func (s Slots) Release() { s.free <- struct{}{} }
