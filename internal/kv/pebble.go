@@ -1,0 +1,131 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	memTableBytes   = 64 << 20
+	cacheBytes      = 256 << 20
+	bloomBitsPerKey = 10
+)
+
+// OpenPebble opens or creates a Store in a directory. Pebble's own log is off:
+// the Raft log above it already makes every change durable.
+func OpenPebble(path string, logger *slog.Logger) (Store, error) {
+	options := &pebble.Options{
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		CacheSize:                   cacheBytes,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       48,
+		LBaseMaxBytes:               4 * memTableBytes,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		Logger:                      pebbleLogger{logger},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	db, err := pebble.Open(path, options)
+	if err != nil {
+		return nil, fmt.Errorf("open the key-value store in %s: %w", path, err)
+	}
+	return &pebbleStore{pebbleReader{db}, db}, nil
+}
+
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("the key-value store failed: %w", err))
+	}
+}
+
+type pebbleReader struct{ reader pebble.Reader }
+
+func (p pebbleReader) Get(key []byte, use func(value []byte)) bool {
+	value, closer, err := p.reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false
+	}
+	must(err)
+	use(value)
+	must(closer.Close())
+	return true
+}
+
+func (p pebbleReader) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	if bytes.Compare(from, to) >= 0 {
+		return
+	}
+	iterator, err := p.reader.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	must(err)
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		must(err)
+		if !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	must(iterator.Close())
+}
+
+type pebbleStore struct {
+	pebbleReader
+	db *pebble.DB
+}
+
+func (p *pebbleStore) NewBatch() Batch {
+	batch := p.db.NewIndexedBatch()
+	return pebbleBatch{pebbleReader{batch}, batch}
+}
+
+func (p *pebbleStore) NewSnapshot() Snapshot { return pebbleSnapshot{pebbleReader{p.db.NewSnapshot()}} }
+
+func (p *pebbleStore) Flush() { must(p.db.Flush()) }
+
+func (p *pebbleStore) Close() error { return p.db.Close() }
+
+type pebbleSnapshot struct{ pebbleReader }
+
+func (p pebbleSnapshot) Close() { must(p.reader.Close()) }
+
+type pebbleBatch struct {
+	pebbleReader
+	batch *pebble.Batch
+}
+
+func (p pebbleBatch) Set(key, value []byte) { must(p.batch.Set(key, value, nil)) }
+
+func (p pebbleBatch) Delete(key []byte) { must(p.batch.Delete(key, nil)) }
+
+func (p pebbleBatch) DeleteRange(from, to []byte) {
+	if bytes.Compare(from, to) < 0 {
+		must(p.batch.DeleteRange(from, to, nil))
+	}
+}
+
+func (p pebbleBatch) Commit() {
+	must(p.batch.Commit(pebble.NoSync))
+	must(p.batch.Close())
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (p pebbleLogger) Infof(format string, args ...any) {
+	p.logger.Debug("key-value store", "event", fmt.Sprintf(format, args...))
+}
+
+func (p pebbleLogger) Errorf(format string, args ...any) {
+	p.logger.Error("key-value store", "event", fmt.Sprintf(format, args...))
+}
+
+func (pebbleLogger) Fatalf(format string, args ...any) { must(fmt.Errorf(format, args...)) }
