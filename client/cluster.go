@@ -1,0 +1,65 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+)
+
+// Cluster says where a cluster is and how to be let in. It is the content of
+// the cluster.json that "quarry up" and "quarry init" write.
+type Cluster struct {
+	// Gateways are base URLs. Any gateway can serve any request.
+	Gateways []string `json:"gateways"`
+	Token    string   `json:"token"`
+	// AdminToken is needed only for requests about the cluster itself.
+	AdminToken string `json:"admin_token,omitempty"`
+	// CA is the PEM certificate that vouches for https gateways. Without it
+	// the system's authorities do.
+	CA    string `json:"ca,omitempty"`
+	Nodes []Node `json:"nodes,omitempty"`
+}
+
+// Node is one process of a cluster. PID, Dir and Argv are known only of those
+// that "quarry up" started.
+type Node struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	PID  int    `json:"pid,omitempty"`
+	Dir  string `json:"dir,omitempty"`
+	// HTTP is the base URL of /metrics and /healthz.
+	HTTP string `json:"http"`
+	// Argv starts the node again.
+	Argv []string `json:"argv,omitempty"`
+}
+
+// LoadCluster reads a cluster.json.
+func LoadCluster(path string) (Cluster, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Cluster{}, err
+	}
+	var cluster Cluster
+	if err := json.Unmarshal(content, &cluster); err != nil {
+		return Cluster{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(cluster.Gateways) == 0 {
+		return Cluster{}, fmt.Errorf("%s names no gateway", path)
+	}
+	return cluster, nil
+}
+
+// TLSConfig trusts the cluster's gateways, for those who bring their own HTTP client.
+func (c Cluster) TLSConfig() (*tls.Config, error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if c.CA != "" {
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM([]byte(c.CA)) {
+			return nil, errors.New("the cluster's ca is not a PEM certificate")
+		}
+	}
+	return config, nil
+}

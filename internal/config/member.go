@@ -1,0 +1,107 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+)
+
+// reservedPorts lie at the bottom of each host's range: the public port of its
+// first gateway, and the one above it for S3.
+const reservedPorts = 2
+
+// Member is a node's place in the cluster.
+type Member struct {
+	ID        uint64 `json:"id"`
+	Name      string `json:"name"`
+	Role      Role   `json:"role"`
+	Rack      string `json:"rack"`
+	Host      string `json:"host"`
+	Bind      string `json:"bind"`
+	PeerPort  int    `json:"peer_port"`
+	HTTPPort  int    `json:"http_port"`
+	PublicTLS bool   `json:"public_tls,omitempty"`
+}
+
+// URL is where the node serves HTTP.
+func (m Member) URL() string {
+	if m.PublicTLS {
+		return "https://" + joinPort(m.Host, m.HTTPPort)
+	}
+	return "http://" + joinPort(m.Host, m.HTTPPort)
+}
+
+// ListenAddresses are the addresses that the node binds.
+func (m Member) ListenAddresses() (peer, http string) {
+	return joinPort(m.Bind, m.PeerPort), joinPort(m.Bind, m.HTTPPort)
+}
+
+func joinPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+// place returns members followed by those that the plan has beyond them. The
+// n-th store of a host is always the same node, so the plan's order is free.
+func (p Plan) place(members []Member) ([]Member, error) {
+	type slot struct {
+		host string
+		role Role
+	}
+	members = slices.Clone(members)
+	unclaimed, numbers := map[slot]int{}, map[Role]int{}
+	for _, member := range members {
+		unclaimed[slot{member.Host, member.Role}]++
+		numbers[member.Role]++
+	}
+	for _, host := range p.Hosts {
+		for _, role := range host.Roles {
+			if at := (slot{host.Host, role}); unclaimed[at] > 0 {
+				unclaimed[at]--
+				continue
+			}
+			numbers[role]++
+			member := Member{
+				ID:        uint64(len(members)) + 1,
+				Name:      fmt.Sprintf("%s-%d", role, numbers[role]),
+				Role:      role,
+				Rack:      cmp.Or(host.Rack, host.Host),
+				Host:      host.Host,
+				Bind:      host.bind(),
+				PublicTLS: role == Gateway && !p.InsecureHTTP && !IsLoopback(host.bind()),
+			}
+			if err := member.takePorts(cmp.Or(host.Port, p.Port, DefaultPort), members); err != nil {
+				return nil, err
+			}
+			members = append(members, member)
+		}
+	}
+	return members, nil
+}
+
+// takePorts gives the member its host's lowest ports that no other has.
+func (m *Member) takePorts(lowest int, others []Member) error {
+	taken := map[int]bool{}
+	for _, other := range others {
+		if other.Host == m.Host {
+			taken[other.PeerPort], taken[other.HTTPPort] = true, true
+		}
+	}
+	next := func() int {
+		port := lowest + reservedPorts
+		for taken[port] {
+			port++
+		}
+		taken[port] = true
+		return port
+	}
+	if m.Role == Gateway && !taken[lowest] {
+		m.HTTPPort = lowest
+	} else {
+		m.HTTPPort = next()
+	}
+	if m.PeerPort = next(); m.PeerPort > math.MaxUint16 {
+		return fmt.Errorf("host %s has no ports left above %d for %s", m.Host, lowest, m.Name)
+	}
+	return nil
+}
