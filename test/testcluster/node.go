@@ -1,0 +1,75 @@
+package testcluster
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+)
+
+// A Node is one process of a cluster, as cluster.json describes it.
+type Node struct {
+	Name     string   `json:"name"`
+	Role     string   `json:"role"`
+	FirstPID int      `json:"pid"`
+	Dir      string   `json:"dir"`
+	HTTP     string   `json:"http"`
+	Argv     []string `json:"argv"`
+
+	logPath string
+	process atomic.Pointer[process]
+}
+
+func (n *Node) current() *process { return n.process.Load() }
+
+// PID is that of the node's latest process.
+func (n *Node) PID() int { return n.current().handle.Pid }
+
+// Running reports whether the node's process exists, paused or not.
+func (n *Node) Running() bool { return !n.current().ended() }
+
+// Kill is kill -9. It returns once the process is gone.
+func (n *Node) Kill(t testing.TB) {
+	t.Helper()
+	n.check(t, errors.Join(n.current().signal(syscall.SIGKILL), n.current().awaitEnd()))
+}
+
+// Stop asks the node to shut down, and returns once it has.
+func (n *Node) Stop(t testing.TB) {
+	t.Helper()
+	n.check(t, errors.Join(n.current().signal(syscall.SIGTERM), n.current().awaitEnd()))
+}
+
+// Pause freezes the node, with its connections left open.
+func (n *Node) Pause(t testing.TB) {
+	t.Helper()
+	n.current().paused.Store(true)
+	n.check(t, n.current().signal(syscall.SIGSTOP))
+}
+
+// Resume wakes a paused node.
+func (n *Node) Resume(t testing.TB) {
+	t.Helper()
+	n.check(t, n.current().signal(syscall.SIGCONT))
+	n.current().paused.Store(false)
+}
+
+// Restart runs the node's argv, after killing the node if it still runs. It
+// does not wait for the node to serve: see Cluster.WaitHealthy.
+func (n *Node) Restart(t testing.TB) {
+	t.Helper()
+	n.Kill(t)
+	p, err := startProcess(n.Argv, n.logPath)
+	n.check(t, err)
+	n.process.Store(p)
+}
+
+// Endpoint is where the node serves /metrics and /healthz.
+func (n *Node) Endpoint() Endpoint { return Endpoint{URL: n.HTTP} }
+
+func (n *Node) check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("%s: %v", n.Name, err)
+	}
+}

@@ -1,0 +1,54 @@
+package testcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+)
+
+// Clusters listen below the ports that the kernel gives to outgoing
+// connections, so that a dead node's port is still free when it comes back.
+const (
+	lowestPort      = 12000
+	highestPort     = 32767
+	portsPerCluster = 200
+)
+
+// A portRange belongs to whichever process listens on its last port. The kernel
+// thereby settles races between test processes, and frees the range of one that dies.
+type portRange struct {
+	first int
+	claim net.Listener
+}
+
+func reservePorts() (portRange, error) {
+	for _, index := range rand.Perm((highestPort - lowestPort) / portsPerCluster) {
+		first := lowestPort + index*portsPerCluster
+		claim, err := listen(first + portsPerCluster - 1)
+		if err != nil {
+			continue
+		}
+		if allFree(first, first+portsPerCluster-1) {
+			return portRange{first: first, claim: claim}, nil
+		}
+		_ = claim.Close()
+	}
+	return portRange{}, errors.New("no range of loopback ports is free")
+}
+
+func (r portRange) release() error { return r.claim.Close() }
+
+func allFree(first, end int) bool {
+	for port := first; port < end; port++ {
+		listener, err := listen(port)
+		if err != nil || listener.Close() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func listen(port int) (net.Listener, error) {
+	return net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+}

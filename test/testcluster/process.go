@@ -1,0 +1,72 @@
+package testcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+)
+
+// A process was either started here or adopted from cluster.json.
+type process struct {
+	handle *os.Process
+	done   chan struct{} // nil if adopted
+	exit   error         // set before done closes
+	paused atomic.Bool
+}
+
+func startProcess(argv []string, logPath string) (*process, error) {
+	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	command := exec.Command(argv[0], argv[1:]...)
+	command.Stdout, command.Stderr = log, log
+	command.SysProcAttr = endWithParent()
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	p := &process{handle: command.Process, done: make(chan struct{})}
+	go func() {
+		p.exit = command.Wait()
+		close(p.done)
+	}()
+	return p, nil
+}
+
+func adoptProcess(pid int) *process {
+	handle, _ := os.FindProcess(pid) // never fails on Unix
+	return &process{handle: handle}
+}
+
+// signal does nothing to a process that has ended.
+func (p *process) signal(signal syscall.Signal) error {
+	if err := p.handle.Signal(signal); !errors.Is(err, os.ErrProcessDone) {
+		return err
+	}
+	return nil
+}
+
+func (p *process) ended() bool {
+	if p.done == nil {
+		return p.handle.Signal(syscall.Signal(0)) != nil || isZombie(p.handle.Pid)
+	}
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *process) awaitEnd() error {
+	return poll(Patience, func() error {
+		if !p.ended() {
+			return fmt.Errorf("process %d still runs", p.handle.Pid)
+		}
+		return nil
+	})
+}
