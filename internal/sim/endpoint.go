@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/task"
+)
+
+// keepaliveTimeout is how long a connection takes to notice silence.
+const keepaliveTimeout = 15 * time.Second
+
+var errConnectionBroke = errors.New("connection broke")
+
+// endpoint is one process's rpc.Network.
+type endpoint struct {
+	network *Network
+	process *Process
+	host    *host
+}
+
+// Send implements rpc.Network.
+func (e *endpoint) Send(address string, route rpc.Route, message rpc.Message) error {
+	n, peer := e.network, e.network.host(address)
+	if e.process.dead || !peer.listening() {
+		return fmt.Errorf("send to %s: %w", address, rpc.ErrNotSent)
+	}
+	buffer, err := n.marshal(message)
+	if err != nil {
+		return err
+	}
+	// A message belongs to a connection, so no later boot of the peer gets it.
+	receiver, handler := peer.process, peer.handler(route)
+	deliver := func(buffer []byte) func() {
+		return func() { receiver.Go(func() { _, _ = handler(context.Background(), buffer) }) }
+	}
+	if n.carry(e.host.linkTo(peer), deliver(buffer)) && n.world.Chance(n.Conditions.Duplicates) {
+		longest := n.Conditions.LongestDelay + n.Conditions.StragglerDelay
+		n.world.After(n.world.Between(0, longest), deliver(slices.Clone(buffer)))
+	}
+	return nil
+}
+
+// Call implements rpc.Network.
+func (e *endpoint) Call(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
+	e.process.mustLive()
+	n, peer := e.network, e.network.host(address)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if !peer.listening() {
+		task.Sleep(ctx, e.process, n.Conditions.LongestDelay)
+		return fmt.Errorf("call %s: %w", address, rpc.ErrNotSent)
+	}
+	buffer, err := n.marshal(request)
+	if err != nil {
+		return err
+	}
+	c := &call{network: n, caller: n.world.current, client: n.world.current.process, server: peer.process, back: peer.linkTo(e.host)}
+	handler := peer.handler(route)
+	if !n.carry(e.host.linkTo(peer), func() { c.serve(handler, buffer) }) {
+		c.breakLater()
+	}
+	e.process.Wait(ctx, nil, task.Forever)
+	if !c.over {
+		c.giveUp()
+		return ctx.Err()
+	}
+	if c.err != nil {
+		return c.err
+	}
+	return response.UnmarshalVTUnsafe(c.response)
+}
+
+// call is a request under way.
+type call struct {
+	network  *Network
+	caller   *coroutine
+	client   *Process
+	server   *Process
+	back     *link
+	cancel   context.CancelFunc
+	over     bool
+	response []byte
+	err      error
+}
+
+func (c *call) serve(handler rpc.Handler, request []byte) {
+	if c.server.dead {
+		c.breakLater()
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.cancel = cancel
+	c.server.serving = append(c.server.serving, c)
+	c.server.Go(func() {
+		defer cancel()
+		var response []byte
+		message, err := handler(ctx, request)
+		if err == nil && message != nil {
+			response, err = c.network.marshal(message)
+		}
+		if err != nil {
+			err = &rpc.RemoteError{Message: err.Error()}
+		}
+		c.server.serving = slices.DeleteFunc(c.server.serving, func(other *call) bool { return other == c })
+		c.answer(response, err)
+	})
+}
+
+func (c *call) answer(response []byte, err error) {
+	n := c.network
+	if n.world.Chance(n.Conditions.LostAnswers) || !n.carry(c.back, func() { c.finish(response, err) }) {
+		c.breakLater()
+	}
+}
+
+// breakLater fails the call as a reset does, soon, or as silence does, late.
+func (c *call) breakLater() {
+	w, delay := c.network.world, keepaliveTimeout
+	if w.Chance(0.5) {
+		delay = w.Between(time.Millisecond, 100*time.Millisecond)
+	}
+	w.After(delay, func() { c.finish(nil, errConnectionBroke) })
+}
+
+func (c *call) finish(response []byte, err error) {
+	if !c.over && !c.client.dead {
+		c.over, c.response, c.err = true, response, err
+		c.caller.wake()
+	}
+}
+
+// giveUp stops waiting. The handler may or may not hear of it.
+func (c *call) giveUp() {
+	c.over = true
+	if w := c.network.world; c.cancel != nil && w.Chance(0.5) {
+		w.After(c.network.Conditions.LongestDelay, func() {
+			c.cancel()
+			c.server.poll()
+		})
+	}
+}
