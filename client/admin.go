@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// Status is the state of a cluster.
+type Status struct {
+	// Healthy says that every node is up and caught up, and that all data has its full redundancy.
+	Healthy      bool         `json:"healthy"`
+	Problems     []Problem    `json:"problems"`
+	Nodes        []NodeStatus `json:"nodes"`
+	Files        int64        `json:"files"`
+	LogicalBytes int64        `json:"logical_bytes"`
+	StoredBytes  int64        `json:"stored_bytes"`
+	// WrittenBytes is all that users ever committed.
+	WrittenBytes int64        `json:"written_bytes"`
+	Repack       RepackStatus `json:"repack"`
+}
+
+// Problem is something wrong, what the cluster is doing about it, and what its operator should do.
+type Problem struct {
+	What   string `json:"what"`
+	Doing  string `json:"doing"`
+	Advice string `json:"advice"`
+}
+
+// NodeStatus is the state of one node.
+type NodeStatus struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	Up   bool   `json:"up"`
+	// Leads is how many metadata shards the node leads.
+	Leads       int     `json:"leads"`
+	CPUSeconds  float64 `json:"cpu_seconds"`
+	MemoryBytes int64   `json:"memory_bytes"`
+	StoredBytes int64   `json:"stored_bytes"`
+}
+
+// RepackStatus is the state of background repacking.
+type RepackStatus struct {
+	Paused       bool  `json:"paused"`
+	BacklogFiles int64 `json:"backlog_files"`
+	// OverdueSeconds is how late the longest-waiting due file is.
+	OverdueSeconds float64          `json:"overdue_seconds"`
+	Committed      int64            `json:"committed"`
+	Refused        int64            `json:"refused"`
+	RefusedByCause map[string]int64 `json:"refused_by_cause"`
+	BytesWritten   int64            `json:"bytes_written"`
+}
+
+// FsckReport compares the metadata with what the stores really hold.
+type FsckReport struct {
+	Files         int64 `json:"files"`
+	MissingChunks int64 `json:"missing_chunks"`
+	// ShortLivedChunks would expire before a file that needs them.
+	ShortLivedChunks      int64 `json:"short_lived_chunks"`
+	UnderReplicatedChunks int64 `json:"under_replicated_chunks"`
+	// OrphanChunks are stored but named by no file. Young ones are routine.
+	OrphanChunks        int64   `json:"orphan_chunks"`
+	OrphanBytes         int64   `json:"orphan_bytes"`
+	OldestOrphanSeconds float64 `json:"oldest_orphan_seconds"`
+	// DeadBytes lie unused between live chunks; PinnedBytes are kept only for readers.
+	DeadBytes   int64 `json:"dead_bytes"`
+	PinnedBytes int64 `json:"pinned_bytes"`
+}
+
+// Status needs the admin token, as do all requests about the cluster itself.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return decode[Status](ctx, c, c.adminRequest(http.MethodGet, "/v1/status"))
+}
+
+// Fsck checks every file, and changes nothing.
+func (c *Client) Fsck(ctx context.Context) (FsckReport, error) {
+	r := c.adminRequest(http.MethodPost, "/v1/fsck")
+	r.slowAnswer = true
+	return decode[FsckReport](ctx, c, r)
+}
+
+// CreateBucket makes a bucket.
+func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
+	return c.confirm(ctx, c.adminRequest(http.MethodPut, "/v1/buckets/"+bucket))
+}
+
+// PauseRepacking stops background repacking. [File.Repack] still works.
+func (c *Client) PauseRepacking(ctx context.Context) error {
+	return c.confirm(ctx, c.adminRequest(http.MethodPost, "/v1/repack/pause"))
+}
+
+// ResumeRepacking starts background repacking again.
+func (c *Client) ResumeRepacking(ctx context.Context) error {
+	return c.confirm(ctx, c.adminRequest(http.MethodPost, "/v1/repack/resume"))
+}
+
+func (c *Client) adminRequest(method, path string) *request {
+	return &request{method: method, path: path, token: c.cluster.AdminToken, header: http.Header{}}
+}

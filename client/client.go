@@ -1,0 +1,106 @@
+// Package client reads and writes files in a Quarry cluster.
+//
+// Every request is repeated, on another gateway if there is one, until it has
+// an answer or the client's patience ends. Writes carry an idempotency key, so
+// a repeat is applied at most once. An error that is [ErrUnknownOutcome] leaves
+// open whether a write happened; after any other, nothing changed.
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// DefaultBucket exists in every cluster.
+const DefaultBucket = "default"
+
+const (
+	defaultRetryFor     = time.Minute
+	defaultStallTimeout = 15 * time.Second
+	dialTimeout         = 3 * time.Second
+	idleConnections     = 256
+	idleTimeout         = 30 * time.Second
+
+	// maxPatience keeps every repeat inside the ten minutes for which a cluster
+	// remembers an idempotency key.
+	maxPatience = 9 * time.Minute
+)
+
+// Options tune a client. The zero value suits most programs.
+type Options struct {
+	// RetryFor is how long a request is repeated after its first failure: a
+	// minute by default. If it is negative, nothing is repeated.
+	RetryFor time.Duration
+	// StallTimeout is how long a gateway may neither take nor send a byte
+	// before the request moves to another: 15 s by default.
+	StallTimeout time.Duration
+	// Transport replaces the client's own, and with it the cluster's CA.
+	Transport http.RoundTripper
+}
+
+// Client talks to one cluster. It is safe for concurrent use.
+type Client struct {
+	cluster  Cluster
+	options  Options
+	gateways []string
+	// preferred indexes the gateway in use. It starts at random, which spreads
+	// clients over gateways, and moves on when that one fails.
+	preferred atomic.Int64
+}
+
+// New returns a client. It does not contact the cluster.
+func New(cluster Cluster, options Options) (*Client, error) {
+	options.RetryFor = cmp.Or(options.RetryFor, defaultRetryFor)
+	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
+	if options.RetryFor+2*options.StallTimeout > maxPatience {
+		return nil, fmt.Errorf("RetryFor and twice StallTimeout exceed %s, so a write could be applied twice", maxPatience)
+	}
+	if options.Transport == nil {
+		tlsConfig, err := cluster.TLSConfig()
+		if err != nil {
+			return nil, err
+		}
+		options.Transport = &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			TLSClientConfig:     tlsConfig,
+			MaxIdleConnsPerHost: idleConnections,
+			IdleConnTimeout:     idleTimeout,
+			DisableCompression:  true,
+		}
+	}
+	c := &Client{cluster: cluster, options: options}
+	for _, gateway := range cluster.Gateways {
+		parsed, err := url.Parse(gateway)
+		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return nil, fmt.Errorf("gateway %q is not an http or https URL", gateway)
+		}
+		c.gateways = append(c.gateways, strings.TrimSuffix(gateway, "/"))
+	}
+	if len(c.gateways) == 0 {
+		return nil, errors.New("the cluster has no gateway")
+	}
+	c.preferred.Store(rand.Int64N(int64(len(c.gateways))))
+	return c, nil
+}
+
+// Load returns a client with default options for the cluster.json at path.
+func Load(path string) (*Client, error) {
+	cluster, err := LoadCluster(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(cluster, Options{})
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() {
+	(&http.Client{Transport: c.options.Transport}).CloseIdleConnections()
+}

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// Code says why a cluster refused a request. Test for one with [errors.Is].
+type Code string
+
+func (c Code) Error() string { return string(c) }
+
+// The codes. ErrUnavailable is also what a request ends in when no gateway answers.
+const (
+	ErrBadRequest          Code = "bad_request"
+	ErrUnauthorized        Code = "unauthorized"
+	ErrForbidden           Code = "forbidden"
+	ErrNotFound            Code = "not_found"
+	ErrNoSuchBucket        Code = "no_such_bucket"
+	ErrExists              Code = "exists"
+	ErrIdempotencyConflict Code = "idempotency_conflict"
+	ErrInputsChanged       Code = "inputs_changed"
+	ErrPreconditionFailed  Code = "precondition_failed"
+	ErrTooLarge            Code = "too_large"
+	ErrRangeNotSatisfiable Code = "range_not_satisfiable"
+	ErrExpiryInPast        Code = "expiry_in_past"
+	ErrOverloaded          Code = "overloaded"
+	ErrNotImplemented      Code = "not_implemented"
+	ErrUnavailable         Code = "unavailable"
+	ErrNoSpace             Code = "no_space"
+)
+
+var (
+	// ErrUnknownOutcome means that an attempt at a write got no clear answer,
+	// so it may have happened or may still happen. Repeating it under the same
+	// [WithIdempotencyKey] is safe.
+	ErrUnknownOutcome = errors.New("the write may or may not have happened")
+	// ErrChanged means that the version being read or followed has been replaced.
+	ErrChanged = errors.New("the file changed")
+)
+
+// maxErrorBytes bounds what is read of a refusal.
+const maxErrorBytes = 64 << 10
+
+// Error is a cluster's refusal. It matches its [Code], and [fs.ErrNotExist],
+// [fs.ErrExist] or [fs.ErrPermission] where they apply.
+type Error struct {
+	Status  int    `json:"-"`
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+
+	retryAfter time.Duration
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Is lets [errors.Is] see the code.
+func (e *Error) Is(target error) bool {
+	switch e.Code {
+	case ErrNotFound, ErrNoSuchBucket:
+		return target == e.Code || target == fs.ErrNotExist
+	case ErrExists:
+		return target == e.Code || target == fs.ErrExist
+	case ErrUnauthorized, ErrForbidden:
+		return target == e.Code || target == fs.ErrPermission
+	default:
+		return target == e.Code
+	}
+}
+
+// passing reports whether the same request may succeed a moment later.
+func (e *Error) passing() bool {
+	if e.Status == http.StatusNotImplemented || e.Status == http.StatusInsufficientStorage {
+		return false
+	}
+	return e.Status == http.StatusTooManyRequests || e.Status >= http.StatusInternalServerError
+}
+
+// readError consumes a refusal. The answer to HEAD has no body and a proxy's no
+// JSON, so the status stands in for the code.
+func readError(response *http.Response) *Error {
+	defer response.Body.Close()
+	refusal := &Error{Status: response.StatusCode}
+	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(refusal) != nil || refusal.Code == "" {
+		refusal.Code, refusal.Message = codeOf(response.StatusCode), response.Status
+	}
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {
+		refusal.retryAfter = time.Duration(seconds) * time.Second
+	}
+	return refusal
+}
+
+func codeOf(status int) Code {
+	switch status {
+	case http.StatusUnauthorized:
+		return ErrUnauthorized
+	case http.StatusForbidden:
+		return ErrForbidden
+	case http.StatusNotFound:
+		return ErrNotFound
+	case http.StatusPreconditionFailed:
+		return ErrPreconditionFailed
+	case http.StatusRequestedRangeNotSatisfiable:
+		return ErrRangeNotSatisfiable
+	case http.StatusTooManyRequests:
+		return ErrOverloaded
+	}
+	if status >= http.StatusInternalServerError {
+		return ErrUnavailable
+	}
+	return ErrBadRequest
+}

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// Info describes one version of a file.
+type Info struct {
+	// FileID is never reused. It survives renames, links and replaced content.
+	FileID string `json:"file_id"`
+	// Version rises with each change by a user. A repack changes nothing here but Extents.
+	Version  int64     `json:"version"`
+	ETag     string    `json:"etag"`
+	Size     int64     `json:"size"`
+	Modified time.Time `json:"modified"`
+	// Expires is zero for a permanent file.
+	Expires time.Time `json:"expires,omitzero"`
+	// Extents is how many separately stored pieces the file has. Only reads report it.
+	Extents int64 `json:"extents,omitempty"`
+}
+
+func (i Info) sameContent(other Info) bool { return i.FileID == other.FileID && i.ETag == other.ETag }
+
+func parseInfo(header http.Header) (Info, error) {
+	info := Info{FileID: header.Get("Quarry-File-Id"), ETag: header.Get("ETag")}
+	var errs [5]error
+	info.Version, errs[0] = strconv.ParseInt(header.Get("Quarry-Version"), 10, 64)
+	info.Size, errs[1] = strconv.ParseInt(header.Get("Quarry-Size"), 10, 64)
+	info.Modified, errs[2] = http.ParseTime(header.Get("Last-Modified"))
+	if expires := header.Get("Quarry-Expires-At"); expires != "" {
+		info.Expires, errs[3] = time.Parse(time.RFC3339Nano, expires)
+	}
+	if extents := header.Get("Quarry-Extents"); extents != "" {
+		info.Extents, errs[4] = strconv.ParseInt(extents, 10, 64)
+	}
+	if err := errors.Join(errs[:]...); err != nil {
+		return Info{}, fmt.Errorf("the answer does not describe a file: %w", err)
+	}
+	return info, nil
+}

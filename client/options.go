@@ -1,0 +1,86 @@
+package client
+
+import (
+	"strconv"
+	"time"
+)
+
+// WriteOption qualifies a write. Where an If condition fails, so does the
+// write, with [ErrPreconditionFailed].
+type WriteOption func(*request)
+
+func withHeader(name, value string) WriteOption {
+	return func(r *request) { r.header.Set(name, value) }
+}
+
+// IfMatch requires the file's content to have this ETag.
+func IfMatch(etag string) WriteOption { return withHeader("If-Match", etag) }
+
+// IfExists requires the file to exist.
+func IfExists() WriteOption { return IfMatch("*") }
+
+// IfAbsent requires the name, or a rename's target, to be free.
+func IfAbsent() WriteOption { return withHeader("If-None-Match", "*") }
+
+// IfSize requires the file to have this size.
+func IfSize(size int64) WriteOption { return withHeader("Quarry-If-Size", strconv.FormatInt(size, 10)) }
+
+// IfFileID requires the name to still belong to this file.
+func IfFileID(id string) WriteOption { return withHeader("Quarry-If-File-Id", id) }
+
+// WithIdempotencyKey replaces the random key of one write, so that it can be
+// repeated within ten minutes by another call or another process.
+func WithIdempotencyKey(key string) WriteOption { return withHeader(idempotencyHeader, key) }
+
+// WithProgress reports how much of the body has been sent, from another
+// goroutine. The count starts over with each attempt.
+func WithProgress(report func(sentBytes int64)) WriteOption {
+	return func(r *request) { r.progress = report }
+}
+
+// WithExpiry sets the expiry on a Put, or on the append that creates a file.
+func WithExpiry(expiry Expiry) WriteOption {
+	return func(r *request) {
+		switch {
+		case !expiry.at.IsZero():
+			r.header.Set("Quarry-Expires-At", expiry.at.UTC().Format(time.RFC3339Nano))
+		case expiry.anchor != "":
+			r.header.Set("Quarry-TTL", strconv.FormatInt(expiry.seconds, 10))
+			r.header.Set("Quarry-TTL-Anchor", expiry.anchor)
+		default:
+			r.header.Set("Quarry-TTL", "none")
+		}
+	}
+}
+
+// Expiry says when a file is gone. The zero value is never.
+type Expiry struct {
+	at      time.Time
+	seconds int64
+	anchor  string
+}
+
+// Never makes a file permanent.
+func Never() Expiry { return Expiry{} }
+
+// At is an expiry at a fixed time.
+func At(moment time.Time) Expiry { return Expiry{at: moment} }
+
+// AfterCreation counts from the file's creation, or its last Put.
+func AfterCreation(ttl time.Duration) Expiry {
+	return Expiry{seconds: wholeSeconds(ttl), anchor: "created"}
+}
+
+// AfterModification counts from the last change of content, so each write moves it.
+func AfterModification(ttl time.Duration) Expiry {
+	return Expiry{seconds: wholeSeconds(ttl), anchor: "modified"}
+}
+
+// wholeSeconds rounds up: a file must never go sooner than was asked.
+func wholeSeconds(ttl time.Duration) int64 {
+	seconds := int64(ttl / time.Second)
+	if ttl%time.Second > 0 {
+		seconds++
+	}
+	return seconds
+}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/launch"
+)
+
+const (
+	clusterVariable = "QUARRY_CLUSTER"
+	defaultDir      = "quarry-data"
+)
+
+// cluster finds and reads the cluster.json that the user means.
+func (a *app) cluster() (client.Cluster, error) {
+	if path := cmp.Or(a.clusterPath, os.Getenv(clusterVariable)); path != "" {
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			path = filepath.Join(path, launch.ClusterFile)
+		}
+		return client.LoadCluster(path)
+	}
+	for _, path := range []string{filepath.Join(defaultDir, launch.ClusterFile), lastCluster()} {
+		if _, err := os.Stat(path); err == nil {
+			return client.LoadCluster(path)
+		}
+	}
+	return client.Cluster{}, errors.New(`found no cluster: start one with "quarry up", or name its cluster.json with --cluster`)
+}
+
+// pointer is the file in which "quarry up" leaves the path of its cluster.json.
+type pointer struct {
+	Cluster string `json:"cluster"`
+}
+
+func pointerPath() (string, error) {
+	dir, err := os.UserConfigDir()
+	return filepath.Join(dir, "quarry", "last-up.json"), err
+}
+
+func rememberCluster(clusterPath string) error {
+	path, err := pointerPath()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return config.WriteJSON(path, pointer{clusterPath})
+}
+
+// lastCluster returns the path that rememberCluster left, or "".
+func lastCluster() string {
+	path, err := pointerPath()
+	if err != nil {
+		return ""
+	}
+	var last pointer
+	if content, err := os.ReadFile(path); err != nil || json.Unmarshal(content, &last) != nil {
+		return ""
+	}
+	return last.Cluster
+}

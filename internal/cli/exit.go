@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+)
+
+const (
+	exitFailure = 1 + iota
+	exitUsage
+	exitNotFound
+	exitConflict
+	exitDenied
+	exitUnavailable
+	exitUnknownOutcome
+	exitUnhealthy
+)
+
+const exitCodeHelp = `Exit codes:
+  0  done                  3  no such file or bucket    6  cluster unavailable or full
+  1  any other failure     4  conflict or condition     7  a write's outcome is unknown
+  2  wrong command line    5  token refused             8  status or fsck found trouble`
+
+// errUnhealthy ends a verb that did its work and found trouble.
+var errUnhealthy = errors.New("the cluster needs attention")
+
+// usageError is a mistake in the command line.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// classify gives an error its exit code, and says what to do next.
+func classify(err error, cmd *cobra.Command) (code int, advice string) {
+	is := func(targets ...error) bool {
+		for _, target := range targets {
+			if errors.Is(err, target) {
+				return true
+			}
+		}
+		return false
+	}
+	switch {
+	case errors.As(err, new(usageError)):
+		return exitUsage, fmt.Sprintf("See %q.", cmd.CommandPath()+" --help")
+	case is(client.ErrUnknownOutcome):
+		return exitUnknownOutcome, `Look with "quarry stat" before you repeat it.`
+	case is(client.ErrNoSuchBucket):
+		return exitNotFound, `A name's first part is its bucket: begin it with "default/", or run "quarry bucket create".`
+	case is(client.ErrNotFound):
+		return exitNotFound, ""
+	case is(client.ErrInputsChanged, client.ErrChanged):
+		return exitConflict, "Someone else wrote to the file meanwhile; try again."
+	case is(client.ErrExists, client.ErrPreconditionFailed, client.ErrIdempotencyConflict):
+		return exitConflict, ""
+	case is(client.ErrUnauthorized, client.ErrForbidden):
+		return exitDenied, "Check that the tokens in cluster.json are this cluster's."
+	case is(client.ErrNoSpace):
+		return exitUnavailable, "Delete files or add stores."
+	case is(syscall.ECONNREFUSED):
+		return exitUnavailable, `No gateway is listening. On this machine, "quarry up" starts the cluster.`
+	case is(client.ErrUnavailable, client.ErrOverloaded):
+		return exitUnavailable, `"quarry status" says what is wrong.`
+	case is(syscall.EADDRINUSE):
+		return exitFailure, "Stop what has the port. A new cluster can take other ports, with --listen."
+	case is(errUnhealthy):
+		return exitUnhealthy, ""
+	default:
+		return exitFailure, ""
+	}
+}

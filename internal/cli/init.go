@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/launch"
+)
+
+const insecureHTTPHelp = "serve the public port without TLS, even off loopback"
+
+func (a *app) initCommand() *cobra.Command {
+	var out string
+	var insecureHTTP bool
+	cmd := &cobra.Command{
+		Use:   "init PLAN --out DIR",
+		Short: "Prepare a cluster on many hosts, from one file",
+		Long: `Write an identity directory for each node of a plan, and a cluster.json for
+clients. Run it again with a larger plan to add nodes; no existing one changes.
+
+A plan is YAML or JSON. Only "host" and "roles" are required:
+
+  shards: 64
+  replicas: 3
+  expiry_granularity: 1m
+  port: 7400
+  hosts:
+    - {host: 10.0.0.1, rack: a, roles: [meta, store, gateway]}
+    - {host: 10.0.0.2, rack: b, roles: [meta, store, gateway]}
+    - {host: 10.0.0.3, rack: c, roles: [meta, store, store, repacker]}`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			plan, err := config.ReadPlan(args[0])
+			if err != nil {
+				return err
+			}
+			plan.InsecureHTTP = insecureHTTP
+			clusterPath := filepath.Join(out, launch.ClusterFile)
+			if sameFile(args[0], clusterPath) {
+				return usagef("the plan %s would be overwritten: choose another --out", args[0])
+			}
+			roster, err := rosterFor(plan, out)
+			if err != nil {
+				return err
+			}
+			added, err := roster.Save(out)
+			if err != nil {
+				return err
+			}
+			if err := config.WriteJSON(clusterPath, launch.Describe(roster)); err != nil {
+				return err
+			}
+			return a.print(cmd, added, func(w io.Writer) { describeDeployment(w, out, added) })
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "quarry-cluster", "`folder` for the identities, the authority and cluster.json")
+	cmd.Flags().BoolVar(&insecureHTTP, "insecure-http", false, insecureHTTPHelp)
+	return cmd
+}
+
+func rosterFor(plan config.Plan, dir string) (*config.Roster, error) {
+	roster, err := config.LoadRoster(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return config.NewRoster(plan)
+	} else if err != nil {
+		return nil, err
+	}
+	return roster, roster.Grow(plan)
+}
+
+func sameFile(path, other string) bool {
+	first, firstErr := os.Stat(path)
+	second, secondErr := os.Stat(other)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+func describeDeployment(w io.Writer, out string, added []config.Member) {
+	if len(added) == 0 {
+		fmt.Fprintln(w, "Every node of the plan has its identity already.")
+		return
+	}
+	fmt.Fprintf(w, "Move each node's folder from %s to /etc/quarry on its host, and run it there.\n", config.IdentityDir(out, ""))
+	fmt.Fprintln(w, "\nHOST\tPORTS\tCOMMAND")
+	for _, m := range added {
+		fmt.Fprintf(w, "%s\t%d %d\tquarry %s --identity /etc/quarry/%s --dir /var/lib/quarry/%[5]s\n",
+			m.Host, m.HTTPPort, m.PeerPort, m.Role, m.Name)
+	}
+	fmt.Fprintf(w, "\nGive clients %s.\n", filepath.Join(out, launch.ClusterFile))
+	fmt.Fprintf(w, "Keep %s safe and off the hosts: it admits new nodes.\n", filepath.Join(out, config.RosterFile))
+}

@@ -1,0 +1,83 @@
+// Package cli is the quarry command: one file a verb, and no rules of its own.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// app holds the flags that every verb shares.
+type app struct {
+	clusterPath string
+	json        bool
+}
+
+// Main runs the process's command line, and returns its exit code.
+func Main() int {
+	root := newRootCommand()
+	// Whatever fails before a verb begins its work is a mistake in the command line.
+	begun := false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		if err := cmd.ValidateRequiredFlags(); err != nil {
+			return err
+		}
+		err := cmd.ValidateFlagGroups()
+		begun = err == nil
+		return err
+	}
+	cmd, err := root.ExecuteContextC(context.Background())
+	if err == nil {
+		return 0
+	}
+	if !begun {
+		err = usageError{err}
+	}
+	code, advice := classify(err, cmd)
+	fmt.Fprintln(os.Stderr, "quarry:", err)
+	if advice != "" {
+		fmt.Fprintln(os.Stderr, advice)
+	}
+	return code
+}
+
+func newRootCommand() *cobra.Command {
+	a := new(app)
+	root := &cobra.Command{
+		Use:   "quarry",
+		Short: "A distributed store for files that grow by small appends",
+		Long: `Quarry is a distributed store for files that grow by small appends.
+
+Start a cluster on this machine with "quarry up"; the other verbs then find it
+by themselves. A file's NAME is BUCKET/KEY, or just KEY if that has no slash and
+lies in the bucket "default".
+
+` + exitCodeHelp,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.clusterPath, "cluster", "",
+		"`path` of cluster.json (default $"+clusterVariable+", then ./quarry-data, then the last \"quarry up\")")
+	flags.BoolVar(&a.json, "json", false, "print results as JSON, one value a line")
+
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	group("Run a cluster", a.upCommand(), a.initCommand())
+	return root
+}
+
+// untilSignal is for verbs that have something to finish or undo. The others
+// leave SIGINT and SIGTERM to end the process.
+func untilSignal(ctx context.Context) (context.Context, context.CancelFunc) {
+	return signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/launch"
+)
+
+func (a *app) upCommand() *cobra.Command {
+	var options launch.Options
+	shape := pflag.NewFlagSet("shape", pflag.ContinueOnError)
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole cluster on this machine",
+		Long: `Start each node as a process of its own, wait until a write succeeds, and stay in
+the foreground. SIGINT or SIGTERM stops every node, also those restarted by hand
+from their argv in cluster.json. A node that dies is not restarted.
+
+On a folder that was used before, the same cluster comes back.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if options.Program, err = os.Executable(); err != nil {
+				return err
+			}
+			ctx, cancel := untilSignal(cmd.Context())
+			defer cancel()
+			cluster, err := launch.Up(ctx, options)
+			if ctx.Err() != nil && err != nil {
+				return nil // Being told to stop is no failure, however early.
+			} else if err != nil {
+				return err
+			}
+			if given := changedFlags(shape); !cluster.Founded && len(given) > 0 {
+				cmd.PrintErrf("%s holds a cluster, which keeps its own %s\n", options.Dir, strings.Join(given, ", "))
+			}
+			if err := rememberCluster(cluster.Path); err != nil {
+				cmd.PrintErrf("other verbs will need --cluster %s: %v\n", cluster.Path, err)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes at %s, described in %s\n",
+				len(cluster.Description.Nodes), cluster.Description.Gateways[0], cluster.Path)
+			<-ctx.Done()
+			return cluster.Stop(ctx)
+		},
+	}
+	shape.StringVar(&options.Listen, "listen", "127.0.0.1:7400", "the first gateway's `address`; all other ports lie just above it")
+	shape.IntVar(&options.Meta, "meta", 3, "meta nodes")
+	shape.IntVar(&options.Stores, "store", 4, "stores, at least 3")
+	shape.IntVar(&options.Gateways, "gateways", 1, "gateways")
+	shape.IntVar(&options.Repackers, "repackers", 1, "repackers")
+	shape.IntVar(&options.Shards, "shards", 16, "metadata shards")
+	shape.IntVar(&options.Replicas, "replicas", 0, "meta nodes that hold each shard (default 3, or all if there are fewer)")
+	shape.DurationVar(&options.ExpiryGranularity, "expiry-granularity", config.DefaultExpiryGranularity,
+		"the unit to which chunks' lifetimes are rounded up")
+	shape.BoolVar(&options.InsecureHTTP, "insecure-http", false, insecureHTTPHelp)
+	cmd.Flags().StringVar(&options.Dir, "dir", defaultDir, "`folder` for data, identities, logs and cluster.json")
+	cmd.Flags().AddFlagSet(shape)
+	return cmd
+}
+
+func changedFlags(flags *pflag.FlagSet) (names []string) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			names = append(names, "--"+flag.Name)
+		}
+	})
+	return names
+}

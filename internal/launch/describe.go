@@ -1,0 +1,24 @@
+package launch
+
+import (
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/config"
+)
+
+// ClusterFile, in a cluster's directory, is what clients load.
+const ClusterFile = "cluster.json"
+
+// Describe returns what a client needs to know of a cluster, and no key of a node.
+func Describe(roster *config.Roster) client.Cluster {
+	cluster := client.Cluster{Token: roster.Token, AdminToken: roster.AdminToken}
+	for _, member := range roster.Members {
+		cluster.Nodes = append(cluster.Nodes, client.Node{Name: member.Name, Role: string(member.Role), HTTP: member.URL()})
+		if member.Role == config.Gateway {
+			cluster.Gateways = append(cluster.Gateways, member.URL())
+		}
+		if member.PublicTLS {
+			cluster.CA = roster.CA
+		}
+	}
+	return cluster
+}

@@ -1,0 +1,66 @@
+package launch
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+)
+
+const loopback = "127.0.0.1"
+
+// Options describe a cluster on one machine.
+type Options struct {
+	// Program is the absolute path of the quarry executable.
+	Program string
+	Dir     string
+
+	// The rest counts only when Dir is new.
+
+	// Listen is the first gateway's address. All other ports lie just above it.
+	Listen                            string
+	Meta, Stores, Gateways, Repackers int
+	Shards, Replicas                  int
+	ExpiryGranularity                 time.Duration
+	InsecureHTTP                      bool
+}
+
+// plan gives each node a rack of its own, as each fails on its own.
+func (o Options) plan() (config.Plan, error) {
+	host, portText, err := net.SplitHostPort(o.Listen)
+	if err != nil {
+		return config.Plan{}, fmt.Errorf("listen address: %w", err)
+	}
+	port, err := strconv.Atoi(portText)
+	if err != nil || port <= 0 {
+		return config.Plan{}, fmt.Errorf("listen address %q needs a fixed port", o.Listen)
+	}
+	if o.Repackers < 0 {
+		return config.Plan{}, errors.New("the number of repackers cannot be negative")
+	}
+	public, private := config.Host{Host: host}, config.Host{Host: loopback}
+	switch {
+	case host == "" || net.ParseIP(host).IsUnspecified():
+		public = config.Host{Host: loopback, Bind: "0.0.0.0"}
+	case config.IsLoopback(host):
+		private = public
+	}
+	plan := config.Plan{
+		Shards: o.Shards, Replicas: o.Replicas, ExpiryGranularity: o.ExpiryGranularity,
+		Port: port, InsecureHTTP: o.InsecureHTTP,
+	}
+	add := func(host config.Host, role config.Role, count int) {
+		for index := range count {
+			host.Roles, host.Rack = []config.Role{role}, fmt.Sprintf("%s-%d", role, index+1)
+			plan.Hosts = append(plan.Hosts, host)
+		}
+	}
+	add(private, config.Meta, o.Meta)
+	add(private, config.Store, o.Stores)
+	add(public, config.Gateway, o.Gateways)
+	add(private, config.Repacker, o.Repackers)
+	return plan, nil
+}

@@ -1,0 +1,106 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/client"
+)
+
+const (
+	readyTimeout = 3 * time.Minute
+	// usedHealthTimeout bounds the wait for health on a used folder, where
+	// repairs may take long and the cluster is of use meanwhile.
+	usedHealthTimeout = 15 * time.Second
+
+	// probeKey is always the same, so a probe that was interrupted is replaced by the next.
+	probeKey = ".quarry-ready"
+	probeTTL = 10 * time.Minute
+)
+
+// awaitReady waits until the cluster is healthy and each gateway has taken a write.
+func (c *Cluster) awaitReady(ctx context.Context) error {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	for _, p := range c.processes {
+		go func() {
+			select {
+			case <-p.exited:
+				abort(p.failure())
+			case <-ctx.Done():
+			}
+		}()
+	}
+	timed, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	err := c.probe(timed)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil {
+		return fmt.Errorf("the cluster is not ready (its logs are in %s): %w", filepath.Dir(c.processes[0].logPath), err)
+	}
+	return nil
+}
+
+func (c *Cluster) probe(ctx context.Context) error {
+	for index, gateway := range c.Description.Gateways {
+		alone := c.Description
+		alone.Gateways = []string{gateway}
+		prober, err := client.New(alone, client.Options{RetryFor: readyTimeout})
+		if err != nil {
+			return err
+		}
+		if index == 0 {
+			err = c.awaitHealth(ctx, prober)
+		}
+		if err == nil {
+			err = writeProbe(ctx, prober)
+		}
+		prober.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) awaitHealth(ctx context.Context, prober *client.Client) error {
+	if c.Founded {
+		return untilHealthy(ctx, prober)
+	}
+	ctx, cancel := context.WithTimeout(ctx, usedHealthTimeout)
+	defer cancel()
+	_ = untilHealthy(ctx, prober) // The write that follows decides.
+	return nil
+}
+
+func untilHealthy(ctx context.Context, prober *client.Client) error {
+	var why error
+	if poll(ctx, func() bool {
+		status, err := prober.Status(ctx)
+		if err == nil {
+			why = fmt.Errorf("not healthy: %+v", status.Problems)
+		} else if why == nil || ctx.Err() == nil {
+			why = err
+		}
+		return status.Healthy
+	}) {
+		return nil
+	}
+	return why
+}
+
+func writeProbe(ctx context.Context, prober *client.Client) error {
+	file := prober.File(client.DefaultBucket, probeKey)
+	_, err := file.Put(ctx, strings.NewReader("ready"), client.WithExpiry(client.AfterCreation(probeTTL)))
+	if errors.Is(err, client.ErrNoSpace) {
+		return nil // A full cluster must come up, or nobody could delete from it.
+	} else if err != nil {
+		return err
+	}
+	return file.Delete(ctx)
+}

@@ -1,0 +1,94 @@
+// Package launch runs a whole cluster on one machine, one process a node.
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/config"
+)
+
+// Cluster is a running local cluster. Its nodes outlive this process unless Stop is called.
+type Cluster struct {
+	// Description is the content of the cluster.json at Path.
+	Description client.Cluster
+	Path        string
+	// Founded says that the cluster is new, and so has the shape that was asked for.
+	Founded bool
+
+	claim     io.Closer
+	processes []*process
+}
+
+// Up starts the cluster in options.Dir, founding it if there is none, and
+// returns once it takes writes. If it fails, no node is left running.
+func Up(ctx context.Context, options Options) (*Cluster, error) {
+	dir, err := filepath.Abs(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	claim, err := Claim(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{Path: filepath.Join(dir, ClusterFile), claim: claim}
+	if err := cluster.start(ctx, dir, options); err != nil {
+		return nil, errors.Join(err, cluster.Stop(ctx))
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) start(ctx context.Context, dir string, options Options) error {
+	roster, err := config.LoadRoster(dir)
+	if c.Founded = errors.Is(err, fs.ErrNotExist); c.Founded {
+		roster, err = found(options)
+	}
+	if err != nil {
+		return err
+	}
+	for _, member := range roster.Members {
+		c.processes = append(c.processes, newProcess(options.Program, dir, member))
+	}
+	// Ports are checked before they are saved, so that the next try may choose others.
+	for _, p := range c.processes {
+		if err := p.checkPorts(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := roster.Save(dir); err != nil {
+		return err
+	}
+	c.Description = Describe(roster)
+	for index, p := range c.processes {
+		node := &c.Description.Nodes[index]
+		node.Dir, node.Argv = p.dir, p.argv
+		if node.PID, err = p.start(); err != nil {
+			return err
+		}
+	}
+	if err := c.awaitReady(ctx); err != nil {
+		return err
+	}
+	return config.WriteJSON(c.Path, c.Description)
+}
+
+func found(options Options) (*config.Roster, error) {
+	plan, err := options.plan()
+	if err != nil {
+		return nil, err
+	}
+	roster, err := config.NewRoster(plan)
+	if err != nil {
+		return nil, fmt.Errorf("found a cluster: %w", err)
+	}
+	return roster, nil
+}
