@@ -44,3 +44,9 @@ type Info struct {
 type Space struct {
 	TotalBytes, FreeBytes int64
 }
+
+// EarlyWriter is a File that can start writing a range to the device without
+// waiting, which shortens the next Sync. It promises nothing about a crash.
+type EarlyWriter interface {
+	StartWriting(offset, length int64)
+}

@@ -10,8 +10,8 @@ import (
 // MaxMessageBytes bounds one request or response.
 const MaxMessageBytes = 64 << 20
 
-// ErrNotSent means that a request never left this process. After any other
-// error the peer may or may not have acted on it.
+// ErrNotSent means that no handler has seen a request, and none will. After any
+// other error the peer may or may not have acted on it.
 var ErrNotSent = errors.New("peer is unreachable")
 
 // RemoteError is an error that the peer's handler returned.
@@ -28,13 +28,19 @@ type Message interface {
 	UnmarshalVTUnsafe(buffer []byte) error
 }
 
+// Recycler is a response that wants to know when it has been encoded, so that
+// its memory can be used again. It may never be told.
+type Recycler interface{ Recycle() }
+
 // Lane says how a call travels.
 type Lane int
 
 const (
-	// Express calls to one peer share a stream, and leave in batches.
+	// Express calls to one peer share a stream, and leave in batches. A
+	// handler's context ends with the stream, not with its caller's patience.
 	Express Lane = iota
 	// Bulk calls use other connections, so that megabytes delay no small call.
+	// A handler's context ends when its caller's does.
 	Bulk
 )
 
@@ -50,7 +56,7 @@ type Network interface {
 	// Call waits for the peer's response, or for ctx to end.
 	Call(ctx context.Context, address string, route Route, request, response Message) error
 	// Send queues a message that has no response, and never blocks. Messages
-	// may be lost; those that arrive are usually in order.
+	// may be lost; those that arrive are usually in order. It always goes Express.
 	Send(address string, route Route, message Message) error
 }
 

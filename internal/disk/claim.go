@@ -1,0 +1,86 @@
+package disk
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+)
+
+// FormatVersion numbers the layout of everything that Quarry keeps on a disk.
+const FormatVersion = 1
+
+const (
+	formatName     = "FORMAT"
+	draftName      = formatName + ".new"
+	maxFormatBytes = 64 << 10
+)
+
+// The reasons for which Claim refuses a directory.
+var (
+	ErrNewerFormat = errors.New("the directory was written by a newer Quarry")
+	ErrForeign     = errors.New("the directory belongs to another node")
+)
+
+type format struct {
+	Version int    `json:"version"`
+	Kind    string `json:"kind"`
+	Cluster string `json:"cluster"`
+	Node    string `json:"node"`
+}
+
+func (f format) String() string {
+	return fmt.Sprintf("%s %q of cluster %q", f.Kind, f.Node, f.Cluster)
+}
+
+// Claim marks a new directory as one node's, or checks that a used one is.
+func Claim(dir Dir, kind, clusterID, nodeName string) error {
+	wanted := format{Version: FormatVersion, Kind: kind, Cluster: clusterID, Node: nodeName}
+	found, err := readFormat(dir)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		if err := writeFormat(dir, wanted); err != nil {
+			return fmt.Errorf("write %s: %w", formatName, err)
+		}
+	case err != nil:
+		return fmt.Errorf("read %s: %w", formatName, err)
+	case found.Version > FormatVersion:
+		return fmt.Errorf("%w: it has format %d and this program knows %d; run the newer program",
+			ErrNewerFormat, found.Version, FormatVersion)
+	case found != wanted:
+		return fmt.Errorf("%w: it holds %v, and this is %v; give this node its own directory or an empty one",
+			ErrForeign, found, wanted)
+	}
+	// Even a file that was found may be one whose writer died before this step.
+	return dir.Sync()
+}
+
+func readFormat(dir Dir) (found format, err error) {
+	file, err := dir.Open(formatName)
+	if err != nil {
+		return found, err
+	}
+	err = json.NewDecoder(io.NewSectionReader(file, 0, maxFormatBytes)).Decode(&found)
+	return found, errors.Join(err, file.Close())
+}
+
+// writeFormat goes by way of a draft, so that a crash leaves the whole file or none.
+func writeFormat(dir Dir, wanted format) error {
+	text, err := json.Marshal(wanted)
+	if err != nil {
+		return err
+	}
+	if err := dir.Remove(draftName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := dir.Create(draftName)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(append(text, '\n'), 0)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return dir.Rename(draftName, formatName)
+}

@@ -1,0 +1,114 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Open returns the operating system's directory at path, which it first
+// creates, durably and with its parents, if need be.
+func Open(path string) (Dir, error) {
+	if err := makeDirectory(filepath.Clean(path)); err != nil {
+		return nil, err
+	}
+	return systemDir(path), nil
+}
+
+func makeDirectory(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && !info.IsDir() {
+		return &fs.PathError{Op: "open", Path: path, Err: syscall.ENOTDIR}
+	}
+	parent := filepath.Dir(path)
+	if !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := makeDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return systemDir(parent).Sync()
+}
+
+type systemDir string
+
+func (d systemDir) path(name string) string { return filepath.Join(string(d), name) }
+
+func (d systemDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_EXCL) }
+func (d systemDir) Open(name string) (File, error)   { return d.open(name, 0) }
+func (d systemDir) Remove(name string) error         { return os.Remove(d.path(name)) }
+func (d systemDir) Rename(from, to string) error     { return os.Rename(d.path(from), d.path(to)) }
+
+func (d systemDir) open(name string, flags int) (File, error) {
+	file, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return systemFile{file}, nil
+}
+
+func (d systemDir) List() ([]string, error) {
+	entries, err := os.ReadDir(string(d))
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, 0, len(entries))
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, nil
+}
+
+func (d systemDir) Stat(name string) (Info, error) {
+	const blockBytes = 512 // The unit of st_blocks, whatever the file system's own.
+	info, err := os.Stat(d.path(name))
+	if err != nil {
+		return Info{}, err
+	}
+	allocated := info.Size()
+	if status, ok := info.Sys().(*syscall.Stat_t); ok {
+		allocated = status.Blocks * blockBytes
+	}
+	return Info{SizeBytes: info.Size(), AllocatedBytes: allocated, ModifiedUnix: info.ModTime().Unix()}, nil
+}
+
+func (d systemDir) Sync() error {
+	directory, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (d systemDir) Space() (Space, error) {
+	var status syscall.Statfs_t
+	if err := syscall.Statfs(string(d), &status); err != nil {
+		return Space{}, &fs.PathError{Op: "statfs", Path: string(d), Err: err}
+	}
+	blockBytes := uint64(status.Bsize)
+	return Space{TotalBytes: int64(status.Blocks * blockBytes), FreeBytes: int64(status.Bavail * blockBytes)}, nil
+}
+
+type systemFile struct{ *os.File }
+
+// writeZeros stands in for Punch where the file system has no holes.
+func (f systemFile) writeZeros(offset, length int64) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	zeros := make([]byte, min(length, 1<<20))
+	for end := min(offset+length, info.Size()); offset < end; offset += int64(len(zeros)) {
+		if _, err := f.WriteAt(zeros[:min(int64(len(zeros)), end-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+var errClientClosed = fmt.Errorf("%w: the client is closed", ErrNotSent)
+
+// Client is the Network of a real process.
+type Client struct {
+	options []grpc.DialOption
+	buffers BufferPool
+
+	mutex   sync.RWMutex
+	peers   map[string]*peer // It is nil once the client is closed.
+	sweeper *time.Timer
+}
+
+// NewClient returns a client that connects to each peer when first asked to.
+func NewClient(config *tls.Config) *Client {
+	c := &Client{peers: map[string]*peer{}}
+	c.options = dialOptions(config, &c.buffers)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sweeper = time.AfterFunc(idleTimeout, c.closeIdlePeers)
+	return c
+}
+
+// Call implements Network.
+func (c *Client) Call(ctx context.Context, address string, route Route, request, response Message) error {
+	if err := ctx.Err(); err != nil {
+		return notSent(err)
+	}
+	record, err := newOutgoing(kindCall, route.Name, request)
+	if err != nil {
+		return err
+	}
+	p, err := c.use(address)
+	if err != nil {
+		return err
+	}
+	defer p.users.Add(-1)
+	if route.Lane == Bulk {
+		return p.callBulk(ctx, record, response)
+	}
+	s, err := p.expressSession()
+	if err != nil {
+		return err
+	}
+	return s.call(ctx, record, response)
+}
+
+// Send implements Network.
+func (c *Client) Send(address string, route Route, message Message) error {
+	record, err := newOutgoing(kindMessage, route.Name, message)
+	if err != nil {
+		return err
+	}
+	p, err := c.use(address)
+	if err != nil {
+		return err
+	}
+	defer p.users.Add(-1)
+	s, err := p.expressSession()
+	if err != nil {
+		return err
+	}
+	_, err = s.outbox.offer(record)
+	return err
+}
+
+// Close breaks all connections. Calls in progress fail, and so do later ones.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	peers := c.peers
+	c.peers = nil
+	c.sweeper.Stop()
+	c.mutex.Unlock()
+	for _, p := range peers {
+		p.close()
+	}
+}
+
+// use returns a peer that counts the caller among its users.
+func (c *Client) use(address string) (*peer, error) {
+	c.mutex.RLock()
+	p := c.peers[address]
+	if p != nil {
+		defer c.mutex.RUnlock()
+	} else {
+		c.mutex.RUnlock()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.peers == nil {
+			return nil, errClientClosed
+		}
+		if p = c.peers[address]; p == nil {
+			p = &peer{address: address, options: c.options, buffers: &c.buffers}
+			c.peers[address] = p
+		}
+	}
+	p.users.Add(1)
+	p.used.Store(true)
+	return p, nil
+}
+
+// closeIdlePeers drops the peers that nobody has used since it last ran.
+func (c *Client) closeIdlePeers() {
+	var idle []*peer
+	c.mutex.Lock()
+	for address, p := range c.peers {
+		if p.users.Load() == 0 && !p.used.Swap(false) {
+			idle = append(idle, p)
+			delete(c.peers, address)
+		}
+	}
+	if c.peers != nil {
+		c.sweeper.Reset(idleTimeout)
+	}
+	c.mutex.Unlock()
+	for _, p := range idle {
+		p.close()
+	}
+}

@@ -1,0 +1,67 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+)
+
+// These bound one peer's calls in progress, long polls among them. Further
+// calls are turned away: making them wait would hold up the messages behind them.
+const (
+	maxExpressCalls = 16 << 10
+	maxExpressBytes = 256 << 20
+)
+
+// caller is the server's end of one Express stream.
+type caller struct {
+	server       *server
+	ctx          context.Context
+	outbox       *outbox
+	calls, bytes atomic.Int64
+}
+
+func (s *server) serveExpress(_ any, stream grpc.ServerStream) error {
+	ctx, cancel := context.WithCancel(stream.Context())
+	c := &caller{server: s, ctx: ctx, outbox: newOutbox(&s.buffers)}
+	context.AfterFunc(ctx, func() { c.outbox.close() })
+	var sender sync.WaitGroup
+	sender.Go(func() { c.outbox.sendAll(stream) })
+	defer sender.Wait()
+	defer cancel()
+	return receiveRecords(stream, c.take)
+}
+
+func (c *caller) take(record incoming) error {
+	switch {
+	case record.kind == kindMessage:
+		_, _ = c.server.handle(c.ctx, record) // Nobody waits to hear of a failure.
+	case record.kind != kindCall:
+		return errMalformed
+	case c.calls.Load() >= maxExpressCalls || c.bytes.Load() >= maxExpressBytes:
+		c.outbox.put(outgoing{kind: kindBusy, id: record.id})
+	default:
+		c.calls.Add(1)
+		c.bytes.Add(int64(len(record.body)))
+		c.server.workers.start(expressCall{caller: c, record: record})
+	}
+	return nil
+}
+
+type expressCall struct {
+	caller *caller
+	record incoming
+}
+
+func (e expressCall) serve() {
+	c := e.caller
+	reply := c.server.answer(c.ctx, e.record)
+	if c.ctx.Err() == nil { // Else the caller should see a broken connection, not the handler's report of it.
+		c.outbox.put(reply)
+	}
+	reply.recycle()
+	c.calls.Add(-1)
+	c.bytes.Add(-int64(len(e.record.body)))
+}

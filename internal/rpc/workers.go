@@ -1,0 +1,63 @@
+package rpc
+
+import "sync"
+
+const maxIdleWorkers = 2048
+
+// workers runs calls on goroutines that it reuses, the last used first: a new
+// goroutine would have to grow its stack again for every call.
+type workers struct {
+	running sync.WaitGroup
+
+	mutex   sync.Mutex
+	idle    []chan expressCall
+	stopped bool
+}
+
+func (w *workers) start(call expressCall) {
+	w.mutex.Lock()
+	last := len(w.idle) - 1
+	if last < 0 {
+		w.mutex.Unlock()
+		w.spawn(call)
+		return
+	}
+	next := w.idle[last]
+	w.idle = w.idle[:last]
+	w.mutex.Unlock()
+	next <- call
+}
+
+func (w *workers) spawn(first expressCall) {
+	next := make(chan expressCall, 1)
+	next <- first
+	w.running.Go(func() {
+		for call := range next {
+			call.serve()
+			w.rest(next)
+		}
+	})
+}
+
+// rest offers a worker for another call, or ends it.
+func (w *workers) rest(next chan expressCall) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.stopped || len(w.idle) == maxIdleWorkers {
+		close(next)
+		return
+	}
+	w.idle = append(w.idle, next)
+}
+
+// stop waits for the calls in progress. No more may start.
+func (w *workers) stop() {
+	w.mutex.Lock()
+	w.stopped = true
+	for _, next := range w.idle {
+		close(next)
+	}
+	w.idle = nil
+	w.mutex.Unlock()
+	w.running.Wait()
+}

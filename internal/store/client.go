@@ -1,0 +1,92 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"fernhill.example/quarry/internal/rpc"
+)
+
+// Client talks to stores. It tries each request once.
+type Client struct{ Network rpc.Network }
+
+// Append adds whole frames at the exact end of a copy. A store that has
+// restarted since the copy was created answers ErrClosed.
+func (c Client) Append(ctx context.Context, address string, request *AppendRequest) error {
+	return c.call(ctx, address, routeForSize(appendRoute, int64(len(request.Frames))), request, &Ack{})
+}
+
+// Read returns the requested ranges one after another. The caller verifies them.
+func (c Client) Read(ctx context.Context, address string, request *ReadRequest) ([]byte, error) {
+	total, err := request.totalBytes()
+	if err != nil {
+		return nil, err
+	}
+	var response ReadResponse
+	if err := c.call(ctx, address, routeForSize(readRoute, total), request, &response); err != nil {
+		return nil, err
+	}
+	if int64(len(response.Frames)) != total {
+		return nil, fmt.Errorf("store %s sent %d bytes for %d: %w", address, len(response.Frames), total, ErrDamaged)
+	}
+	return response.Frames, nil
+}
+
+// Seal ends a copy's appends and makes it durable in the given shape.
+func (c Client) Seal(ctx context.Context, address string, request *ShapeRequest) error {
+	return c.call(ctx, address, sealRoute, request, &Ack{})
+}
+
+// Verify has the store check every frame of a copy.
+func (c Client) Verify(ctx context.Context, address string, request *ShapeRequest) error {
+	return c.call(ctx, address, verifyRoute, request, &Ack{})
+}
+
+// Fetch has the store make a durable, verified copy out of other stores'.
+// ErrMissing and ErrDamaged mean that every source answered, and none had some frame.
+func (c Client) Fetch(ctx context.Context, address string, request *FetchRequest) error {
+	return c.call(ctx, address, fetchRoute, request, &Ack{})
+}
+
+// Delete durably removes up to MaxCopies copies, whether or not they are there.
+func (c Client) Delete(ctx context.Context, address string, ids []*CopyID) error {
+	return c.call(ctx, address, deleteRoute, &CopyList{Ids: ids}, &Ack{})
+}
+
+// Stat describes up to MaxCopies copies, in the order asked.
+func (c Client) Stat(ctx context.Context, address string, ids []*CopyID) ([]*CopyInfo, error) {
+	var response CopyInfoList
+	if err := c.call(ctx, address, statRoute, &CopyList{Ids: ids}, &response); err != nil {
+		return nil, err
+	}
+	if len(response.Copies) != len(ids) {
+		return nil, fmt.Errorf("store %s described %d copies for %d", address, len(response.Copies), len(ids))
+	}
+	return response.Copies, nil
+}
+
+// List returns a page of a store's copies. The limit is at most MaxCopies,
+// which zero also stands for; a shorter page is the last.
+func (c Client) List(ctx context.Context, address string, request *ListRequest) ([]*CopyInfo, error) {
+	var response CopyInfoList
+	if err := c.call(ctx, address, listRoute, request, &response); err != nil {
+		return nil, err
+	}
+	return response.Copies, nil
+}
+
+type refusable interface {
+	rpc.Message
+	GetRefusal() Refusal
+}
+
+func (c Client) call(ctx context.Context, address string, route rpc.Route, request rpc.Message, response refusable) error {
+	err := c.Network.Call(ctx, address, route, request, response)
+	if err == nil {
+		err = response.GetRefusal().asError()
+	}
+	if err != nil {
+		return fmt.Errorf("%s at %s: %w", route.Name, address, err)
+	}
+	return nil
+}
