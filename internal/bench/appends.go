@@ -1,0 +1,111 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernhill.example/quarry/internal/bench/ledger"
+)
+
+// Appends is the main job, a live archive: skewed appends to many logs at one
+// offered rate, with tails and scans alongside. The rate is settled if the
+// report's conditions are met.
+type Appends struct {
+	Rate     float64 // appends a second
+	Duration time.Duration
+	Files    int     // being written at once
+	Skew     float64 // the exponent of Zipf's law
+	Size     ledger.Size
+	// ReadShare is the number of reads for each append.
+	ReadShare float64
+	// Rotation is how long a file is written. A disk must hold the traffic of
+	// half that time plus Settle.
+	Rotation time.Duration
+	// Settle is SettleTime, or zero for a quick run that does not wait for
+	// repacking, and so can neither count its CPU nor be settled.
+	Settle time.Duration
+}
+
+func (a Appends) run(ctx context.Context, s *session) error {
+	s.report.Title = fmt.Sprintf("%.0f appends a second of %s for %v, to %d files by Zipf %g",
+		a.Rate, describe(a.Size), a.Duration, a.Files, a.Skew)
+	files := newArchive(s, a)
+	keeper := &archivist{archive: files, settle: a.Settle}
+	stopMonitor := s.monitor(ctx)
+	defer stopMonitor()
+	appends, reads := newMeter(s.observe), newMeter(s.observe)
+
+	group, running := errgroup.WithContext(ctx)
+	drained := make(chan struct{})
+	group.Go(func() error { return keeper.tend(running, drained) })
+	group.Go(func() error {
+		reads.offer(running, a.Rate*a.ReadShare, a.Duration, files.read)
+		return nil
+	})
+	group.Go(func() error {
+		defer close(drained)
+		stopNarrating := s.narrate(running, appends)
+		appends.offer(running, a.Rate, a.Duration, func() (time.Time, error) { return files.append(running) })
+		stopNarrating()
+		if a.Settle == 0 {
+			return nil
+		}
+		// The repacking that the load has left behind is part of its cost.
+		emptied, err := s.awaitBacklog(running, a.Settle)
+		if err == nil && !emptied {
+			s.report.note("the backlog was not seen empty within %v of the load's end: the CPU figures may lack some repacking", a.Settle)
+		}
+		return err
+	})
+	err := group.Wait()
+	used := stopMonitor()
+	if err == nil {
+		s.Progress("verifying and deleting the remaining files")
+		err = keeper.finish(ctx)
+	}
+	a.publish(s.report, appends, reads.total(), used)
+	keeper.publish(s.report)
+	return err
+}
+
+func (a Appends) publish(r *Report, appends *meter, reads Interval, used *usage) {
+	total := appends.publish(r, "append")
+	r.figure("read_requests", float64(reads.Requests))
+	r.figure("read_failures", float64(reads.Failed))
+	r.figure("read_first_byte_p50_ms", reads.P50)
+	r.figure("read_first_byte_p99_ms", reads.P99)
+	r.publishMemoryTrend(used.samples, a.Duration)
+	used.publish(r, "append", total.Requests-total.Failed)
+	r.figure("bytes_repacked_per_byte_written", used.amplification())
+	r.figure("appends_per_second", float64(total.Requests-total.Failed)/a.Duration.Seconds())
+	r.requireResponsive(total, reads)
+	r.requireSteadyBacklog(used.samples, a.Duration)
+}
+
+// narrate tells of every ten seconds of load, a second after they end so that
+// the answers are in, until the function that it returns is called.
+func (s *session) narrate(ctx context.Context, m *meter) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for from := 0; sleep(ctx, time.Until(m.start.Add(time.Duration(from+11)*time.Second))) == nil; from += 10 {
+			last := m.interval(from, 10)
+			s.Progress("%4d s: %d requests a second, p50 %.1f ms, p99 %.1f ms, %d failed", from+10, last.Requests/10, last.P50, last.P99, last.Failed)
+		}
+	}()
+	return func() {
+		cancel()
+		<-done
+	}
+}
+
+func describe(size ledger.Size) string {
+	if size == ledger.Mixed {
+		return "200 B to 8 KiB"
+	}
+	return fmt.Sprintf("%d B", size)
+}

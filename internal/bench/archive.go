@@ -1,0 +1,128 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/bench/ledger"
+)
+
+// archive is the set of logs that producers write. Each producer has a rank in
+// Zipf's law, and starts a new file at intervals.
+type archive struct {
+	session    *session
+	size       ledger.Size
+	rotation   time.Duration
+	cumulative []float64 // the producers' weights, summed by rank
+	producers  []producer
+	created    atomic.Int64
+}
+
+type producer struct {
+	mutex    sync.Mutex
+	current  *archivedLog // nil until its next append
+	rotateAt time.Time
+}
+
+// archivedLog is a log with what is needed to tell when it is at rest.
+type archivedLog struct {
+	*logFile
+	users     atomic.Int64
+	lastWrite atomic.Int64 // when an append last began or ended, in Unix nanoseconds
+	inspected atomic.Int64 // the lastWrite whose outcome was inspected
+}
+
+func newArchive(s *session, settings Appends) *archive {
+	a := &archive{
+		session: s, size: settings.Size, rotation: settings.Rotation,
+		cumulative: make([]float64, settings.Files), producers: make([]producer, settings.Files),
+	}
+	sum, now := 0.0, time.Now()
+	for rank := range a.producers {
+		sum += math.Pow(float64(rank+1), -settings.Skew)
+		a.cumulative[rank] = sum
+		// Rotations are spread evenly, with the busiest producers' the last to come.
+		a.producers[rank].rotateAt = now.Add(a.rotation - a.rotation/time.Duration(settings.Files)*time.Duration(rank))
+	}
+	return a
+}
+
+func (a *archive) skewed() *producer {
+	rank, _ := slices.BinarySearch(a.cumulative, rand.Float64()*a.cumulative[len(a.cumulative)-1])
+	return &a.producers[rank]
+}
+
+func (a *archive) uniform() *producer { return &a.producers[rand.IntN(len(a.producers))] }
+
+func (a *archive) append(ctx context.Context) (time.Time, error) {
+	p := a.skewed()
+	p.mutex.Lock()
+	if p.current == nil {
+		p.current = &archivedLog{logFile: a.session.newLog(int(a.created.Add(1)), a.size)}
+	}
+	log := p.current
+	log.users.Add(1)
+	p.mutex.Unlock()
+	defer log.users.Add(-1)
+
+	log.lastWrite.Store(time.Now().UnixNano())
+	answered, err := log.append(ctx)
+	log.lastWrite.Store(time.Now().UnixNano())
+	return answered, err
+}
+
+// read tails a file as likely as it is written, or one time in scanOdds scans any
+// file. It makes no request if it finds only empty ones.
+func (a *archive) read() (time.Time, error) {
+	const scanOdds, draws = 10, 16
+	choose, expect := a.skewed, (*ledger.Ledger).Tail
+	if rand.IntN(scanOdds) == 0 {
+		choose, expect = a.uniform, (*ledger.Ledger).Scan
+	}
+	for range draws {
+		if log := choose().borrow(); log != nil {
+			defer log.users.Add(-1)
+			return log.read(expect(log.Ledger))
+		}
+	}
+	return time.Time{}, nil
+}
+
+// borrow returns the current file with one more user, if it has any content.
+func (p *producer) borrow() *archivedLog {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.current == nil {
+		return nil
+	}
+	if _, size := p.current.Length(); size == 0 {
+		return nil
+	}
+	p.current.users.Add(1)
+	return p.current
+}
+
+// rotate closes the files whose time has come by now. It returns them and the
+// files that stay open.
+func (a *archive) rotate(now time.Time) (closed, open []*archivedLog) {
+	for i := range a.producers {
+		p := &a.producers[i]
+		p.mutex.Lock()
+		log, due := p.current, !now.Before(p.rotateAt)
+		if due {
+			p.current, p.rotateAt = nil, p.rotateAt.Add(a.rotation)
+		}
+		p.mutex.Unlock()
+		if log != nil && due {
+			closed = append(closed, log)
+		} else if log != nil {
+			open = append(open, log)
+		}
+	}
+	return closed, open
+}

@@ -1,0 +1,57 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"fernhill.example/quarry/internal/bench/ledger"
+)
+
+const maxExamples = 5
+
+// incidents counts errors and keeps the first few.
+type incidents struct {
+	mutex    sync.Mutex
+	count    int
+	examples []error
+}
+
+func (i *incidents) add(err error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.count++; len(i.examples) < maxExamples {
+		i.examples = append(i.examples, err)
+	}
+}
+
+// observe files an error, if any, that does not end the scenario.
+func (s *session) observe(err error) {
+	switch {
+	case err == nil:
+	case errors.Is(err, ledger.ErrWrong):
+		s.wrong.add(err)
+	default:
+		s.failed.add(err)
+	}
+}
+
+// conclude adds the condition that all scenarios share, given how this one ended.
+func (s *session) conclude(outcome error) {
+	if errors.Is(outcome, ledger.ErrWrong) {
+		s.wrong.add(outcome)
+	}
+	for _, err := range s.failed.examples {
+		s.report.note("failed: %v", err)
+	}
+	for _, err := range s.wrong.examples {
+		s.report.note("%v", err)
+	}
+	s.report.WrongAnswers = s.wrong.count
+	switch {
+	case outcome == nil:
+		s.report.require("every answer is right", s.wrong.count == 0, "%d wrong", s.wrong.count)
+	case !errors.Is(outcome, context.Canceled):
+		s.report.require("every answer is right", false, "%d wrong, and the run did not finish", s.wrong.count)
+	}
+}

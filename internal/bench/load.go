@@ -1,0 +1,87 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// maxInFlight bounds an open loop's goroutines and connections. Beyond it
+	// requests wait in the schedule, and their latency runs.
+	maxInFlight = 8192
+	// maxQueueing is how long a request waits so before it fails unsent.
+	maxQueueing = 10 * time.Second
+	// tolerableLateness is a tenth of the bound on append latency.
+	tolerableLateness = appendP99Bound / 10
+)
+
+var errUnsent = errors.New("not sent: the requests before it were still unanswered ten seconds after it was due")
+
+// operation makes a request, and returns when it was answered if it was.
+type operation func() (answered time.Time, err error)
+
+// offer runs an open loop: requests fall due at random, at the given mean rate a
+// second, whatever became of those before. Latency counts from the due time.
+func (m *meter) offer(ctx context.Context, rate float64, duration time.Duration, request operation) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	inFlight := make(chan struct{}, maxInFlight)
+	// Until heldUntil the cluster kept the driver waiting; later delay is the driver's own.
+	var heldUntil time.Time
+	for elapsed := 0.0; rate > 0 && ctx.Err() == nil; {
+		if elapsed += rand.ExpFloat64() / rate; elapsed >= duration.Seconds() {
+			return
+		}
+		due := m.start.Add(time.Duration(elapsed * float64(time.Second)))
+		wait := time.Until(due)
+		if wait > 0 && sleep(ctx, wait) != nil {
+			return
+		}
+		if -wait > maxQueueing {
+			m.record(due, time.Time{}, 0, errUnsent)
+			continue
+		}
+		select {
+		case inFlight <- struct{}{}:
+		default:
+			inFlight <- struct{}{}
+			heldUntil = time.Now()
+		}
+		ready := due
+		if heldUntil.After(due) {
+			ready = heldUntil
+		}
+		running.Go(func() {
+			lateness := time.Since(ready)
+			answered, err := request()
+			<-inFlight
+			m.record(due, answered, lateness, err)
+		})
+	}
+}
+
+// saturate runs a closed loop: each worker makes its next request as soon as its
+// last one is answered.
+func (m *meter) saturate(ctx context.Context, workers int, duration time.Duration, request operation) {
+	var running sync.WaitGroup
+	for range workers {
+		running.Go(func() {
+			for sent := time.Now(); sent.Sub(m.start) < duration && ctx.Err() == nil; sent = time.Now() {
+				answered, err := request()
+				m.record(sent, answered, 0, err)
+			}
+		})
+	}
+	running.Wait()
+}
+
+// processCPU returns the user and system time that this process has used.
+func processCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,132 @@
+package bench
+
+import (
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// histogram holds durations of up to two minutes, to within one percent.
+type histogram struct{ micros *hdrhistogram.Histogram }
+
+const longestLatency = 2 * time.Minute
+
+func newHistogram() histogram {
+	return histogram{hdrhistogram.New(1, longestLatency.Microseconds(), 2)}
+}
+
+func (h histogram) add(d time.Duration) {
+	_ = h.micros.RecordValue(min(max(d, 0), longestLatency).Microseconds()) // it is in range
+}
+
+// percentile returns milliseconds.
+func (h histogram) percentile(percent float64) float64 {
+	return float64(h.micros.ValueAtPercentile(percent)) / 1e3
+}
+
+// meter keeps the outcomes of one kind of request by the second in which each
+// was due, so that a fault shows where it struck and not where it cleared.
+type meter struct {
+	start   time.Time
+	observe func(error)
+
+	mutex    sync.Mutex
+	seconds  []*tally
+	lateness histogram // of the driver itself
+}
+
+type tally struct {
+	requests, failed int64
+	latency          histogram
+}
+
+// Interval sums up the requests that were due in a stretch of a run.
+type Interval struct {
+	Second   int     `json:"second"` // since the report's start
+	Requests int64   `json:"requests"`
+	Failed   int64   `json:"failed"`
+	P50      float64 `json:"p50_ms"`
+	P99      float64 `json:"p99_ms"`
+	P999     float64 `json:"p999_ms"`
+	Max      float64 `json:"max_ms"`
+}
+
+func newMeter(observe func(error)) *meter {
+	return &meter{start: time.Now(), observe: observe, lateness: newHistogram()}
+}
+
+// record notes a request. One that succeeded on a retry has both a latency and an
+// error; one that has neither was not made.
+func (m *meter) record(due, answered time.Time, lateness time.Duration, err error) {
+	if answered.IsZero() && err == nil {
+		return
+	}
+	m.observe(err)
+	second := int(due.Sub(m.start) / time.Second)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for len(m.seconds) <= second {
+		m.seconds = append(m.seconds, &tally{latency: newHistogram()})
+	}
+	at := m.seconds[second]
+	at.requests++
+	if err != nil {
+		at.failed++
+	}
+	if !answered.IsZero() {
+		at.latency.add(answered.Sub(due))
+	}
+	m.lateness.add(lateness)
+}
+
+func (m *meter) interval(from, seconds int) Interval {
+	sum, latency := Interval{Second: from}, newHistogram()
+	for second := from; second < from+seconds; second++ {
+		m.mutex.Lock()
+		if second < len(m.seconds) {
+			at := m.seconds[second]
+			sum.Requests += at.requests
+			sum.Failed += at.failed
+			latency.micros.Merge(at.latency.micros)
+		}
+		m.mutex.Unlock()
+	}
+	sum.P50, sum.P99 = latency.percentile(50), latency.percentile(99)
+	sum.P999, sum.Max = latency.percentile(99.9), latency.percentile(100)
+	return sum
+}
+
+// total may be called once the requests have ended, as may publish.
+func (m *meter) total() Interval { return m.interval(0, len(m.seconds)) }
+
+// publish makes these requests the report's timeline, adds their latencies under
+// the given name, and returns their total.
+func (m *meter) publish(r *Report, name string) Interval {
+	r.Started = m.start
+	worst := 0.0
+	for second := range m.seconds {
+		r.Timeline = append(r.Timeline, m.interval(second, 1))
+		window := m.interval(second, 10)
+		if second%10 == 0 {
+			r.Overview = append(r.Overview, window)
+		}
+		if second == 0 || second+10 <= len(m.seconds) {
+			worst = max(worst, window.P99)
+		}
+	}
+	lateness := m.lateness.percentile(99)
+	if lateness > milliseconds(tolerableLateness) {
+		r.note("the driver itself was late, by %.1f ms at p99, which counts against the cluster: give the driver cores of its own", lateness)
+	}
+	total := m.total()
+	r.figure("driver_lateness_p99_ms", lateness)
+	r.figure(name+"_requests", float64(total.Requests))
+	r.figure(name+"_failures", float64(total.Failed))
+	r.figure(name+"_p50_ms", total.P50)
+	r.figure(name+"_p99_ms", total.P99)
+	r.figure(name+"_p999_ms", total.P999)
+	r.figure(name+"_max_ms", total.Max)
+	r.figure(name+"_worst_10s_p99_ms", worst)
+	return total
+}

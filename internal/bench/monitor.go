@@ -1,0 +1,122 @@
+package bench
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/client"
+)
+
+// Sample is the cluster's state at one moment of a run.
+type Sample struct {
+	Second         float64 `json:"second"`
+	BacklogFiles   int64   `json:"backlog_files"`
+	OverdueSeconds float64 `json:"overdue_seconds"`
+	MemoryBytes    int64   `json:"memory_bytes"`
+	StoredBytes    int64   `json:"stored_bytes"`
+	CPUSeconds     float64 `json:"cpu_seconds"` // of all nodes, since the run began
+}
+
+// usage is what the cluster did while a monitor watched.
+type usage struct {
+	samples     []Sample
+	cpuByRole   map[string]float64 // seconds
+	cpuByNode   map[string]float64 // each node's last reading
+	first, last client.Status
+	driverCPU   time.Duration
+}
+
+// monitor samples the cluster's status every second, until the function that it
+// returns is called. That may be called again, for the same result.
+func (s *session) monitor(ctx context.Context) (stop func() *usage) {
+	used := &usage{cpuByRole: map[string]float64{}, cpuByNode: map[string]float64{}}
+	start, driverBefore := time.Now(), processCPU()
+	sample := func() {
+		if now, err := s.status(); err == nil { // a fault leaves a gap
+			used.add(time.Since(start), now)
+		}
+	}
+	sample()
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for sleep(ctx, time.Second) == nil {
+			sample()
+		}
+		sample()
+		used.driverCPU = processCPU() - driverBefore
+	}()
+	return func() *usage {
+		cancel()
+		<-done
+		return used
+	}
+}
+
+func (u *usage) add(elapsed time.Duration, now client.Status) {
+	if len(u.samples) == 0 {
+		u.first = now
+	}
+	u.last = now
+	sample := Sample{
+		Second: elapsed.Seconds(), StoredBytes: now.StoredBytes,
+		BacklogFiles: now.Repack.BacklogFiles, OverdueSeconds: now.Repack.OverdueSeconds,
+	}
+	for _, node := range now.Nodes {
+		sample.MemoryBytes += node.MemoryBytes
+		if node.CPUSeconds == 0 { // it is down
+			continue
+		}
+		if before, known := u.cpuByNode[node.Name]; node.CPUSeconds < before { // it was restarted
+			u.cpuByRole[node.Role] += node.CPUSeconds
+		} else if known {
+			u.cpuByRole[node.Role] += node.CPUSeconds - before
+		}
+		u.cpuByNode[node.Name] = node.CPUSeconds
+	}
+	sample.CPUSeconds = u.cpuSeconds()
+	u.samples = append(u.samples, sample)
+}
+
+func (u *usage) cpuSeconds() (sum float64) {
+	for _, seconds := range u.cpuByRole {
+		sum += seconds
+	}
+	return sum
+}
+
+// swaps returns how many repacks were committed and refused.
+func (u *usage) swaps() (committed, refused int64) {
+	return u.last.Repack.Committed - u.first.Repack.Committed, u.last.Repack.Refused - u.first.Repack.Refused
+}
+
+func (u *usage) repackedBytes() int64 {
+	return u.last.Repack.BytesWritten - u.first.Repack.BytesWritten
+}
+
+// publish adds what it cost to do count units of work.
+func (u *usage) publish(r *Report, unit string, count int64) {
+	r.Samples = u.samples
+	var memory, stored int64
+	for _, sample := range u.samples {
+		memory, stored = max(memory, sample.MemoryBytes), max(stored, sample.StoredBytes)
+	}
+	r.figure("peak_memory_mb", megabytes(memory))
+	r.figure("peak_stored_mb", megabytes(stored))
+	committed, refused := u.swaps()
+	r.figure("swaps_committed", float64(committed))
+	r.figure("swaps_refused", float64(refused))
+	r.figure("driver_cpu_per_"+unit+"_us", microseconds(u.driverCPU)/float64(count))
+	for _, role := range slices.Sorted(maps.Keys(u.cpuByRole)) {
+		r.figure(role+"_cpu_per_"+unit+"_us", u.cpuByRole[role]*1e6/float64(count))
+	}
+	r.figure("server_cpu_per_"+unit+"_us", u.cpuSeconds()*1e6/float64(count))
+}
+
+// amplification returns the bytes repacked per byte written.
+func (u *usage) amplification() float64 {
+	return float64(u.repackedBytes()) / float64(u.last.WrittenBytes-u.first.WrittenBytes)
+}

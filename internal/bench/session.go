@@ -1,0 +1,141 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernhill.example/quarry/internal/bench/ledger"
+	"fernhill.example/quarry/internal/bench/wire"
+)
+
+const (
+	bucketPath = "/v1/files/default/"
+	// choreWorkers is how many requests verify or delete files at once.
+	choreWorkers = 64
+	// retryPatience outlasts a failover, and retryPause spares a cluster in one.
+	retryPatience = 30 * time.Second
+	retryPause    = 100 * time.Millisecond
+)
+
+// session is one run of a scenario: its connections, its files and its findings.
+type session struct {
+	Bench
+	folder  string
+	gateway *wire.Client
+	report  *Report
+	buffers sync.Pool // of *[]byte, for records on their way out
+
+	wrong, failed incidents
+
+	foundPaused, switchedRepacking bool
+}
+
+func (s *session) connect(ctx context.Context) error {
+	trust, err := s.Cluster.TLSConfig()
+	if err != nil {
+		return err
+	}
+	s.buffers.New = func() any { return new([]byte) }
+	s.gateway, err = wire.NewClient(ctx, s.Cluster.Gateways, trust)
+	return err
+}
+
+// path returns the path of one of this run's files.
+func (s *session) path(kind string, number int) string {
+	return fmt.Sprintf("%s%s%s-%d", bucketPath, s.folder, kind, number)
+}
+
+// do makes one attempt at a request. A scenario asks only for what must succeed,
+// so any refusal but "overloaded" is a wrong answer.
+func (s *session) do(request *wire.Request, consume func(io.Reader) error) (wire.Response, error) {
+	if request.Token == "" {
+		request.Token = s.Cluster.Token
+	}
+	response, err := s.gateway.Do(request, consume)
+	if refused(err) && response.Status != http.StatusTooManyRequests {
+		err = fmt.Errorf("%w: %w", ledger.ErrWrong, err)
+	} else if errors.Is(err, ledger.ErrWrong) {
+		err = fmt.Errorf("%s: %w", request, err)
+	}
+	return response, err
+}
+
+// insist repeats a request that is safe to repeat until it gets a real answer.
+func (s *session) insist(ctx context.Context, request *wire.Request, consume func(io.Reader) error) (wire.Response, error) {
+	for giveUp := time.Now().Add(retryPatience); ; {
+		response, err := s.do(request, consume)
+		if err == nil || errors.Is(err, ledger.ErrWrong) || time.Now().After(giveUp) || sleep(ctx, retryPause) != nil {
+			return response, err
+		}
+	}
+}
+
+// refused tells whether the cluster promised that a request changed nothing.
+func refused(err error) bool {
+	answer, ok := errors.AsType[*wire.StatusError](err)
+	return ok && answer.Status/100 == 4
+}
+
+func (s *session) remove(ctx context.Context, path string) error {
+	response, err := s.insist(ctx, &wire.Request{Method: http.MethodDelete, Path: path}, nil)
+	if response.Status == http.StatusNotFound { // it expired, or an earlier attempt took it
+		return nil
+	}
+	return err
+}
+
+// removeAll goes by the cluster's listing, so that no scenario has to remember
+// what it made, however it ended.
+func (s *session) removeAll(ctx context.Context) error {
+	for after := ""; ; {
+		var page struct {
+			Files []struct{ Key string }
+			Next  string
+		}
+		query := "?list&limit=1000&" + url.Values{"prefix": {s.folder}, "after": {after}}.Encode()
+		if _, err := s.insist(ctx, &wire.Request{Method: http.MethodGet, Path: bucketPath, Query: query}, decodeInto(&page)); err != nil {
+			return err
+		}
+		err := each(ctx, len(page.Files), choreWorkers, func(ctx context.Context, i int) error {
+			return s.remove(ctx, bucketPath+page.Files[i].Key)
+		})
+		if after = page.Next; err != nil || after == "" {
+			return err
+		}
+	}
+}
+
+func decodeInto(value any) func(io.Reader) error {
+	return func(body io.Reader) error { return json.NewDecoder(body).Decode(value) }
+}
+
+// each calls work for 0 to count-1, in order of their start, until one fails.
+func each(ctx context.Context, count, workers int, work func(ctx context.Context, i int) error) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for i := 0; i < count && running.Err() == nil; i++ {
+		group.Go(func() error { return work(running, i) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,55 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/bench/wire"
+)
+
+const (
+	pauseRepacking  = "/v1/repack/pause"
+	resumeRepacking = "/v1/repack/resume"
+	statusPatience  = 10 * time.Second
+)
+
+func (s *session) status() (now client.Status, err error) {
+	request := wire.Request{Method: http.MethodGet, Path: "/v1/status", Token: s.Cluster.AdminToken, Patience: statusPatience}
+	_, err = s.gateway.Do(&request, decodeInto(&now))
+	return now, err
+}
+
+// switchRepacking takes pauseRepacking or resumeRepacking.
+func (s *session) switchRepacking(path string) error {
+	s.switchedRepacking = true
+	_, err := s.insist(context.Background(), &wire.Request{Method: http.MethodPost, Path: path, Token: s.Cluster.AdminToken}, nil)
+	return err
+}
+
+func (s *session) restoreRepacking() error {
+	switch {
+	case !s.switchedRepacking:
+		return nil
+	case s.foundPaused:
+		return s.switchRepacking(pauseRepacking)
+	}
+	return s.switchRepacking(resumeRepacking)
+}
+
+// awaitBacklog waits until no file is queued for a repack, and tells whether
+// that came within the given time.
+func (s *session) awaitBacklog(ctx context.Context, patience time.Duration) (bool, error) {
+	s.Progress("waiting up to %v for the repack backlog to empty", patience)
+	for giveUp := time.Now().Add(patience); time.Now().Before(giveUp); {
+		if now, err := s.status(); err == nil && now.Repack.BacklogFiles == 0 {
+			return true, nil
+		}
+		if err := sleep(ctx, 250*time.Millisecond); err != nil {
+			return false, fmt.Errorf("wait for the repack backlog: %w", err)
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,140 @@
+// Package wire is the benchmark's HTTP/1.1 client. It does far less than
+// net/http (no goroutines of its own, no header maps, no hidden retries), so
+// that a driver costs a fraction of the server that it measures and every
+// failure is seen.
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// maxIdle is shorter than any server's keep-alive, so that a request never
+	// fails on a connection that was closed for being idle.
+	maxIdle = 20 * time.Second
+	// shunPeriod is how long a server is passed over after a broken connection.
+	shunPeriod = time.Second
+)
+
+// Client spreads requests over servers in turn. It opens a connection for each
+// request in flight, so its callers bound their number.
+type Client struct {
+	dial    func(*server) (*connection, error)
+	servers []*server
+	turn    atomic.Uint64
+}
+
+type server struct {
+	address string
+	dialer  interface {
+		DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	}
+	shunnedUntil atomic.Int64 // Unix nanoseconds
+
+	mutex sync.Mutex
+	idle  []*connection // a stack, which keeps few connections warm
+}
+
+// NewClient returns a client for the servers at the given http or https URLs.
+// When ctx ends, so do all its connections and the requests on them.
+func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("no gateway to send requests to")
+	}
+	client := &Client{dial: func(s *server) (*connection, error) { return dial(ctx, s) }}
+	for _, text := range urls {
+		parsed, err := url.Parse(text)
+		if err != nil {
+			return nil, fmt.Errorf("gateway address: %w", err)
+		}
+		plain := &net.Dialer{Timeout: dialTimeout}
+		next := &server{address: parsed.Host, dialer: plain}
+		if parsed.Port() == "" {
+			next.address = net.JoinHostPort(parsed.Hostname(), parsed.Scheme)
+		}
+		if parsed.Scheme == "https" {
+			next.dialer = &tls.Dialer{NetDialer: plain, Config: trust}
+		}
+		client.servers = append(client.servers, next)
+	}
+	return client, nil
+}
+
+// Do sends the request once. It hands the body of a success to consume, which
+// may be nil, and turns any other status into a *StatusError.
+func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, error) {
+	now := time.Now()
+	target := c.choose(now)
+	link := target.take(now)
+	if link == nil {
+		var err error
+		if link, err = c.dial(target); err != nil {
+			target.shun()
+			return Response{}, err
+		}
+	}
+	response, err := link.exchange(request, consume)
+	if link.reusable {
+		target.put(link)
+		return response, err
+	}
+	link.close()
+	if response.Status == 0 {
+		target.shun()
+	}
+	return response, err
+}
+
+func (c *Client) choose(now time.Time) (next *server) {
+	for range c.servers {
+		next = c.servers[c.turn.Add(1)%uint64(len(c.servers))]
+		if next.shunnedUntil.Load() < now.UnixNano() {
+			break
+		}
+	}
+	return next
+}
+
+func (s *server) take(now time.Time) *connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.idle) > 0 {
+		link := s.idle[len(s.idle)-1]
+		s.idle = s.idle[:len(s.idle)-1]
+		if now.Sub(link.idleSince) < maxIdle {
+			return link
+		}
+		link.close()
+	}
+	return nil
+}
+
+func (s *server) put(link *connection) {
+	link.idleSince = time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.idle = append(s.idle, link)
+}
+
+// shun also drops the idle connections: if the server died, each of them would
+// fail a request of its own, even after the server is back.
+func (s *server) shun() {
+	s.shunnedUntil.Store(time.Now().Add(shunPeriod).UnixNano())
+	s.mutex.Lock()
+	stale := s.idle
+	s.idle = nil
+	s.mutex.Unlock()
+	for _, link := range stale {
+		link.close()
+	}
+}

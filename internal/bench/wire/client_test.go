@@ -1,0 +1,79 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func echo(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	w.Header().Set("Quarry-Offset", r.Header.Get("Idempotency-Key"))
+	switch r.URL.Path {
+	case "/busy":
+		w.WriteHeader(http.StatusTooManyRequests)
+	case "/trailer":
+		w.Header().Set("Trailer", "Quarry-Follow-End")
+		defer w.Header().Set("Quarry-Follow-End", "deleted")
+	case "/short":
+		w.Header().Set("Content-Length", "1000")
+	}
+	_, _ = w.Write(body)
+}
+
+func fetch(client *Client, request Request) (response Response, body []byte, err error) {
+	request.IdempotencyKey = "42"
+	response, err = client.Do(&request, func(r io.Reader) (err error) {
+		body, err = io.ReadAll(r)
+		return err
+	})
+	return response, body, err
+}
+
+func TestEveryFramingSharesOneConnection(t *testing.T) {
+	var connections atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(echo))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connections.Add(1)
+		}
+	}
+	server.StartTLS()
+	defer server.Close()
+	client, err := NewClient(t.Context(), []string{server.URL}, server.Client().Transport.(*http.Transport).TLSClientConfig)
+	if err != nil {
+		t.Fatal(err)
+	}
+	large := bytes.Repeat([]byte("quarry"), 100_000)
+	for _, c := range []struct {
+		request Request
+		want    []byte
+	}{
+		{Request{Method: "POST", Path: "/counted", Body: large[:6]}, large[:6]},
+		{Request{Method: "POST", Path: "/chunked", Body: large}, large},
+		{Request{Method: "POST", Path: "/trailer", Body: large[:6]}, large[:6]},
+		{Request{Method: "HEAD", Path: "/short"}, nil},
+		{Request{Method: "PUT", Path: "/stream", Stream: &io.LimitedReader{R: bytes.NewReader(large), N: 500}}, large[:500]},
+	} {
+		response, body, err := fetch(client, c.request)
+		if err != nil || response.Offset != 42 || !bytes.Equal(body, c.want) {
+			t.Errorf("%s: %+v, %d bytes, %v", &c.request, response, len(body), err)
+		}
+	}
+	_, _, err = fetch(client, Request{Method: "POST", Path: "/busy", Body: []byte("later")})
+	if refusal, ok := errors.AsType[*StatusError](err); !ok || refusal.Status != 429 || !strings.Contains(err.Error(), "later") {
+		t.Errorf("a refusal gave %v", err)
+	}
+	if _, _, err = fetch(client, Request{Method: "POST", Path: "/short", Body: large[:6]}); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("a body that broke off gave %v", err)
+	}
+	if n := connections.Load(); n != 1 {
+		t.Errorf("used %d connections", n)
+	}
+}

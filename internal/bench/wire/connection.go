@@ -1,0 +1,113 @@
+package wire
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	defaultPatience = 30 * time.Second
+	// maxInlineBody is the largest body that is copied behind its head, so that
+	// both leave in one system call.
+	maxInlineBody   = 16 << 10
+	streamChunk     = 256 << 10
+	maxErrorMessage = 1 << 10
+)
+
+// connection carries one exchange at a time.
+type connection struct {
+	socket    patientSocket
+	host      string
+	in        *bufio.Reader
+	out       []byte
+	unwatch   func() bool
+	reusable  bool // the last exchange ended at a message boundary
+	idleSince time.Time
+}
+
+func dial(ctx context.Context, target *server) (*connection, error) {
+	socket, err := target.dialer.DialContext(ctx, "tcp", target.address)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{socket: patientSocket{conn: socket}, host: target.address}
+	c.in = bufio.NewReader(&c.socket)
+	c.unwatch = context.AfterFunc(ctx, func() { _ = socket.Close() })
+	return c, nil
+}
+
+func (c *connection) close() {
+	c.unwatch()
+	_ = c.socket.conn.Close() // nothing that matters is unsent
+}
+
+func (c *connection) exchange(request *Request, consume func(io.Reader) error) (Response, error) {
+	c.reusable = false
+	c.socket.patience = cmp.Or(request.Patience, defaultPatience)
+	if err := c.send(request); err != nil {
+		return Response{}, fmt.Errorf("send %s: %w", request, err)
+	}
+	response, frame, err := readHead(c.in)
+	if err != nil {
+		return Response{}, fmt.Errorf("await %s: %w", request, err)
+	}
+	if request.Method == http.MethodHead || response.Status == http.StatusNoContent {
+		frame.length, frame.chunked = 0, false
+	}
+	body := frame.body(c.in)
+	var refusal error
+	if response.Status/100 != 2 {
+		message, _ := io.ReadAll(io.LimitReader(body, maxErrorMessage)) // the status stands without it
+		refusal = &StatusError{Request: request.String(), Status: response.Status, Message: string(bytes.TrimSpace(message))}
+	} else if consume != nil {
+		if err := consume(body); err != nil {
+			return response, err
+		}
+	}
+	c.reusable = frame.finish(c.in, body) == nil && !frame.last
+	return response, refusal
+}
+
+func (c *connection) send(request *Request) error {
+	c.out = request.appendHead(c.out[:0], c.host)
+	rest := request.Body
+	if len(rest) <= maxInlineBody {
+		c.out, rest = append(c.out, rest...), nil
+	}
+	_, err := c.socket.Write(c.out)
+	switch {
+	case err != nil:
+	case request.Stream != nil:
+		_, err = io.CopyBuffer(&c.socket, request.Stream, make([]byte, streamChunk))
+	case len(rest) > 0:
+		_, err = c.socket.Write(rest)
+	}
+	return err
+}
+
+// patientSocket times out on silence, not on the length of a transfer.
+type patientSocket struct {
+	conn     net.Conn
+	patience time.Duration
+}
+
+func (s *patientSocket) Read(buffer []byte) (int, error) {
+	if err := s.conn.SetReadDeadline(time.Now().Add(s.patience)); err != nil {
+		return 0, err
+	}
+	return s.conn.Read(buffer)
+}
+
+func (s *patientSocket) Write(buffer []byte) (int, error) {
+	if err := s.conn.SetWriteDeadline(time.Now().Add(s.patience)); err != nil {
+		return 0, err
+	}
+	return s.conn.Write(buffer)
+}

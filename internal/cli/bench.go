@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/internal/bench"
+)
+
+// benchVerbs holds what all of bench's scenarios share.
+type benchVerbs struct {
+	*app
+	limitsDir string
+}
+
+// measurement is the work of one scenario.
+type measurement func(context.Context, bench.Bench) (*bench.Report, error)
+
+func (a *app) benchCommand() *cobra.Command {
+	b := &benchVerbs{app: a}
+	cmd := b.appendsCommand()
+	cmd.Use, cmd.Short = "bench [SCENARIO]", "Measure a cluster, verifying every byte"
+	cmd.Long = `Measure a running cluster, which should be doing nothing else. Each scenario
+verifies all that it reads and deletes what it wrote, under default/bench/. It
+exits with 1 if an answer was wrong, but not for being slow.
+
+Without a scenario, this is "bench appends".
+
+` + cmd.Long
+	cmd.PersistentFlags().StringVar(&b.limitsDir, "limits", "",
+		"first measure this machine and the disk under this `folder`, and give the figures against that")
+	cmd.AddCommand(b.appendsCommand(), b.hotFileCommand(), b.repackCommand(), b.readCommand(), b.largeCommand(),
+		b.followCommand(), b.mediaCommand(), b.churnCommand(), b.limitsCommand(), nullServerCommand())
+	return cmd
+}
+
+// scenario returns the command that runs settings, as its flags will have left them.
+func (b *benchVerbs) scenario(use, short string, settings bench.Scenario) *cobra.Command {
+	return b.command(use, short, func(ctx context.Context, runner bench.Bench) (*bench.Report, error) {
+		return runner.Run(ctx, settings)
+	})
+}
+
+func (b *benchVerbs) command(use, short string, measure measurement) *cobra.Command {
+	return &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		cluster, err := b.cluster()
+		if err != nil {
+			return err
+		}
+		ctx, stop := untilSignal(cmd.Context())
+		defer stop()
+		context.AfterFunc(ctx, stop) // a second signal skips the cleaning up
+		runner := bench.Bench{Cluster: cluster, Progress: func(format string, arguments ...any) {
+			fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", arguments...)
+		}}
+		var limits *bench.Report
+		if b.limitsDir != "" {
+			runner.Progress("measuring the machine's limits")
+			if limits, err = measureLimits(ctx, defaultLimits(b.limitsDir)); err != nil {
+				return err
+			}
+		}
+		report, err := measure(ctx, runner)
+		if limits != nil {
+			report.SetAgainst(limits)
+		}
+		return b.show(cmd, report, err)
+	}}
+}
+
+// show prints what was measured, even by a run that then failed.
+func (b *benchVerbs) show(cmd *cobra.Command, report *bench.Report, err error) error {
+	if err == nil && report.WrongAnswers > 0 {
+		err = fmt.Errorf("the cluster gave %d wrong answers", report.WrongAnswers)
+	}
+	if len(report.Figures) == 0 {
+		return err
+	}
+	return errors.Join(err, b.print(cmd, report, report.Describe))
+}
+
+func defaultLimits(dir string) bench.Limits {
+	return bench.Limits{Rate: 50_000, Dir: dir, Bytes: 2 << 30}
+}
+
+func measureLimits(ctx context.Context, limits bench.Limits) (*bench.Report, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return new(bench.Report), err
+	}
+	limits.NullServer = []string{program, "bench", nullServerCommand().Name()}
+	return limits.Measure(ctx)
+}
+
+func (b *benchVerbs) limitsCommand() *cobra.Command {
+	limits := defaultLimits(".")
+	cmd := &cobra.Command{
+		Use:   "limits",
+		Short: "This machine's limits: a null HTTP handler's CPU, the disk's rate and fsync time",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx, stop := untilSignal(cmd.Context())
+			defer stop()
+			report, err := measureLimits(ctx, limits)
+			return b.show(cmd, report, err)
+		},
+	}
+	cmd.Flags().Var(positive(&limits.Rate), "rate", "requests a second to the null handler")
+	cmd.Flags().StringVar(&limits.Dir, "dir", limits.Dir, "a `folder` on the disk to measure")
+	cmd.Flags().Var((*byteCount)(&limits.Bytes), "size", "how much to write to it")
+	return cmd
+}
+
+func nullServerCommand() *cobra.Command {
+	return &cobra.Command{Use: "null-server", Hidden: true, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		return bench.ServeNull(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+	}}
+}

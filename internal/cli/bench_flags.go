@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/dustin/go-humanize"
+
+	"fernhill.example/quarry/internal/bench/ledger"
+)
+
+// positiveFlag is a number above zero.
+type positiveFlag[T int | float64] struct{ value *T }
+
+func positive[T int | float64](value *T) positiveFlag[T] { return positiveFlag[T]{value} }
+
+func (f positiveFlag[T]) Type() string   { return "number" }
+func (f positiveFlag[T]) String() string { return fmt.Sprint(*f.value) }
+
+func (f positiveFlag[T]) Set(text string) error {
+	number, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(number > 0 && number <= math.MaxInt32) || float64(T(number)) != number {
+		return errors.New("want a number above zero, and a whole one for a count")
+	}
+	*f.value = T(number)
+	return nil
+}
+
+// byteCount is a flag such as 4GB or 512MiB.
+type byteCount int64
+
+func (f *byteCount) Type() string { return "size" }
+
+func (f *byteCount) String() string {
+	if *f%1000 == 0 {
+		return humanize.Bytes(uint64(*f))
+	}
+	return humanize.IBytes(uint64(*f))
+}
+
+func (f *byteCount) Set(text string) error {
+	bytes, err := humanize.ParseBytes(text)
+	if err != nil || bytes > math.MaxInt64 {
+		return errors.New("want a size such as 4GB or 512MiB")
+	}
+	*f = byteCount(bytes)
+	return nil
+}
+
+// recordSize is a flag for the size of a benchmark's appends.
+type recordSize ledger.Size
+
+const mixedSizes = "mixed"
+
+func (f *recordSize) Type() string { return "size" }
+
+func (f *recordSize) String() string {
+	if ledger.Size(*f) == ledger.Mixed {
+		return mixedSizes
+	}
+	return humanize.IBytes(uint64(*f))
+}
+
+func (f *recordSize) Set(text string) error {
+	if text == mixedSizes {
+		*f = recordSize(ledger.Mixed)
+		return nil
+	}
+	bytes, err := humanize.ParseBytes(text)
+	if err != nil || bytes < uint64(ledger.MinSize) || bytes > uint64(ledger.MaxSize) {
+		return fmt.Errorf("want %s, or a size from %d B to %s", mixedSizes, ledger.MinSize, humanize.IBytes(uint64(ledger.MaxSize)))
+	}
+	*f = recordSize(bytes)
+	return nil
+}

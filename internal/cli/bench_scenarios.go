@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/internal/bench"
+)
+
+func (b *benchVerbs) appendsCommand() *cobra.Command {
+	s := bench.Appends{Duration: 2 * time.Minute, Files: 100_000, Skew: 1.1, ReadShare: 0.01, Rotation: 2 * time.Minute, Settle: bench.SettleTime}
+	var quick bool
+	cmd := b.command("appends", "Settled appends a second: skewed appends to many logs, with reads",
+		func(ctx context.Context, runner bench.Bench) (*bench.Report, error) {
+			if quick {
+				s.Settle = 0
+			}
+			if s.Rate > 0 {
+				return runner.Run(ctx, s)
+			}
+			if quick {
+				return new(bench.Report), usagef("--quick needs --rate")
+			}
+			return runner.Search(ctx, s)
+		})
+	cmd.Long = `Offer appends of new log text at a fixed rate, whatever the cluster's pace, with
+tails and scans alongside. Latency counts from when a request was due. A rate is
+settled if
+  - every answer is right, and at most 0.1 % of requests fail or get 429;
+  - append p99 is at most 50 ms, and a read's first byte p99 at most 250 ms;
+  - the repack backlog does not grow (which takes a run of 90 s to tell), and 90 s
+    after its last write a file has at most 32 pieces plus one a MiB.
+Without --rate, it searches for the highest settled rate, which takes some minutes.
+
+Files are rotated, and verified and deleted once settled. Server CPU is that of
+all nodes, until the repacking that the load left behind is done.`
+	cmd.Example = `  quarry bench appends --rate 5000 --size 4KiB
+  quarry bench appends --rate 50000 --duration 15m --limits quarry-data --json`
+	flags := cmd.Flags()
+	flags.Var(positive(&s.Rate), "rate", "appends a second (default: search)")
+	flags.DurationVar(&s.Duration, "duration", s.Duration, "of the load")
+	flags.Var(positive(&s.Files), "files", "logs being written at once")
+	flags.Float64Var(&s.Skew, "skew", s.Skew, "exponent of Zipf's law; 0 is uniform")
+	flags.Var((*recordSize)(&s.Size), "size", "of an append, such as 4KiB; mixed is 200 B to 8 KiB with a mean of 1 KiB")
+	flags.Float64Var(&s.ReadShare, "reads", s.ReadShare, "reads for each append; a tenth of them are scans")
+	flags.DurationVar(&s.Rotation, "rotate", s.Rotation, "how long each file is written")
+	flags.BoolVar(&quick, "quick", false, "do not wait for repacking: gives latency, but neither full CPU nor a verdict")
+	return cmd
+}
+
+func (b *benchVerbs) hotFileCommand() *cobra.Command {
+	s := &bench.HotFile{Bytes: 4e9, Piece: 4 << 10, Rate: 2000, Writers: 256, Duration: time.Minute}
+	cmd := b.scenario("hotfile", "One long log of small pieces, repacked while it takes appends", s)
+	cmd.Example = `  quarry bench hotfile --size 4GB --rate 50
+  quarry bench hotfile --size 0 --rate 0 --writers 256`
+	cmd.Flags().Var((*byteCount)(&s.Bytes), "size", "to preload, with repacking paused")
+	cmd.Flags().Var((*recordSize)(&s.Piece), "piece", "size of an append, or mixed")
+	cmd.Flags().Float64Var(&s.Rate, "rate", s.Rate, "appends a second; 0 for as many as the writers can")
+	cmd.Flags().Var(positive(&s.Writers), "writers", "that preload, and that append at --rate 0")
+	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load, at the least: it goes on until the log is repacked")
+	return cmd
+}
+
+func (b *benchVerbs) repackCommand() *cobra.Command {
+	s := &bench.Repack{Files: 5000, Pieces: 100, Piece: 4 << 10, Writers: 512}
+	cmd := b.scenario("repack", "Repacks a minute, on a preloaded batch of files", s)
+	cmd.Flags().Var(positive(&s.Files), "files", "in the batch")
+	cmd.Flags().Var(positive(&s.Pieces), "pieces", "of each file")
+	cmd.Flags().Var((*recordSize)(&s.Piece), "piece", "size of each piece, or mixed")
+	cmd.Flags().Var(positive(&s.Writers), "writers", "that preload")
+	return cmd
+}
+
+func (b *benchVerbs) readCommand() *cobra.Command {
+	s := &bench.Read{Pieces: 1000, Piece: 4 << 10, Reads: 200}
+	cmd := b.scenario("read", "Whole reads of an appended file, before and after its repack, against a put", s)
+	cmd.Flags().Var(positive(&s.Pieces), "pieces", "of the file")
+	cmd.Flags().Var((*recordSize)(&s.Piece), "piece", "size of each piece, or mixed")
+	cmd.Flags().Var(positive(&s.Reads), "reads", "of each kind, of which the median counts")
+	return cmd
+}
+
+func (b *benchVerbs) largeCommand() *cobra.Command {
+	s := &bench.Large{Files: 4, Bytes: 512 << 20, Readers: 8}
+	cmd := b.scenario("large", "Puts and gets of large files", s)
+	cmd.Flags().Var(positive(&s.Files), "files", "to put at once")
+	cmd.Flags().Var((*byteCount)(&s.Bytes), "size", "of each file")
+	cmd.Flags().Var(positive(&s.Readers), "readers", "that get the files at once")
+	return cmd
+}
+
+func (b *benchVerbs) followCommand() *cobra.Command {
+	s := &bench.Follow{Followers: 1000, Files: 100, Rate: 1000, Duration: 30 * time.Second}
+	cmd := b.scenario("follow", "The delay from an append's answer to its followers", s)
+	cmd.Flags().Var(positive(&s.Followers), "followers", "in all")
+	cmd.Flags().Var(positive(&s.Files), "files", "that they are dealt to")
+	cmd.Flags().Var(positive(&s.Rate), "rate", "appends a second, to all files together")
+	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load")
+	return cmd
+}
+
+func (b *benchVerbs) mediaCommand() *cobra.Command {
+	s := &bench.Media{Files: 32, Bytes: 64 << 20, Writers: 16}
+	cmd := b.scenario("media", "Recordings: pieces of 64 KiB to 4 MiB, with overwritten headers", s)
+	cmd.Flags().Var(positive(&s.Files), "files", "to record")
+	cmd.Flags().Var((*byteCount)(&s.Bytes), "size", "of each file")
+	cmd.Flags().Var(positive(&s.Writers), "writers", "that record at once")
+	return cmd
+}
+
+func (b *benchVerbs) churnCommand() *cobra.Command {
+	s := &bench.Churn{Rate: 1000, Duration: time.Minute, Appends: 4}
+	cmd := b.scenario("churn", "Many short-lived files, half of them deleted and half left to expire", s)
+	cmd.Flags().Var(positive(&s.Rate), "rate", "files a second")
+	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load")
+	cmd.Flags().Var(positive(&s.Appends), "appends", "to each file")
+	return cmd
+}
