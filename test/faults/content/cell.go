@@ -1,0 +1,63 @@
+// Package content makes bytes that say where they came from.
+//
+// Every write sends cells that carry the write's id and their place in it, so
+// what a read returns decodes into a few runs. A checker can then hold the
+// content of every version of every file without keeping any bytes.
+package content
+
+import "encoding/binary"
+
+// CellBytes divides every offset and length of the workload. It is prime, so
+// that cells straddle whatever blocks the cluster cuts bytes into.
+const CellBytes = 13
+
+const (
+	indexBits = 24
+
+	zeros   = 0         // the "write" that fills a gap
+	garbage = 1<<64 - 1 // the "write" of a cell that nobody sent
+)
+
+// Payload returns the body of the write with this id, which is not zero.
+func Payload(write uint64, length int64) []byte {
+	body := make([]byte, 0, length)
+	for index := range uint64(length / CellBytes) {
+		label := write<<indexBits | index
+		body = binary.LittleEndian.AppendUint64(body, label)
+		body = binary.LittleEndian.AppendUint32(body, seal(label))
+		body = append(body, byte(seal(label)>>7))
+	}
+	return body
+}
+
+// seal is zero for the label zero, which makes a gap a valid cell.
+func seal(label uint64) uint32 { return uint32(label * 0x9e3779b97f4a7c15 >> 32) }
+
+func decodeCell(cell []byte) run {
+	label := binary.LittleEndian.Uint64(cell)
+	if binary.LittleEndian.Uint32(cell[8:]) != seal(label) || cell[12] != byte(seal(label)>>7) {
+		return run{write: garbage, length: CellBytes}
+	}
+	index := int64(label & (1<<indexBits - 1))
+	return run{write: label >> indexBits, from: index * CellBytes, length: CellBytes}
+}
+
+// Decoder is an io.Writer that turns the bytes of a read back into Content.
+type Decoder struct {
+	content Content
+	partial []byte
+}
+
+// Write decodes the next bytes of the read.
+func (d *Decoder) Write(p []byte) (int, error) {
+	d.partial = append(d.partial, p...)
+	rest := d.partial
+	for ; len(rest) >= CellBytes; rest = rest[CellBytes:] {
+		d.content.add(decodeCell(rest))
+	}
+	d.partial = append(d.partial[:0], rest...)
+	return len(p), nil
+}
+
+// Content returns the whole cells seen so far.
+func (d *Decoder) Content() Content { return d.content }

@@ -1,0 +1,48 @@
+// Faultload runs the workload of the fault test against a cluster on other
+// machines, and checks the record. The faults are up to whoever runs it.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/test/faults/history"
+	"fernhill.example/quarry/test/faults/promise"
+)
+
+func main() {
+	root := &cobra.Command{Use: "faultload", Short: "Check a remote cluster's promises while its machines fail", SilenceUsage: true}
+	root.AddCommand(runCommand(), checkCommand())
+	if root.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+func checkCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "check HISTORY FAULTS",
+		Short: "Hold a history against each promise",
+		Long: `Hold a history against each promise.
+
+FAULTS has a line for each fault, with times in nanoseconds since 1970 by the
+clock of the machine that ran the load:
+
+  {"Fault": {"Kind": "power cut of a store", "Start": 1799058151000000000, "End": 1799058171000000000}}`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, paths []string) error {
+			record, err := history.Load(paths...)
+			if err != nil {
+				return err
+			}
+			report := promise.Check(record)
+			fmt.Print(report)
+			if !report.Passed() {
+				return errors.New("a promise was broken, or never put to the test")
+			}
+			return nil
+		},
+	}
+}

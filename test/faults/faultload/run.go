@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/test/faults/history"
+	"fernhill.example/quarry/test/faults/workload"
+)
+
+func runCommand() *cobra.Command {
+	var options workload.Options
+	var duration time.Duration
+	command := &cobra.Command{
+		Use:   "run CLUSTER_JSON HISTORY",
+		Short: "Put a cluster under load, wait for it to settle, and read everything back",
+		Long: `Put a cluster under load, wait for it to settle, and read everything back.
+
+The load ends after --duration, or at SIGUSR1. Heal the last fault just before that.`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, paths []string) error {
+			cluster, err := readCluster(paths[0])
+			if err != nil {
+				return err
+			}
+			recorder, err := history.Create(paths[1])
+			if err != nil {
+				return err
+			}
+			run(command.Context(), workload.New(cluster, options, recorder), duration)
+			return recorder.Close()
+		},
+	}
+	command.Flags().DurationVar(&duration, "duration", 30*time.Minute, "how long the load lasts")
+	command.Flags().Uint64Var(&options.Seed, "seed", 1, "chooses the requests")
+	command.Flags().IntVar(&options.Scale, "scale", 1, "multiplies the number of clients")
+	command.Flags().DurationVar(&options.Think, "think", 20*time.Millisecond, "a client's mean pause between two requests")
+	return command
+}
+
+func run(ctx context.Context, load *workload.Workload, duration time.Duration) {
+	loaded, stop := signal.NotifyContext(ctx, syscall.SIGUSR1)
+	defer stop()
+	loaded, cancel := context.WithTimeout(loaded, duration)
+	defer cancel()
+	slog.Info("the load begins")
+	load.Run(loaded)
+	slog.Info("the load is over; waiting for the cluster to settle")
+	load.Settle(ctx)
+	slog.Info("everything was read back")
+}
+
+func readCluster(path string) (workload.Cluster, error) {
+	var description struct {
+		workload.Cluster
+		Authority string `json:"ca"`
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return workload.Cluster{}, err
+	}
+	if err := json.Unmarshal(text, &description); err != nil {
+		return workload.Cluster{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(description.Gateways) == 0 {
+		return workload.Cluster{}, fmt.Errorf("%s names no gateway", path)
+	}
+	if roots := x509.NewCertPool(); roots.AppendCertsFromPEM([]byte(description.Authority)) {
+		description.TLS = &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}
+	}
+	return description.Cluster, nil
+}

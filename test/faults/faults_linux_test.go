@@ -1,0 +1,89 @@
+package faults
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/test/faults/history"
+	"fernhill.example/quarry/test/faults/promise"
+	"fernhill.example/quarry/test/faults/workload"
+	"fernhill.example/quarry/test/testcluster"
+)
+
+var (
+	rounds = flag.Int("rounds", 1, "how often to go through all faults; later rounds are shuffled")
+	seed   = flag.Uint64("seed", 1, "chooses the requests, the victims and the order of later rounds")
+	scale  = flag.Int("scale", 1, "multiplies the number of clients")
+)
+
+func TestMain(m *testing.M) { testcluster.Main(m) }
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes minutes, to outlast leases at their real length")
+	}
+	cluster := testcluster.Start(t, testcluster.Options{Meta: 3, Stores: 5, Gateways: 3, Repackers: 1, ExpiryGranularity: time.Second})
+	evidence := keepEvidence(t, cluster)
+	path := filepath.Join(evidence, "history.jsonl")
+	recorder, err := history.Create(path)
+	must(t, err)
+	n := &nemesis{
+		t: t, cluster: cluster, recorder: recorder,
+		board: rewire(t, cluster), random: rand.New(rand.NewPCG(*seed, 0)),
+	}
+	load := workload.New(
+		workload.Cluster{Gateways: cluster.Gateways, Token: cluster.Token, AdminToken: cluster.AdminToken},
+		workload.Options{Seed: *seed, Scale: *scale, Think: 20 * time.Millisecond}, recorder)
+
+	var clients sync.WaitGroup
+	loaded, stop := context.WithCancel(t.Context())
+	defer stop()
+	clients.Go(func() { load.Run(loaded) })
+	n.run(*rounds)
+	stop()
+	clients.Wait()
+	load.Settle(t.Context())
+	must(t, recorder.Close())
+
+	record, err := history.Load(path)
+	must(t, err)
+	report := promise.Check(record)
+	t.Logf("\n%v", report)
+	if !report.Passed() {
+		t.Error("a promise was broken, or never put to the test")
+	}
+}
+
+// keepEvidence returns a folder that outlives a failed test, and then gets the
+// nodes' whole logs too.
+func keepEvidence(t *testing.T, cluster *testcluster.Cluster) string {
+	folder, err := os.MkdirTemp("", "quarry-faults-")
+	must(t, err)
+	t.Cleanup(func() {
+		if !t.Failed() {
+			must(t, os.RemoveAll(folder))
+			return
+		}
+		t.Log("the history and the logs are in", folder)
+		for _, pattern := range []string{"../*.log", "*.log", "logs/*.log"} {
+			logs, _ := filepath.Glob(filepath.Join(cluster.Dir, pattern)) // the pattern is valid
+			for _, log := range logs {
+				must(t, copyFile(log, filepath.Join(folder, filepath.Base(log))))
+			}
+		}
+	})
+	return folder
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,100 @@
+// Package history is the record of a fault run: what clients sent and got,
+// what was done to the cluster meanwhile, and what it said about itself.
+package history
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+)
+
+// History is a whole record. Each list is in the order of its beginnings.
+type History struct {
+	Ops    []*Op
+	Faults []Fault
+	Audits []Audit
+}
+
+// Fault is something done to the cluster at Start and undone by End.
+type Fault struct {
+	Kind       string
+	Start, End Time
+}
+
+// Audit is one look at the cluster's status and fsck.
+type Audit struct {
+	At      Time
+	Healthy bool  `json:"healthy"`
+	Missing int64 `json:"missing_chunks"`
+
+	ShortLived      int64 `json:"short_lived_chunks"`
+	UnderReplicated int64 `json:"under_replicated_chunks"`
+	Orphans         int64 `json:"orphan_chunks"`
+	PinnedBytes     int64 `json:"pinned_bytes"`
+}
+
+// Whole reports whether every node is up and every chunk has all its copies.
+func (a Audit) Whole() bool { return a.Healthy && a.Missing == 0 && a.UnderReplicated == 0 }
+
+// Swept reports whether nothing is stored that no file names.
+func (a Audit) Swept() bool { return a.Orphans == 0 && a.PinnedBytes == 0 }
+
+// Event is one line of a history file. Exactly one field is set.
+type Event struct {
+	Op    *Op    `json:",omitzero"`
+	Fault *Fault `json:",omitzero"`
+	Audit *Audit `json:",omitzero"`
+}
+
+// Load reads history files and merges them. There can be several, because the
+// faults of a remote run are noted by whoever causes them.
+func Load(paths ...string) (*History, error) {
+	h := new(History)
+	for _, path := range paths {
+		if err := h.load(path); err != nil {
+			return nil, fmt.Errorf("read the history %s: %w", path, err)
+		}
+	}
+	slices.SortFunc(h.Ops, func(a, b *Op) int { return cmp.Compare(a.Call, b.Call) })
+	slices.SortFunc(h.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(h.Audits, func(a, b Audit) int { return cmp.Compare(a.At, b.At) })
+	return h, nil
+}
+
+func (h *History) load(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := json.NewDecoder(bufio.NewReader(file))
+	for {
+		var event Event
+		switch err := decoder.Decode(&event); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case event.Op != nil:
+			h.Ops = append(h.Ops, event.Op)
+		case event.Fault != nil:
+			h.Faults = append(h.Faults, *event.Fault)
+		case event.Audit != nil:
+			h.Audits = append(h.Audits, *event.Audit)
+		}
+	}
+}
+
+// Healed returns when the last fault ended.
+func (h *History) Healed() Time {
+	var healed Time
+	for _, fault := range h.Faults {
+		healed = max(healed, fault.End)
+	}
+	return healed
+}

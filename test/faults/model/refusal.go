@@ -1,0 +1,69 @@
+package model
+
+import (
+	"net/http"
+
+	"fernhill.example/quarry/test/faults/history"
+)
+
+// grounds is why a write can be refused. The contract ranks no reason above
+// another, so any status that applies is right.
+type grounds struct {
+	statuses []int
+	certain  bool // the write must be refused
+}
+
+func (g *grounds) may(applies bool, statuses ...int) {
+	if applies {
+		g.statuses = append(g.statuses, statuses...)
+	}
+}
+
+func (g *grounds) must(applies bool, statuses ...int) {
+	g.may(applies, statuses...)
+	g.certain = g.certain || applies
+}
+
+func (s state) groundsToRefuse(op *history.Op) grounds {
+	var g grounds
+	f, now := s[slot(op.Name)], during(op)
+	creates := op.Kind == history.Put || op.Kind == history.Append
+	g.must(!f.exists() && !creates, http.StatusNotFound)
+
+	switch op.Kind {
+	case history.Link:
+		g.must(s[slot(op.Target)].exists(), http.StatusConflict)
+	case history.Rename:
+		g.must(op.Condition.Absent && s[slot(op.Target)].exists(), http.StatusPreconditionFailed, http.StatusConflict)
+	case history.SetExpiry:
+		expires := f.withExpiry(op.Expiry).expires
+		g.may(f.exists() && expires.mayHavePassed(now), http.StatusBadRequest)
+		g.must(f.exists() && expires.hasPassed(now), http.StatusBadRequest)
+	default:
+		g.may(span{op.Expiry.At, op.Expiry.At}.mayHavePassed(now), http.StatusBadRequest)
+		g.test(op.Condition, f)
+	}
+	return g
+}
+
+func (g *grounds) test(condition history.Condition, f file) {
+	const failed = http.StatusPreconditionFailed
+	// A value that no answer has revealed yet may be the wanted one or not.
+	compare := func(wanted, actual string) {
+		g.may(wanted != actual, failed)
+		g.must(wanted != actual && actual != "", failed)
+	}
+	switch {
+	case condition == history.Condition{}:
+	case condition.Absent:
+		g.must(f.exists(), failed)
+	case !f.exists():
+		g.must(true, failed)
+	case condition.Size != 0:
+		g.must(condition.Size != f.content.Size(), failed)
+	case condition.FileID != "":
+		compare(condition.FileID, f.id)
+	case condition.ETag != "*":
+		compare(condition.ETag, f.etag)
+	}
+}

@@ -1,0 +1,47 @@
+package promise
+
+import (
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/test/faults/history"
+)
+
+const (
+	// HealingLimit is how long after the last fault the cluster may take to
+	// be whole again and rid of its orphans.
+	HealingLimit = 10 * time.Minute
+
+	// recovery is how long after its end a fault can still explain a broken read.
+	recovery = time.Minute
+)
+
+// noOrphans: orphans are gone ten minutes after healing. It counts the looks
+// that found some, since a run that made none proves nothing.
+func noOrphans(r *record, v *Verdict) {
+	for _, audit := range r.Audits {
+		v.count(audit.Orphans > 0)
+	}
+	requireInTime(r, v, history.Audit.Swept, "orphans or pins were left ten minutes after healing")
+}
+
+// heals: with no operator, the cluster gets its full redundancy back and takes
+// writes again. It counts the faults.
+func heals(r *record, v *Verdict) {
+	requireInTime(r, v, history.Audit.Whole, "the cluster was not whole ten minutes after healing")
+	for _, fault := range r.Faults {
+		v.count(true)
+		resumed := slices.ContainsFunc(r.Ops, func(op *history.Op) bool { return op.Acknowledged() && op.Call > fault.End })
+		v.require(resumed, "no write succeeded after a fault", fault)
+	}
+}
+
+// requireInTime judges the last audit: the workload stops looking once all is well.
+func requireInTime(r *record, v *Verdict, well func(history.Audit) bool, complaint string) {
+	if len(r.Audits) == 0 {
+		v.require(false, "the cluster never answered an fsck")
+		return
+	}
+	last, healed := r.Audits[len(r.Audits)-1], r.Healed()
+	v.require(well(last) && healed < last.At && last.At <= healed+HealingLimit, complaint, last)
+}

@@ -1,0 +1,86 @@
+// Package promise checks a history against each promise in PROMISES.md.
+//
+// Each checker is small and stands alone, so that a violation names the promise
+// that was broken. The first, linearizability, overlaps with most others and
+// also sees what they skip. A checker counts the cases that put its promise to
+// the test, and a promise that was never put to the test has not passed.
+package promise
+
+import (
+	"fmt"
+
+	"fernhill.example/quarry/test/faults/history"
+)
+
+type checker func(*record, *Verdict)
+
+var promises = []struct {
+	name  string
+	check checker
+}{
+	{"linearizable", linearizable},
+	{"saved", saved},
+	{"one version", oneVersion},
+	{"slow reader", slowReader},
+	{"chunks outlive", chunksOutlive},
+	{"made permanent", madePermanent},
+	{"repack unseen", repackUnseen},
+	{"repack refused", repackRefused},
+	{"writes pass repacks", writesPassRepacks},
+	{"no orphans", noOrphans},
+	{"heals", heals},
+	{"appends", appends},
+	{"at most once", atMostOnce},
+	{"conditions", conditions},
+	{"not early", notEarly},
+	{"stays expired", staysExpired},
+	{"identity", identity},
+	{"follow", follow},
+	{"listing", listing},
+	{"errors", documentedErrors},
+}
+
+// Verdict is how one promise fared.
+type Verdict struct {
+	Promise    string
+	Exercised  int
+	Violations int
+	Evidence   []string // of the first few violations
+}
+
+const evidenceLimit = 5
+
+// Held reports whether the promise was put to the test and never broken.
+func (v *Verdict) Held() bool { return v.Exercised > 0 && v.Violations == 0 }
+
+func (v *Verdict) count(exercised bool) {
+	if exercised {
+		v.Exercised++
+	}
+}
+
+// require notes a violation, with what shows it, unless the condition holds.
+func (v *Verdict) require(holds bool, complaint string, witnesses ...any) {
+	if holds {
+		return
+	}
+	if v.Violations++; v.Violations > evidenceLimit {
+		return
+	}
+	for _, witness := range witnesses {
+		complaint += fmt.Sprintf("\n    %+v", witness)
+	}
+	v.Evidence = append(v.Evidence, complaint)
+}
+
+// Check judges a history.
+func Check(h *history.History) Report {
+	r := index(h)
+	report := Report{Ops: len(h.Ops), Pauses: pauses(h)}
+	for _, promise := range promises {
+		verdict := &Verdict{Promise: promise.name}
+		promise.check(r, verdict)
+		report.Verdicts = append(report.Verdicts, verdict)
+	}
+	return report
+}

@@ -1,0 +1,90 @@
+package promise
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"fernhill.example/quarry/test/faults/content"
+	"fernhill.example/quarry/test/faults/history"
+)
+
+// record is a history with the indexes that checkers share.
+type record struct {
+	*history.History
+	families map[string][]*history.Op
+	files    map[string]*file // by id
+}
+
+// file is everything that answers said about one file id.
+type file struct {
+	ops    []*history.Op // in the order of their calls, without repeats
+	writes []*history.Op // of content or expiry, in the order of their versions
+
+	// known is false if a write in doubt may be missing from writes.
+	known bool
+}
+
+func index(h *history.History) *record {
+	r := &record{History: h, families: map[string][]*history.Op{}, files: map[string]*file{}}
+	doubted := map[string]bool{}
+	for _, op := range h.Ops {
+		r.families[op.Family] = append(r.families[op.Family], op)
+		doubted[op.Family] = doubted[op.Family] || op.InDoubt()
+	}
+	for _, op := range h.Ops {
+		id := op.Answer.Version.FileID
+		if id == "" || op.Repeats != 0 {
+			continue
+		}
+		if r.files[id] == nil {
+			r.files[id] = &file{known: !doubted[op.Family]}
+		}
+		f := r.files[id]
+		f.ops = append(f.ops, op)
+		if op.Kind.WritesContent() || op.Kind == history.SetExpiry {
+			f.writes = append(f.writes, op)
+		}
+	}
+	for _, f := range r.files {
+		slices.SortStableFunc(f.writes, func(a, b *history.Op) int { return cmp.Compare(version(a), version(b)) })
+	}
+	return r
+}
+
+func version(op *history.Op) int64 { return op.Answer.Version.Number }
+
+// knownFiles yields the files whose every write is in the history.
+func (r *record) knownFiles() iter.Seq[*file] {
+	return func(yield func(*file) bool) {
+		for _, f := range r.files {
+			if f.known && !yield(f) {
+				return
+			}
+		}
+	}
+}
+
+// writesUpTo returns how many writes the version in an answer includes.
+func (f *file) writesUpTo(op *history.Op) int {
+	return sort.Search(len(f.writes), func(i int) bool { return version(f.writes[i]) > version(op) })
+}
+
+// replay returns the file's content after none of its writes, after one, and so on.
+func (f *file) replay() []content.Content {
+	contents := make([]content.Content, 1, len(f.writes)+1)
+	for i, write := range f.writes {
+		contents = append(contents, write.Applied(contents[i]))
+	}
+	return contents
+}
+
+// faultBetween reports whether a fault began within the time.
+func (r *record) faultBetween(from, to history.Time) bool {
+	return slices.ContainsFunc(r.Faults, func(f history.Fault) bool { return from < f.Start && f.Start < to })
+}
+
+func readWhole(op *history.Op) bool {
+	return op.Kind == history.Get && op.Succeeded() && op.Length == 0 && !op.Answer.Body.Broken
+}

@@ -1,0 +1,105 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"fernhill.example/quarry/test/faults/history"
+)
+
+const (
+	// patience is how long a write is retried. It is well inside the ten
+	// minutes for which an idempotency key lasts.
+	patience = 5 * time.Minute
+
+	firstTimeout = 5 * time.Second
+	lastTimeout  = 40 * time.Second
+	retryPause   = 25 * time.Millisecond
+
+	// One write in hangUpOdds loses its first answer, faults or none.
+	hangUpOdds = 40
+)
+
+// client is one user, who does one thing at a time within one family.
+type client struct {
+	*Workload
+	random *rand.Rand
+	family string
+}
+
+// do sends a request and records it. A write is retried through other gateways
+// until it has a definite answer, even after ctx is done; a read is tried once.
+func (c *client) do(ctx context.Context, request history.Request) *history.Op {
+	request.Family = c.family
+	op := &history.Op{ID: c.lastID.Add(1), Request: request, Call: c.recorder.Now()}
+	defer c.recorder.Record(history.Event{Op: op})
+
+	gateway := c.gateways.pick(c.random)
+	if op.Kind.Writes() && c.random.IntN(hangUpOdds) == 0 {
+		if c.attempt(ctx, op, gateway.url, c.upTo(5*time.Millisecond)) {
+			return op
+		}
+		gateway = c.gateways.pick(c.random)
+	}
+	for timeout := firstTimeout; !c.attempt(ctx, op, gateway.url, timeout); {
+		gateway.shun()
+		if !op.Kind.Writes() || op.End-op.Call > patience {
+			break
+		}
+		if op.End-op.LastCall >= timeout {
+			timeout = min(2*timeout, lastTimeout)
+		}
+		time.Sleep(retryPause)
+		gateway = c.gateways.pick(c.random)
+	}
+	return op
+}
+
+// attempt reports whether it got a definite answer.
+func (c *client) attempt(ctx context.Context, op *history.Op, gateway string, timeout time.Duration) bool {
+	exchange, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer hangUp()
+	timer := time.AfterFunc(timeout, hangUp)
+	defer timer.Stop()
+
+	op.LastCall, op.Answer = c.recorder.Now(), history.Answer{Gateway: gateway}
+	err := func() error {
+		request, err := c.newRequest(exchange, gateway, op)
+		if err != nil {
+			return err
+		}
+		response, err := c.http.Do(request)
+		op.Return = c.recorder.Now()
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		switch op.Kind {
+		case history.Get:
+			timer.Reset(op.Linger + patience)
+		case history.Follow:
+			timer.Reset(op.Linger)
+		default:
+		}
+		return c.readAnswer(ctx, op, response)
+	}()
+	op.End = c.recorder.Now()
+	if err != nil {
+		op.Doubts++
+		op.Answer = history.Answer{Gateway: gateway, Message: err.Error()}
+	}
+	return err == nil
+}
+
+// repeat sends an acknowledged write again under its idempotency key, now and
+// then with another body.
+func (c *client) repeat(ctx context.Context, first *history.Op) {
+	if first == nil || !first.Acknowledged() || c.recorder.Now()-first.Call > time.Minute {
+		return
+	}
+	request := first.Request
+	request.Repeats = first.ID
+	request.OtherBody = request.Length > 0 && c.random.IntN(4) == 0
+	c.do(ctx, request)
+}
