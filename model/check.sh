@@ -1,0 +1,67 @@
+#!/usr/bin/env bash
+# Checks each model exhaustively, then takes out one rule at a time, within the
+# same bounds, and demands a counterexample. Needs spin and a C compiler.
+#
+#   model/check.sh                                    everything
+#   model/check.sh slab.pml -DWITHOUT_TICKET          one run, with its counterexample
+set -euo pipefail
+cd "$(dirname "$0")"
+
+# verify MODEL FLAG... prints the verifier's report.
+verify() (
+	model=$1
+	shift
+	scratch=$(mktemp -d)
+	trap 'rm -rf "$scratch"' EXIT
+	cp "$model" "$scratch"
+	cd "$scratch"
+	spin "$@" -a "$model"
+	cc -O2 -w -DSAFETY -DNOFAIR -DMEMLIM=4000 -o pan pan.c
+	./pan -E -n -m100000 -w25
+	if [[ -f $model.trail ]]; then spin "$@" -t -p "$model"; fi
+)
+
+# expect holds|breaks MODEL FLAG...
+expect() {
+	local want=$1 got=inconclusive report
+	shift
+	report=$(verify "$@") || true
+	if grep -q 'pan:1: assertion violated' <<<"$report"; then
+		got=breaks
+	elif grep -q 'errors: 0' <<<"$report" && ! grep -qiE 'not completed|too small' <<<"$report"; then
+		got=holds
+	fi
+	printf '%-7s %10s states  %s\n' "$got" "$(awk '/states, stored/ {print $1}' <<<"$report")" "$*"
+	[[ $got == "$want" ]] || { echo "FAIL: expected that it $want" && return 1; }
+}
+
+# bounds 'MODEL FLAG...' RULE... lists the runs for one set of bounds.
+bounds() {
+	local model=$1
+	shift
+	echo "holds $model"
+	for rule; do echo "breaks $model -DWITHOUT_$rule"; done
+}
+
+runs() {
+	bounds 'comeback.pml -DN=5 -DCANDIDATES=2 -DTERMS=2 -DENTRIES=1 -DRESTARTS=0 -DWIPES=1' BLANK
+	bounds 'slab.pml' \
+		FENCE_CHECK DIGEST RECORD_FIRST TOMBSTONES CAUTION_AFTER_TIMEOUT \
+		TICKET TICKET_BEFORE_SERIAL TICKET_ON_FENCE TICKET_ON_EXPIRY RENEWALS_ONLY_CLOSING \
+		FENCE_BEFORE_RELEASE LIVE_BYTES FENCE_BEFORE_DELETE EVERY_SHARD HOLDS
+	bounds 'slab.pml -DREADERS=1 -DSERIALS=1 -DCOMMITS=1' \
+		WATERMARK PINS NOTE_BEFORE_ASKING LEASE_FOR_LAYOUT PIN_BEFORE_WATERMARK LEASES_ACROSS_FAILOVER
+	bounds 'comeback.pml -DRESTARTS=0' \
+		RULE_FOR_VOTES RULE_FOR_APPENDS RULE_FOR_READS NONCE FORGETTING_MATCH ONE_VOTE_A_TERM VOTES_FOR_ONE_BOOT
+	bounds 'comeback.pml -DTERMS=2 -DRESTARTS=0 -DROLLBACKS=2' ONE_STALE_DISK
+	bounds 'comeback.pml -DTERMS=2 -DRESTARTS=3'
+	bounds 'comeback.pml'
+}
+
+if (($# > 0)); then
+	verify "$@"
+else
+	export -f verify expect
+	runs | xargs -L1 -P "${JOBS:-4}" bash -c 'expect "$@"' expect
+	echo 'ok: every model holds, and no rule can be spared'
+fi
