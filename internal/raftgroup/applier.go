@@ -1,0 +1,140 @@
+package raftgroup
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/task"
+)
+
+// job is one thing for an applier to do.
+type job struct {
+	entries []*raftpb.Entry
+	done    []*raftpb.Message // for the library, once the entries are applied
+
+	install *State // make a received snapshot the live state
+	discard uint32 // delete this slot, which was never live
+	drop    bool   // delete the replica
+}
+
+// outcome is what applying one entry came to.
+type outcome struct {
+	index, term uint64
+	result      any
+	change      *Change // it changed the members
+	confirms    bool    // it carried this replica's nonce
+}
+
+// applier is the goroutine that changes one group's keys. The library bounds
+// the entries in its queue.
+type applier struct {
+	group   *group
+	store   kv.Store
+	machine Machine
+	state   *State
+	wake    task.Signal
+
+	mu    sync.Mutex
+	queue []job
+}
+
+func newApplier(g *group, state *State) *applier {
+	return &applier{group: g, store: g.host.config.Store, state: state, wake: task.NewSignal()}
+}
+
+func (a *applier) startMachine() {
+	g := a.group
+	a.machine = g.host.config.NewMachine(g.id, kv.ReaderWithin(a.store, slotPrefix(g.id, a.state.Slot)))
+}
+
+func (a *applier) submit(j job) {
+	a.mu.Lock()
+	a.queue = append(a.queue, j)
+	a.mu.Unlock()
+	a.wake.Notify()
+}
+
+func (a *applier) run(ctx context.Context) {
+	for a.group.host.rt.Wait(ctx, a.wake, task.Forever) && ctx.Err() == nil {
+		a.mu.Lock()
+		jobs := a.queue
+		a.queue = nil
+		a.mu.Unlock()
+		for len(jobs) > 0 {
+			count := 1
+			switch first := jobs[0]; {
+			case first.drop:
+				a.drop()
+				return
+			case first.install != nil:
+				a.install(first.install)
+			case first.discard != 0:
+				a.discard(first.discard)
+			default:
+				for count < len(jobs) && len(jobs[count].entries) > 0 {
+					count++
+				}
+				a.apply(jobs[:count])
+			}
+			jobs = jobs[count:]
+		}
+	}
+}
+
+// apply commits the jobs' entries as one batch.
+func (a *applier) apply(jobs []job) {
+	g, old := a.group, a.state
+	a.state = &State{Voters: old.Voters, Learners: old.Learners, NowUnixNanos: old.NowUnixNanos, Slot: old.Slot}
+	batch := a.store.NewBatch()
+	keys := kv.WriterWithin(batch, slotPrefix(g.id, old.Slot))
+	outcomes, commands := make([]outcome, 0, len(jobs[0].entries)), 0
+	for _, j := range jobs {
+		for _, entry := range j.entries {
+			o := outcome{index: entry.GetIndex(), term: entry.GetTerm()}
+			switch kind, number, command := decodePayload(entry.Data); {
+			case entry.GetType() == raftpb.EntryConfChange:
+				o.change = a.changeMembers(entry.Data)
+			case kind == confirmationKind:
+				o.confirms = number == g.boot
+			case kind == commandKind:
+				a.state.NowUnixNanos = max(a.state.NowUnixNanos, int64(number))
+				o.result = a.machine.Apply(keys, o.index, time.Unix(0, a.state.NowUnixNanos), command)
+				commands++
+			}
+			a.state.Index, a.state.Term = o.index, o.term
+			outcomes = append(outcomes, o)
+		}
+	}
+	if commands > 0 {
+		a.machine.Flush(keys)
+	}
+	writeState(batch, g.id, a.state)
+	batch.Commit()
+	if commands > 0 {
+		a.machine.Committed()
+	}
+	g.do(func() { g.reportApplied(a.state, jobs, outcomes) })
+}
+
+func (g *group) reportApplied(state *State, jobs []job, outcomes []outcome) {
+	g.applied = state
+	for _, o := range outcomes {
+		if o.change != nil {
+			g.membersChanged(o.index, *o.change)
+		}
+		if o.confirms {
+			g.confirm()
+		}
+		g.answerProposals(o)
+	}
+	for _, j := range jobs {
+		for _, m := range j.done {
+			g.step(m)
+		}
+	}
+	g.advanceReads()
+}

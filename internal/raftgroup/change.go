@@ -1,0 +1,115 @@
+package raftgroup
+
+import "context"
+
+// ChangeMembers commits one change, with the errors of Propose. One that has
+// already been made succeeds. While an earlier change is under way the answer
+// is ErrOverloaded.
+//
+// A leader does not remove itself, as the others might never learn that it had:
+// it hands over, and names its successor in a NotLeaderError.
+func (h *Host) ChangeMembers(ctx context.Context, group uint32, change Change) error {
+	var p *proposal
+	var err error = &NotLeaderError{}
+	g := h.group(group)
+	if g.do(func() { p, err = g.proposeChange(change) }); p == nil {
+		return err
+	}
+	_, err = h.await(ctx, p)
+	return err
+}
+
+func (g *group) proposeChange(change Change) (*proposal, error) {
+	_, possible := g.known.members.with(change)
+	switch {
+	case g.lead == nil:
+		return nil, g.notLeader()
+	case !g.established() || g.lead.changeIndex > g.applied.Index:
+		return nil, ErrOverloaded
+	case g.known.members.reflects(change):
+		return nil, nil
+	case !possible:
+		return nil, ErrBadChange
+	case change.Node == g.self:
+		return nil, g.handOver()
+	}
+	p, err := g.propose(func() error { return g.node.ProposeConfChange(change.confChange()) })
+	if err == nil {
+		g.lead.changeIndex = p.index
+	}
+	return p, err
+}
+
+func (g *group) handOver() error {
+	for _, node := range g.caughtUp(g.known.members.voters) {
+		if node != g.self {
+			g.node.TransferLeader(node)
+			return &NotLeaderError{Leader: node}
+		}
+	}
+	return ErrOverloaded
+}
+
+// changeMembers applies a committed change to the state, and returns it unless
+// it had no effect.
+func (a *applier) changeMembers(data []byte) *Change {
+	change, _ := decodeChange(data)
+	next, ok := membersOf(a.state).with(change)
+	if !ok {
+		return nil
+	}
+	a.state.Voters, a.state.Learners = next.voters, next.learners
+	return &change
+}
+
+// membersChanged tells the library of an applied change.
+func (g *group) membersChanged(index uint64, change Change) {
+	if index <= g.known.restored {
+		return // The library has moved on to a later snapshot's members.
+	}
+	g.node.ApplyConfChange(change.confChange())
+	next, _ := g.known.members.with(change)
+	g.setMembers(next)
+	if g.lead == nil {
+		return
+	}
+	if !next.has(g.self) {
+		g.endLeadership()
+		return
+	}
+	g.lead.track(next)
+	g.release()
+	if g.lead.reads.asking != nil {
+		g.askForRead() // The round may be waiting for the member that has left.
+	}
+}
+
+func (g *group) setMembers(next members) {
+	g.known.members, g.election.grants = next, nil
+	for node := range g.contacts {
+		if !next.has(node) {
+			delete(g.contacts, node)
+		}
+	}
+}
+
+// Drop stops this node's replica of a group that it has been removed from, and
+// deletes it in the background. A leader can add the node again.
+func (h *Host) Drop(group uint32) {
+	g := h.group(group)
+	g.do(func() {
+		g.abandonIncoming()
+		g.stop()
+		g.applier.submit(job{drop: true})
+	})
+}
+
+func (a *applier) drop() {
+	g := a.group
+	batch := a.store.NewBatch()
+	deleteSlot(batch, g.id, a.state.Slot)
+	writeState(batch, g.id, &State{Retired: true})
+	batch.Commit()
+	a.store.Flush()
+	g.host.retire(g)
+}

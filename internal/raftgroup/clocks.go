@@ -1,0 +1,77 @@
+package raftgroup
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// clockTolerance is how far a leader's clock may be from the quorum's and
+	// still be the one that stamps commands.
+	clockTolerance = 100 * time.Millisecond
+	// clockMemory is how long a reading outweighs later ones that are behind it.
+	// Those have usually just spent longer on the way.
+	clockMemory = 2 * time.Second
+	// maxClocks bounds the peers whose clocks are remembered.
+	maxClocks = 4096
+)
+
+// clocks estimates the peers' wall clocks, so that no single clock that jumps
+// can move a group's time. Delay only makes an estimate earlier.
+type clocks struct {
+	self uint64
+	rt   task.Runtime
+
+	mu    sync.Mutex
+	peers map[uint64]reading
+}
+
+// reading is a peer's clock as an offset to the local one that never jumps.
+type reading struct {
+	offsetNanos int64
+	takenAt     time.Duration
+}
+
+func newClocks(self uint64, rt task.Runtime) *clocks {
+	return &clocks{self: self, rt: rt, peers: map[uint64]reading{}}
+}
+
+func (c *clocks) hear(peer uint64, unixNanos int64) {
+	elapsed := c.rt.Elapsed()
+	latest := reading{offsetNanos: unixNanos - int64(elapsed), takenAt: elapsed}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old, known := c.peers[peer]
+	if !known && len(c.peers) < maxClocks || known && (latest.offsetNanos >= old.offsetNanos || elapsed-old.takenAt > clockMemory) {
+		c.peers[peer] = latest
+	}
+}
+
+// stamp returns, in Unix nanoseconds, the latest time that a majority of the
+// voters' clocks has reached, or the local time if that is close to it.
+func (c *clocks) stamp(voters []uint64) int64 {
+	own, elapsed := c.rt.Now().UnixNano(), int64(c.rt.Elapsed())
+	times := make([]int64, 0, 8)
+	c.mu.Lock()
+	for _, node := range voters {
+		if node == c.self {
+			times = append(times, own)
+		} else if r, known := c.peers[node]; known {
+			times = append(times, elapsed+r.offsetNanos)
+		}
+	}
+	c.mu.Unlock()
+	majority := len(voters)/2 + 1
+	if len(times) < majority {
+		return 0 // The group's time stands still.
+	}
+	slices.Sort(times)
+	reached := times[len(times)-majority]
+	if time.Duration(own-reached).Abs() <= clockTolerance {
+		return own
+	}
+	return reached
+}

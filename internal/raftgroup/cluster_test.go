@@ -1,0 +1,332 @@
+package raftgroup_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/raftgroup"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	theGroup = 7
+	// patience is how long, in simulated time, anything that should happen may take.
+	patience = 30 * time.Second
+)
+
+// cluster runs real hosts in a simulated world. Its methods are for the director.
+type cluster struct {
+	world    *sim.World
+	director *sim.Process
+	network  *sim.Network
+	nodes    []*node
+	// history is what any replica has applied at each index. They must all agree.
+	history map[uint64]string
+	saved   []string // the commands whose proposers were told so
+	serial  int
+}
+
+type node struct {
+	id      uint64
+	disk    *sim.Disk
+	store   *kv.Memory
+	process *sim.Process
+	host    *raftgroup.Host
+	stop    context.CancelFunc
+	ended   bool
+	err     error // from Run
+	// machines counts those made in this boot: one at Open, one for each snapshot.
+	machines int
+}
+
+func address(id uint64) string { return fmt.Sprint("node", id) }
+
+// play runs a script under several seeds, on a confirmed group of that many voters.
+func play(t *testing.T, voters int, script func(c *cluster)) {
+	t.Helper()
+	t.Parallel()
+	for seed := range uint64(12) {
+		if _, err := playSeed(seed, voters, script); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func playSeed(seed uint64, voters int, script func(c *cluster)) (trace uint64, err error) {
+	world := sim.NewWorld(seed)
+	err = world.Run(func(director *sim.Process) {
+		c := &cluster{world: world, director: director, network: world.NewNetwork(), history: map[uint64]string{}}
+		var ids []uint64
+		for range voters {
+			ids = append(ids, c.addNode().id)
+		}
+		for _, n := range c.nodes {
+			c.must(c.open(n, map[uint32][]uint64{theGroup: ids, theGroup + 1: ids}))
+		}
+		c.settle(c.nodes...)
+		script(c)
+	})
+	return world.Trace(), err
+}
+
+func (c *cluster) check(ok bool, format string, values ...any) {
+	if !ok {
+		c.world.Fail(fmt.Errorf("at %v: %s", c.world.Elapsed(), fmt.Sprintf(format, values...)))
+	}
+}
+
+func (c *cluster) must(err error) { c.check(err == nil, "%v", err) }
+
+func (c *cluster) sleep(pause time.Duration) { task.Sleep(context.Background(), c.director, pause) }
+
+func (c *cluster) until(what string, holds func() bool) {
+	for deadline := c.world.Elapsed() + patience; !holds(); c.sleep(10 * time.Millisecond) {
+		if c.world.Elapsed() > deadline {
+			for _, n := range c.nodes {
+				what += fmt.Sprintf("\nnode %d, alive %v: %+v", n.id, n.process.Alive(), n.status())
+			}
+			c.check(false, "gave up waiting for %s", what)
+		}
+	}
+}
+
+func (c *cluster) addNode() *node {
+	n := &node{id: uint64(len(c.nodes) + 1), disk: c.world.NewDisk(), store: kv.NewMemory()}
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+func (c *cluster) start(n *node) { c.must(c.open(n, nil)) }
+
+func (c *cluster) open(n *node, founding map[uint32][]uint64) (err error) {
+	process := c.world.NewProcess(address(n.id))
+	n.process, n.machines, n.ended = process, 0, false
+	c.on(n, func(context.Context) {
+		var host *raftgroup.Host
+		if host, err = raftgroup.Open(c.config(n, founding)); err != nil {
+			return
+		}
+		mux := rpc.Mux{}
+		host.Register(mux)
+		c.network.Serve(process, address(n.id), mux)
+		ctx, stop := context.WithCancel(context.Background())
+		n.host, n.stop = host, stop
+		process.Go(func() { n.err, n.ended = host.Run(ctx), true })
+	})
+	return err
+}
+
+func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config {
+	return raftgroup.Config{
+		ID: n.id, Runtime: n.process, Network: c.network.From(n.process, address(n.id)),
+		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Logger: slog.New(slog.DiscardHandler),
+		Address: address, Founding: founding, SegmentBytes: 4 << 10, RetainBytes: 2 << 10,
+		NewMachine: func(group uint32, state kv.Reader) raftgroup.Machine {
+			if group == theGroup {
+				n.machines++
+			}
+			return &list{cluster: c, length: uint64(len(readList(state)))}
+		},
+	}
+}
+
+// on runs work in a node's process, and waits until it is done or that has died.
+func (c *cluster) on(n *node, work func(ctx context.Context)) {
+	process, done := n.process, make(chan struct{})
+	process.Go(func() {
+		ctx, cancel := process.WithTimeout(context.Background(), 3*time.Second)
+		defer cancel()
+		work(ctx)
+		close(done)
+	})
+	for process.Alive() && !c.director.Wait(context.Background(), done, 100*time.Millisecond) {
+		continue
+	}
+}
+
+// crash cuts a node's power.
+func (c *cluster) crash(n *node) {
+	n.process.Kill()
+	n.disk.Crash()
+	n.store = n.store.Crash()
+}
+
+// backUp copies a node's disk, and returns a way to put the copy in its place.
+func (c *cluster) backUp(n *node) (restore func()) {
+	disk, store := n.disk.Clone(), n.store.Crash()
+	return func() { n.disk, n.store = disk.Clone(), store.Clone() }
+}
+
+func (c *cluster) wipe(n *node) { n.disk, n.store = c.world.NewDisk(), kv.NewMemory() }
+
+func (c *cluster) cut(a, b *node) {
+	c.network.Cut(address(a.id), address(b.id))
+	c.network.Cut(address(b.id), address(a.id))
+}
+
+func (c *cluster) isolate(n *node) {
+	for _, other := range c.without(n) {
+		c.cut(n, other)
+	}
+}
+
+func (c *cluster) without(these ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return slices.Contains(these, n) })
+}
+
+func (n *node) status() raftgroup.GroupStatus {
+	for _, status := range n.host.Status() {
+		if status.Group == theGroup {
+			return status
+		}
+	}
+	return raftgroup.GroupStatus{}
+}
+
+func (n *node) leads() bool {
+	_, leading := n.host.Leading(theGroup)
+	return leading && n.process.Alive()
+}
+
+// settle waits until one of the nodes leads and all have caught up with it.
+func (c *cluster) settle(nodes ...*node) (leader *node) {
+	c.until("a leader with caught-up followers", func() bool {
+		at := slices.IndexFunc(nodes, (*node).leads)
+		if at < 0 {
+			return false
+		}
+		leader = nodes[at]
+		status := leader.status()
+		return !slices.ContainsFunc(nodes, func(n *node) bool {
+			return !slices.Contains(status.CaughtUp, n.id) || n.status().Applied != status.Committed
+		})
+	})
+	return leader
+}
+
+// propose offers a new command, padded to a size.
+func (c *cluster) propose(n *node, size int) (command string, err error) {
+	c.serial++
+	command, err = fmt.Sprintf("%-*d", size, c.serial), raftgroup.ErrUnknown
+	host := n.host
+	c.on(n, func(ctx context.Context) {
+		var result any
+		if result, err = host.Propose(ctx, theGroup, []byte(command)); err == nil {
+			c.check(result == command, "proposed %.8q, and got the result of %.8q", command, result)
+			c.saved = append(c.saved, command)
+		}
+	})
+	return command, err
+}
+
+func (c *cluster) save(leader *node, count, size int) {
+	for range count {
+		_, err := c.propose(leader, size)
+		c.must(err)
+	}
+}
+
+// read returns the list, and fails the run if that lacks what was saved before.
+func (c *cluster) read(n *node) (commands []string, err error) {
+	host, saved := n.host, c.saved
+	err = errors.New("the node died")
+	c.on(n, func(ctx context.Context) {
+		var view *raftgroup.View
+		if view, err = host.Read(ctx, theGroup); err != nil {
+			return
+		}
+		defer view.Close()
+		commands = readList(view)
+		present := map[string]bool{}
+		for _, command := range commands {
+			c.check(!present[command], "node %d applied %.8q twice", n.id, command)
+			present[command] = true
+		}
+		for _, command := range saved {
+			c.check(present[command], "node %d answered a read without the saved command %.8q", n.id, command)
+		}
+	})
+	return commands, err
+}
+
+func (c *cluster) transfer(from, to *node) {
+	c.on(from, func(context.Context) { from.host.TransferLeadership(theGroup, to.id) })
+	c.until("a transfer of leadership", to.leads)
+}
+
+// converge waits for the nodes, and then has each in turn lead and show its list.
+func (c *cluster) converge(nodes ...*node) (commands []string) {
+	for i, n := range nodes {
+		c.until("a transfer of leadership", func() bool {
+			leader := c.settle(nodes...)
+			c.on(leader, func(context.Context) { leader.host.TransferLeadership(theGroup, n.id) })
+			return leader == n
+		})
+		own, err := c.read(n)
+		c.must(err)
+		c.check(i == 0 || slices.Equal(own, commands), "node %d has a list of its own", n.id)
+		commands = own
+	}
+	return commands
+}
+
+// refuse has the nodes try to write and read for a good while, and none succeed.
+func (c *cluster) refuse(nodes ...*node) {
+	for deadline := c.world.Elapsed() + patience; c.world.Elapsed() < deadline; c.sleep(50 * time.Millisecond) {
+		for _, n := range nodes {
+			_, err := c.read(n)
+			c.check(err != nil, "node %d answered a read without a quorum", n.id)
+			_, err = c.propose(n, 0)
+			c.check(err != nil, "node %d committed without a quorum", n.id)
+		}
+	}
+}
+
+// list is a machine that appends each command to a list.
+type list struct {
+	cluster *cluster
+	length  uint64
+}
+
+func (l *list) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
+	applied := fmt.Sprintf("%.8q as number %d at %d", command, l.length, now.UnixNano())
+	if earlier, ok := l.cluster.history[index]; ok {
+		l.cluster.check(earlier == applied, "index %d was applied as %s and as %s", index, earlier, applied)
+	}
+	l.cluster.history[index] = applied
+	w.Set(binary.BigEndian.AppendUint64(nil, l.length), command)
+	l.length++
+	return string(command)
+}
+
+func (*list) Flush(kv.Writer) {}
+func (*list) Committed()      {}
+
+func readList(r kv.Reader) (commands []string) {
+	r.Scan(nil, []byte{0xff}, func(_, value []byte) bool {
+		commands = append(commands, string(value))
+		return true
+	})
+	return commands
+}
+
+// slowStore lets other tasks, and crashes, happen around a flush.
+type slowStore struct {
+	*kv.Memory
+	rt task.Runtime
+}
+
+func (s slowStore) Flush() {
+	task.Sleep(context.Background(), s.rt, 20*time.Millisecond)
+	s.Memory.Flush()
+	task.Sleep(context.Background(), s.rt, 20*time.Millisecond)
+}

@@ -1,0 +1,72 @@
+// Package raftgroup hosts many Raft groups on one node. They share one fsynced
+// log, one key-value store and one stream of envelopes to each peer.
+//
+// Raft trusts every disk to remember what it acknowledged. This package does
+// not: a replica that has restarted counts for less until it is confirmed (see
+// Standing), and a gate keeps from the Raft library whatever it must not count.
+//
+// Each group has one mutex. Whoever steps the group also drains what that
+// produced into three queues that never block: the log writer's, the outbox
+// and the group's applier's.
+package raftgroup
+
+import (
+	"log/slog"
+	"time"
+
+	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/task"
+)
+
+// Machine is one replica's state machine. One goroutine calls all its methods.
+type Machine interface {
+	// Apply carries out a command, deterministically, on the group's own keys.
+	// now is the leader's stamp, raised so that it never falls. The result goes
+	// to the proposer. The command may be kept, but not changed.
+	Apply(w kv.Writer, index uint64, now time.Time, command []byte) any
+	// Flush writes back cached state after a run of Apply calls, before their
+	// batch commits.
+	Flush(w kv.Writer)
+	// Committed is called once readers can see that batch, and before its
+	// proposers are answered.
+	Committed()
+}
+
+// Config is what a Host is made from.
+type Config struct {
+	ID      uint64
+	Runtime task.Runtime
+	Network rpc.Network
+	// Dir holds the log.
+	Dir disk.Dir
+	// Store holds every group's keys. Nothing else may write to it.
+	Store  kv.Store
+	Logger *slog.Logger
+	// Address returns "" for a node that it does not know.
+	Address func(node uint64) string
+	// NewMachine is called for each replica that has state, at Open and after
+	// a snapshot has replaced that state.
+	NewMachine func(group uint32, state kv.Reader) Machine
+	// Founding lists the voters of groups to create if this disk does not have
+	// them. It is nil except at a cluster's first start.
+	Founding map[uint32][]uint64
+	// SegmentBytes is how far the log grows before the store is flushed and the
+	// log starts over. Zero means 64 MiB.
+	SegmentBytes int64
+	// RetainBytes is how much of the log each group keeps in memory beyond
+	// that, to spare a lagging follower a snapshot. Zero means 8 MiB.
+	RetainBytes int64
+}
+
+const (
+	defaultSegmentBytes = 64 << 20
+	defaultRetainBytes  = 8 << 20
+
+	// MaxCommandBytes bounds one command.
+	MaxCommandBytes = 16 << 20
+
+	// maxGroups bounds the replicas that peers can make a host create.
+	maxGroups = 4096
+)

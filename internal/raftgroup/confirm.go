@@ -1,0 +1,39 @@
+package raftgroup
+
+// reconfirmTicks is how long a member that has its confirmation may take to say so.
+const reconfirmTicks = electionTicks / 2
+
+// proposeConfirmations puts the nonce of each member that is not confirmed into
+// the log. It does so again for one that has passed that entry without
+// applying it, because a snapshot skipped it.
+func (g *group) proposeConfirmations() {
+	for _, node := range g.known.members.all() {
+		f := g.lead.followers[node]
+		if _, answering := g.answering(node); !answering || f.standing == Confirmed {
+			continue
+		}
+		if f.confirmationIndex > min(f.appended, g.known.commit) {
+			f.confirmationTick = g.ticks
+		}
+		if f.confirmationIndex > 0 && g.ticks-f.confirmationTick < reconfirmTicks {
+			continue
+		}
+		if g.node.Propose(encodePayload(confirmationKind, f.boot, nil)) == nil {
+			g.drain()
+			f.confirmationIndex, f.confirmationTick = g.known.lastIndex, g.ticks
+		}
+	}
+}
+
+// confirm notes that the replica has applied its own nonce.
+func (g *group) confirm() {
+	was := g.standing
+	g.standing = Confirmed
+	if was == Blank {
+		g.submit(write{group: g, record: g.newRecord()})
+	}
+	if g.lead != nil {
+		g.lead.followers[g.self].standing = Confirmed
+		g.release()
+	}
+}

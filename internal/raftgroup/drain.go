@@ -1,0 +1,78 @@
+package raftgroup
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// drain hands everything that the library wants done to those who do it.
+func (g *group) drain() {
+	for !g.stopped.Load() && g.node.HasReady() {
+		ready := g.node.Ready()
+		g.observe(ready.SoftState, ready.HardState)
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				g.persist(m, &ready)
+			case raftpb.MsgStorageApply:
+				g.applier.submit(job{entries: m.Entries, done: m.Responses})
+			case raftpb.MsgSnap:
+				g.startSending(m.GetTo())
+			default:
+				g.send(m)
+			}
+		}
+		for _, read := range ready.ReadStates {
+			g.readConfirmed(read)
+		}
+	}
+}
+
+// observe follows the library's changes of term, role and leader.
+func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
+	k := &g.known
+	term, vote, role := k.term, k.vote, k.role
+	if hard != nil {
+		k.term, k.vote, k.commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
+	}
+	if soft != nil {
+		k.role, k.leader = soft.RaftState, soft.Lead
+	}
+	if k.term != term {
+		k.acknowledged = 0
+	}
+	if k.vote != 0 && (k.term != term || k.vote != vote) {
+		g.postponeElection()
+	}
+	if k.term == term && k.role == role {
+		return
+	}
+	g.election.grants = nil
+	g.endLeadership()
+	if k.role == raft.StateLeader {
+		g.beginLeadership()
+	}
+}
+
+func (g *group) send(m *raftpb.Message) {
+	message := g.seal(m)
+	if g.lead != nil && message.Term == g.lead.term {
+		if !g.lead.worthSending(m.GetTo(), message, g.ticks) {
+			return
+		}
+		own := g.lead.followers[g.self]
+		own.read = max(own.read, message.Reads)
+	}
+	g.host.outbox.post(m.GetTo(), message)
+}
+
+// seal encodes a message with the standing that the replica has now. A message
+// that waits for the disk must not gain from a confirmation in the meantime.
+func (g *group) seal(m *raftpb.Message) *Message {
+	message := fromRaftMessage(m)
+	message.Group, message.Boot, message.Standing = g.id, g.boot, uint32(g.standing)
+	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
+		message.CandidateBoot = g.election.candidateBoot
+	}
+	return message
+}

@@ -1,0 +1,94 @@
+package raftgroup
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// election is a replica's timer and ballot box. The library's own timer is
+// kept still, because it draws from a source that no simulation can seed.
+type election struct {
+	deadline int // in ticks
+	// settled is set once the replica has seen a leader or cast a vote. Until
+	// then it asks around eagerly: a pre-vote disturbs nobody.
+	settled bool
+	// candidateBoot is the boot that last asked for a vote.
+	candidateBoot uint64
+	grants        []grant
+}
+
+// grant is a vote or pre-vote for this replica that the library has not seen yet.
+type grant struct {
+	vote     *raftpb.Message
+	standing Standing
+}
+
+func (g *group) randomTicks(below int) int { return int(g.host.rt.Random() % uint64(below)) }
+
+func (g *group) postponeElection() {
+	g.election.settled = true
+	g.election.deadline = g.ticks + electionTicks + 1 + g.randomTicks(electionTicks/2)
+}
+
+func (g *group) tickElection() {
+	g.node.TickQuiesced() //nolint:staticcheck // The only way to age the library's lease without its timer.
+	if g.ticks < g.election.deadline {
+		return
+	}
+	if g.election.settled || g.ticks > eagerForTicks {
+		g.postponeElection()
+	} else {
+		g.election.deadline = g.ticks + 1 + g.randomTicks(eagerTicks)
+	}
+	g.election.grants = nil
+	switch {
+	case !slices.Contains(g.known.members.voters, g.self):
+		_ = g.node.ForgetLeader() // Like Campaign, it has no way to fail.
+	case g.writes.pending == 0:
+		_ = g.node.Campaign()
+	}
+}
+
+func (g *group) gateCandidate(from uint64, m *Message) {
+	switch {
+	case g.applied.Retired:
+		// Enough dropped replicas would elect one that has not heard of its own
+		// removal, and revive the group as it was then.
+	case m.kind() == raftpb.MsgVote && m.Term == g.known.term && g.known.vote == from:
+		// The library would repeat its vote. But the candidate may be back with
+		// an old disk, and must not lead the same term twice.
+	case g.writes.pending < maxPendingWrites:
+		g.election.candidateBoot = m.Boot
+		g.step(toRaftMessage(from, g.self, m))
+	}
+}
+
+// gateVote holds granted votes back until they are a quorum, and this
+// replica's own, which says that its term is durable, is among them.
+func (g *group) gateVote(vote *raftpb.Message, standing Standing) {
+	k, e := &g.known, &g.election
+	wanted := vote.GetType() == raftpb.MsgPreVoteResp && k.role == raft.StatePreCandidate && vote.GetTerm() == k.term+1 ||
+		vote.GetType() == raftpb.MsgVoteResp && k.role == raft.StateCandidate && vote.GetTerm() == k.term
+	if _, repeated := e.granted(vote.GetFrom()); !wanted || repeated || !k.members.has(vote.GetFrom()) {
+		return
+	}
+	e.grants = append(e.grants, grant{vote, standing})
+	if _, own := e.granted(g.self); !own || !isQuorum(k.members.voters, e.granted) {
+		return
+	}
+	for _, held := range e.grants {
+		g.step(held.vote)
+	}
+	e.grants = nil
+}
+
+func (e *election) granted(node uint64) (Standing, bool) {
+	for _, held := range e.grants {
+		if held.vote.GetFrom() == node {
+			return held.standing, true
+		}
+	}
+	return Blank, false
+}

@@ -1,0 +1,44 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+)
+
+// NotLeaderError means that the request certainly had no effect, because this
+// node does not lead the group.
+type NotLeaderError struct {
+	// Leader is the best guess at who does, or zero.
+	Leader uint64
+}
+
+func (e *NotLeaderError) Error() string {
+	if e.Leader == 0 {
+		return "this node does not lead the group, and knows no leader"
+	}
+	return fmt.Sprintf("this node does not lead the group; try node %d", e.Leader)
+}
+
+var (
+	// ErrOverloaded means that the request certainly had no effect, because
+	// earlier ones are still waiting.
+	ErrOverloaded = errors.New("the group has too much work waiting")
+	// ErrUnknown means that the command may have been applied, or may yet be.
+	ErrUnknown = errors.New("the outcome is unknown")
+	// ErrTooLarge refuses a command of more than MaxCommandBytes.
+	ErrTooLarge = errors.New("the command is too large")
+	// ErrBadChange refuses a change that the group's members do not allow.
+	ErrBadChange = errors.New("the change does not fit the group's members")
+)
+
+// DamagedLogError means that the log has lost something from its middle, which
+// no crash can cause.
+type DamagedLogError struct {
+	Segment string
+	Offset  int
+}
+
+func (e *DamagedLogError) Error() string {
+	return fmt.Sprintf("the Raft log is damaged at byte %d of %s: if the other metadata nodes are healthy, "+
+		"empty this node's data directory and start it again, and it will copy their state", e.Offset, e.Segment)
+}

@@ -1,0 +1,135 @@
+package raftgroup
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// leadership is what a leader knows, and forgets when its term ends.
+type leadership struct {
+	term      uint64
+	sinceTick int
+	// followers has an entry for each member, the leader included.
+	followers map[uint64]*follower
+	reads     reads
+	// changeIndex is where the latest change of members stands in the log.
+	changeIndex uint64
+}
+
+// follower is what one boot of a member has said in this term.
+type follower struct {
+	heard     bool
+	heardTick int
+	boot      uint64
+	standing  Standing
+	// appended and read are what it has acknowledged; the shown ones are as
+	// much of that as the library has been told.
+	appended, appendedShown uint64
+	read, readShown         uint64
+	// The latest entry proposed to confirm it.
+	confirmationIndex uint64
+	confirmationTick  int
+	// emptyAppendTick is when it was last sent an append without entries.
+	emptyAppendTick int
+}
+
+func (g *group) beginLeadership() {
+	g.lead = &leadership{term: g.known.term, sinceTick: g.ticks, followers: map[uint64]*follower{}}
+	g.lead.track(g.known.members)
+	*g.lead.followers[g.self] = follower{heard: true, heardTick: g.ticks, boot: g.boot, standing: g.standing}
+	g.logger.Debug("leading", "term", g.known.term)
+}
+
+func (g *group) endLeadership() {
+	if g.lead == nil {
+		return
+	}
+	g.lead.reads.fail(g.notLeader())
+	g.lead = nil
+	g.postponeElection()
+	for _, p := range g.proposals {
+		p.deadline = min(p.deadline, g.ticks+lingerTicks)
+	}
+}
+
+func (l *leadership) track(m members) {
+	followers := map[uint64]*follower{}
+	for _, node := range m.all() {
+		if followers[node] = l.followers[node]; followers[node] == nil {
+			followers[node] = &follower{}
+		}
+	}
+	l.followers = followers
+}
+
+// established reports whether the replica leads, and has applied all that
+// earlier leaders committed.
+func (g *group) established() bool { return g.lead != nil && g.applied.Term == g.lead.term }
+
+func (g *group) notLeader() error {
+	if g.known.leader == g.self {
+		return &NotLeaderError{}
+	}
+	return &NotLeaderError{Leader: g.known.leader}
+}
+
+func (g *group) tickLeadership() {
+	g.lead.followers[g.self].heardTick = g.ticks
+	switch {
+	case g.ticks-g.lead.sinceTick > silentTicks && !isQuorum(g.known.members.voters, g.answering):
+		// The library would carry on with any majority, and keep those
+		// followers from voting for a leader that could commit.
+		g.resign("too few replicas answer", raftpb.MsgHeartbeatResp)
+	case g.writes.pending > 0 && g.ticks-g.writes.movedTick > stalledTicks:
+		g.resign("the disk has stalled", raftpb.MsgHeartbeatResp)
+	default:
+		g.proposeConfirmations()
+		g.node.Tick()
+	}
+}
+
+func (g *group) answering(node uint64) (Standing, bool) {
+	f := g.lead.followers[node]
+	return f.standing, f.heard && g.ticks-f.heardTick <= silentTicks
+}
+
+// resign ends the term by the only means that the library offers: a message
+// from the next one. If that is a MsgTimeoutNow, the replica campaigns at once.
+func (g *group) resign(why string, news raftpb.MessageType) {
+	g.logger.Info("giving up the lead", "term", g.known.term, "why", why)
+	g.step(&raftpb.Message{Type: news.Enum(), From: new(g.self), To: new(g.self), Term: new(g.known.term + 1)})
+}
+
+// worthSending drops most appends without entries. The library sends one to
+// announce each commit, which would double the messages, though the next append
+// or heartbeat says the same. One a tick is enough to find a lost append.
+func (l *leadership) worthSending(to uint64, m *Message, tick int) bool {
+	f := l.followers[to]
+	if f == nil || m.kind() != raftpb.MsgApp || len(m.Entries) > 0 {
+		return true
+	}
+	last := f.emptyAppendTick
+	f.emptyAppendTick = tick
+	return last != tick
+}
+
+// Leading returns the term in which this node leads the group, once it has
+// applied everything from earlier terms. It may already have been replaced.
+func (h *Host) Leading(group uint32) (term uint64, ok bool) {
+	g := h.group(group)
+	g.do(func() {
+		if ok = g.established(); ok {
+			term = g.lead.term
+		}
+	})
+	return term, ok
+}
+
+// TransferLeadership asks a voter to take over, if this node leads the group.
+func (h *Host) TransferLeadership(group uint32, to uint64) {
+	g := h.group(group)
+	g.do(func() {
+		if g.lead != nil {
+			g.node.TransferLeader(to)
+		}
+	})
+}

@@ -1,0 +1,128 @@
+package raftgroup
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"fernhill.example/quarry/internal/task"
+)
+
+// write is a record to make durable, and what may be said once it is.
+type write struct {
+	group   *group
+	record  *Record // nil if the replies only wait for earlier writes
+	install *State  // a snapshot that must be in the store first
+	replies []reply
+}
+
+// logWriter writes all groups' waiting records with one fsync. Its queue is
+// bounded by what each group lets in.
+type logWriter struct {
+	host    *Host
+	segment *segment
+	wake    task.Signal
+	full    task.Signal // asks for a checkpoint
+	asked   bool
+
+	mu           sync.Mutex
+	queue        []write
+	checkpointed bool
+}
+
+func newLogWriter(h *Host) *logWriter {
+	return &logWriter{host: h, wake: task.NewSignal(), full: task.NewSignal()}
+}
+
+func (w *logWriter) submit(job write) {
+	w.mu.Lock()
+	w.queue = append(w.queue, job)
+	w.mu.Unlock()
+	w.wake.Notify()
+}
+
+func (w *logWriter) run(ctx context.Context) error {
+	var round []write
+	for w.host.rt.Wait(ctx, w.wake, task.Forever) && ctx.Err() == nil {
+		clear(round)
+		w.mu.Lock()
+		round, w.queue = w.queue, round[:0]
+		checkpointed := w.checkpointed
+		w.checkpointed = false
+		w.mu.Unlock()
+
+		if err := w.writeRound(round); err != nil {
+			return err
+		}
+		if checkpointed {
+			if err := w.startSegment(w.segment.number + 1); err != nil {
+				return err
+			}
+		}
+		if !w.asked && w.segment.sizeBytes-w.segment.imageBytes >= w.host.config.SegmentBytes {
+			w.asked = true
+			w.full.Notify()
+		}
+	}
+	return nil
+}
+
+func (w *logWriter) writeRound(round []write) error {
+	frame := Frame{Records: make([]*Record, 0, len(round))}
+	for _, job := range round {
+		// A dropped replica no longer follows its writes, so they might not join on to its image.
+		if job.record != nil && !job.group.stopped.Load() {
+			frame.Records = append(frame.Records, job.record)
+		}
+	}
+	if len(frame.Records) > 0 {
+		if err := w.segment.append(&frame); err != nil {
+			return fmt.Errorf("write the Raft log: %w", err)
+		}
+	}
+	for _, job := range round {
+		job.group.do(func() { job.group.written(job) })
+	}
+	return nil
+}
+
+// startSegment replaces the log by an image of what the flushed store lacks.
+func (w *logWriter) startSegment(number uint64) error {
+	image := &Frame{}
+	for _, g := range w.host.allGroups() {
+		g.mu.Lock()
+		image.Records = append(image.Records, g.log.image(g.id, g.flushed))
+		g.log.compact(g.flushed, g.retainBytes())
+		g.mu.Unlock()
+	}
+	next, err := createSegment(w.host.config.Dir, number, uint32(w.host.rt.Random()), image)
+	if err != nil {
+		return fmt.Errorf("start a segment of the Raft log: %w", err)
+	}
+	old := w.segment
+	w.segment, w.asked = next, false
+	if old == nil {
+		return nil
+	}
+	return old.file.Close()
+}
+
+// runCheckpoints flushes the store whenever the segment is full. That can take
+// seconds, so the log writer does not wait for it.
+func (h *Host) runCheckpoints(ctx context.Context) {
+	for h.rt.Wait(ctx, h.writer.full, task.Forever) && ctx.Err() == nil {
+		groups := h.allGroups()
+		applied := make([]uint64, len(groups))
+		for i, g := range groups {
+			g.do(func() { applied[i] = g.applied.Index })
+		}
+		h.config.Store.Flush()
+		for i, g := range groups {
+			g.do(func() { g.flushed = applied[i] })
+		}
+		h.writer.mu.Lock()
+		h.writer.checkpointed = true
+		h.writer.mu.Unlock()
+		h.writer.wake.Notify()
+	}
+}

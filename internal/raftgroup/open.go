@@ -1,0 +1,91 @@
+package raftgroup
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"fernhill.example/quarry/internal/task"
+)
+
+// Open recovers the replicas on a disk. Founded groups are durable when it returns.
+func Open(config Config) (*Host, error) {
+	if !isNodeID(config.ID) {
+		return nil, fmt.Errorf("%d cannot be a node's id", config.ID)
+	}
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
+	logs, lastSegment, err := readLog(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	states := readStates(config.Store)
+	if err := found(config, states); err != nil {
+		return nil, err
+	}
+	for id := range logs {
+		if states[id] == nil {
+			states[id] = &State{} // An empty replica, which may have voted.
+		}
+	}
+
+	h := &Host{
+		config:   config,
+		rt:       config.Runtime,
+		clocks:   newClocks(config.ID, config.Runtime),
+		sendings: task.NewSlots(config.Runtime, maxSendings),
+		retired:  map[uint32]bool{},
+		idle:     task.NewSignal(),
+	}
+	h.outbox = newOutbox(config)
+	h.writer = newLogWriter(h)
+	for _, id := range slices.Sorted(maps.Keys(states)) {
+		h.recoverGroup(id, cmp.Or(logs[id], &replicaLog{}), states[id])
+	}
+	sweepSlots(config.Store, states)
+	config.Store.Flush()
+	// A fresh segment records what recovery decided, and leaves any torn tail behind.
+	if err := h.writer.startSegment(lastSegment + 1); err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+func (h *Host) recoverGroup(id uint32, log *replicaLog, state *State) {
+	if state.Retired {
+		h.retired[id] = true
+		return
+	}
+	log.reconcile(state)
+	g := newGroup(h, id, log, state)
+	g.flushed = state.Index
+	if state.Index > 0 {
+		g.applier.startMachine()
+	}
+	h.lastSlot.Store(max(h.lastSlot.Load(), state.Slot))
+	h.groups = append(h.groups, g)
+}
+
+// found gives each new group a state at index 1. No log holds that entry, so
+// a replica that comes later can only start from a snapshot.
+func found(config Config, states map[uint32]*State) error {
+	var founded []uint32
+	for _, id := range slices.Sorted(maps.Keys(config.Founding)) {
+		voters := slices.Sorted(slices.Values(config.Founding[id]))
+		if states[id] != nil || !slices.Contains(voters, config.ID) {
+			continue
+		}
+		if !(members{voters: voters}).valid() {
+			return fmt.Errorf("group %d cannot be founded with the voters %v", id, voters)
+		}
+		states[id] = &State{Index: 1, Term: 1, Voters: voters}
+		founded = append(founded, id)
+	}
+	batch := config.Store.NewBatch()
+	for _, id := range founded {
+		writeState(batch, id, states[id])
+	}
+	batch.Commit()
+	return nil
+}

@@ -1,0 +1,92 @@
+package raftgroup
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// envelopeBytes is where an envelope is closed and the next one begun.
+	envelopeBytes = 1 << 20
+	// maxOutboxBytes is where messages are dropped, which Raft makes up for.
+	maxOutboxBytes = 128 << 20
+)
+
+// outbox gathers all groups' messages into an envelope for each peer.
+type outbox struct {
+	config Config
+	wake   task.Signal
+
+	mu        sync.Mutex
+	parcels   []parcel
+	sizeBytes int
+	gathering bool
+}
+
+type parcel struct {
+	to        uint64
+	messages  []*Message
+	sizeBytes int
+}
+
+func newOutbox(config Config) *outbox { return &outbox{config: config, wake: task.NewSignal()} }
+
+func (o *outbox) post(to uint64, m *Message) {
+	size := m.SizeVT()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.sizeBytes+size > maxOutboxBytes {
+		return
+	}
+	o.sizeBytes += size
+	at := slices.IndexFunc(o.parcels, func(p parcel) bool { return p.to == to && p.sizeBytes < envelopeBytes })
+	if at < 0 {
+		at, o.parcels = len(o.parcels), append(o.parcels, parcel{to: to})
+	}
+	p := &o.parcels[at]
+	p.messages, p.sizeBytes = append(p.messages, m), p.sizeBytes+size
+	if !o.gathering {
+		o.wake.Notify()
+	}
+}
+
+// gather keeps what is posted during work from leaving piecemeal. Work must
+// not block.
+func (o *outbox) gather(work func()) {
+	o.mu.Lock()
+	o.gathering = true
+	o.mu.Unlock()
+	work()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.gathering = false; len(o.parcels) > 0 {
+		o.wake.Notify()
+	}
+}
+
+func (o *outbox) run(ctx context.Context) {
+	var parcels []parcel
+	for o.config.Runtime.Wait(ctx, o.wake, task.Forever) && ctx.Err() == nil {
+		o.mu.Lock()
+		parcels, o.parcels, o.sizeBytes = o.parcels, parcels[:0], 0
+		o.mu.Unlock()
+		for _, p := range parcels {
+			o.send(p)
+		}
+		clear(parcels)
+	}
+}
+
+func (o *outbox) send(p parcel) {
+	address := o.config.Address(p.to)
+	if address == "" {
+		return
+	}
+	envelope := &Envelope{From: o.config.ID, ClockUnixNanos: o.config.Runtime.Now().UnixNano(), Messages: p.messages}
+	// An envelope that is refused is one more that was lost.
+	_ = o.config.Network.Send(address, rpc.Route{Name: envelopeRoute, Lane: rpc.Express}, envelope)
+}

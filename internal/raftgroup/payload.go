@@ -1,0 +1,34 @@
+package raftgroup
+
+import "encoding/binary"
+
+// An ordinary entry's data is empty, or a kind, a little-endian number and,
+// for a command, the command.
+const (
+	commandKind      = 1 // the number is the leader's stamp, in Unix nanoseconds
+	confirmationKind = 2 // the number is the boot that is confirmed
+
+	payloadHeaderBytes = 9
+)
+
+func encodePayload(kind byte, number uint64, command []byte) []byte {
+	data := append(make([]byte, 0, payloadHeaderBytes+len(command)), kind)
+	return append(binary.LittleEndian.AppendUint64(data, number), command...)
+}
+
+// decodePayload returns kind zero for data that has none.
+func decodePayload(data []byte) (kind byte, number uint64, command []byte) {
+	if len(data) < payloadHeaderBytes {
+		return 0, 0, nil
+	}
+	return data[0], binary.LittleEndian.Uint64(data[1:]), data[payloadHeaderBytes:]
+}
+
+func (e *Entry) wellFormed() bool {
+	if e.ChangesMembers {
+		_, ok := decodeChange(e.Data)
+		return ok
+	}
+	kind, _, _ := decodePayload(e.Data)
+	return len(e.Data) == 0 || kind == commandKind || kind == confirmationKind
+}

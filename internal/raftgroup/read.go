@@ -1,0 +1,69 @@
+package raftgroup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/task"
+)
+
+// View is a group's keys at one index of its log. It must be closed.
+type View struct {
+	kv.Snapshot
+	Index uint64
+	// Now is the time that a command proposed at this moment would be given.
+	Now time.Time
+}
+
+// Read returns a view that holds every command committed before the call.
+func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
+	var round *readRound
+	var err error = &NotLeaderError{}
+	g := h.group(group)
+	if g.do(func() { round, err = g.joinRead() }); err != nil {
+		return nil, err
+	}
+	if !h.rt.Wait(ctx, round.done, task.Forever) {
+		return nil, fmt.Errorf("wait for a quorum of group %d: %w", group, ctx.Err())
+	}
+	if round.err != nil {
+		return nil, round.err
+	}
+	return h.view(group)
+}
+
+// Peek returns a view on a node that believes it leads, without asking the
+// others. It may be stale.
+func (h *Host) Peek(group uint32) (*View, error) {
+	var err error = &NotLeaderError{}
+	g := h.group(group)
+	g.do(func() {
+		if err = nil; g.lead == nil {
+			err = g.notLeader()
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return h.view(group)
+}
+
+func (h *Host) view(group uint32) (*View, error) {
+	if !h.enter() {
+		return nil, &NotLeaderError{}
+	}
+	defer h.leave()
+	snapshot := h.config.Store.NewSnapshot()
+	state := readState(snapshot, group)
+	if state.Index == 0 { // Dropped a moment ago.
+		snapshot.Close()
+		return nil, &NotLeaderError{}
+	}
+	return &View{
+		Snapshot: kv.SnapshotWithin(snapshot, slotPrefix(group, state.Slot)),
+		Index:    state.Index,
+		Now:      time.Unix(0, max(state.NowUnixNanos, h.clocks.stamp(state.Voters))),
+	}, nil
+}

@@ -1,0 +1,83 @@
+package raftgroup
+
+import "slices"
+
+// entryOverheadBytes is about what an entry costs in memory beyond its data.
+const entryOverheadBytes = 128
+
+// replicaLog mirrors in memory what one replica has made durable.
+type replicaLog struct {
+	term, vote, commit  uint64
+	onceConfirmed       bool
+	baseIndex, baseTerm uint64 // of the entry before the first
+	entries             []*Entry
+}
+
+func (l *replicaLog) lastIndex() uint64 { return l.baseIndex + uint64(len(l.entries)) }
+
+func (l *replicaLog) termAt(index uint64) (uint64, bool) {
+	switch {
+	case index < l.baseIndex || index > l.lastIndex():
+		return 0, false
+	case index == l.baseIndex:
+		return l.baseTerm, true
+	default:
+		return l.entries[index-l.baseIndex-1].Term, true
+	}
+}
+
+// add takes in a record, and reports whether its entries join on.
+func (l *replicaLog) add(record *Record) bool {
+	l.term, l.vote, l.commit, l.onceConfirmed = record.Term, record.Vote, record.Commit, record.OnceConfirmed
+	if base := record.Base; base != nil {
+		l.baseIndex, l.baseTerm, l.entries = base.Index, base.Term, nil
+	}
+	if len(record.Entries) == 0 {
+		return true
+	}
+	if record.FirstIndex <= l.baseIndex || record.FirstIndex > l.lastIndex()+1 {
+		return false
+	}
+	l.entries = append(l.entries[:record.FirstIndex-l.baseIndex-1], record.Entries...)
+	return true
+}
+
+// reconcile makes a recovered log agree with the store. The store is ahead
+// after a crash in the middle of a snapshot's installation. It is behind the
+// log's start only if it was lost or replaced.
+func (l *replicaLog) reconcile(state *State) {
+	if state.Index < l.baseIndex || state.Index == 0 {
+		l.onceConfirmed = false
+	}
+	if term, ok := l.termAt(state.Index); !ok || term != state.Term {
+		l.baseIndex, l.baseTerm, l.entries = state.Index, state.Term, nil
+	}
+	if l.term < state.Term {
+		l.term, l.vote = state.Term, 0
+	}
+	l.commit = min(max(l.commit, state.Index), l.lastIndex())
+}
+
+// image returns a record of all that a store flushed up to an index still needs.
+func (l *replicaLog) image(group uint32, flushed uint64) *Record {
+	index := min(max(flushed, l.baseIndex), l.lastIndex())
+	term, _ := l.termAt(index)
+	return &Record{
+		Group: group, Term: l.term, Vote: l.vote, Commit: l.commit, OnceConfirmed: l.onceConfirmed,
+		Base:       &Position{Index: index, Term: term},
+		FirstIndex: index + 1,
+		Entries:    slices.Clone(l.entries[index-l.baseIndex:]),
+	}
+}
+
+// compact forgets the entries up to flushed, but for the last retainBytes of them.
+func (l *replicaLog) compact(flushed uint64, retainBytes int64) {
+	index := min(max(flushed, l.baseIndex), l.lastIndex())
+	for ; index > l.baseIndex; index-- {
+		if retainBytes -= entryOverheadBytes + int64(len(l.entries[index-l.baseIndex-1].Data)); retainBytes < 0 {
+			break
+		}
+	}
+	l.baseTerm, _ = l.termAt(index)
+	l.baseIndex, l.entries = index, slices.Clone(l.entries[index-l.baseIndex:])
+}

@@ -1,0 +1,103 @@
+package raftgroup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"fernhill.example/quarry/internal/disk"
+)
+
+// A segment file is the magic, a version (4 bytes), a salt (4 bytes) and frames
+// numbered from 1. The first frame is an image of every replica's log, and is
+// durable before the file gets its name. So only the newest segment matters.
+const (
+	segmentMagic       = "QUARRYRL"
+	segmentVersion     = 1
+	segmentHeaderBytes = len(segmentMagic) + 8
+
+	segmentSuffix = ".log"
+	draftName     = "segment.draft"
+
+	// keptBufferBytes keeps one huge frame from pinning its memory.
+	keptBufferBytes = 4 << 20
+)
+
+func segmentName(number uint64) string { return fmt.Sprintf("%016x%s", number, segmentSuffix) }
+
+func segmentNumber(name string) (uint64, bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
+	return number, err == nil && name == segmentName(number)
+}
+
+// segment is the file that the log is being written to.
+type segment struct {
+	file       disk.File
+	number     uint64
+	salt       uint32
+	frames     uint64
+	sizeBytes  int64
+	imageBytes int64
+	buffer     []byte
+}
+
+// createSegment makes image the whole log, and removes the older segments.
+func createSegment(dir disk.Dir, number uint64, salt uint32, image *Frame) (*segment, error) {
+	if err := dir.Remove(draftName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	file, err := dir.Create(draftName)
+	if err != nil {
+		return nil, err
+	}
+	s := &segment{file: file, number: number, salt: salt}
+	if err := s.publish(dir, image); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return s, nil
+}
+
+func (s *segment) publish(dir disk.Dir, image *Frame) error {
+	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), segmentVersion)
+	if err := s.write(binary.LittleEndian.AppendUint32(header, s.salt), image); err != nil {
+		return err
+	}
+	s.imageBytes = s.sizeBytes
+	if err := dir.Rename(draftName, segmentName(s.number)); err != nil {
+		return err
+	}
+	if err := dir.Sync(); err != nil {
+		return err
+	}
+	names, err := dir.List()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if number, ok := segmentNumber(name); ok && number < s.number {
+			if err := dir.Remove(name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// append makes one frame durable.
+func (s *segment) append(frame *Frame) error { return s.write(s.buffer[:0], frame) }
+
+func (s *segment) write(before []byte, frame *Frame) error {
+	s.frames++
+	data := appendFrame(before, s.salt, s.frames, frame)
+	if cap(data) <= keptBufferBytes {
+		s.buffer = data
+	}
+	if _, err := s.file.WriteAt(data, s.sizeBytes); err != nil {
+		return err
+	}
+	s.sizeBytes += int64(len(data))
+	return s.file.Sync()
+}

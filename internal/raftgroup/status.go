@@ -1,0 +1,108 @@
+package raftgroup
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// GroupStatus is one replica's account of its group.
+type GroupStatus struct {
+	Group                            uint32
+	Leader, Term, Applied, Committed uint64
+	Standing                         Standing
+	Voters, Learners                 []uint64
+	// CaughtUp is set on the leader: the members, itself included, that are
+	// confirmed, answer, and are being sent entries as they come.
+	CaughtUp []uint64
+	// Waiting tells an operator why the group cannot elect or commit. It is
+	// empty while it can.
+	Waiting string
+}
+
+// contact is the last word from a member, in whatever term.
+type contact struct {
+	standing Standing
+	tick     int
+}
+
+// Status describes every replica, in order of group.
+func (h *Host) Status() []GroupStatus {
+	var all []GroupStatus
+	for _, g := range h.allGroups() {
+		g.do(func() {
+			if !g.applied.Retired {
+				all = append(all, g.status())
+			}
+		})
+	}
+	return all
+}
+
+func (g *group) status() GroupStatus {
+	k := g.known
+	return GroupStatus{
+		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, Standing: g.standing,
+		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
+		CaughtUp: g.caughtUp(k.members.all()), Waiting: g.waiting(),
+	}
+}
+
+func (g *group) caughtUp(among []uint64) []uint64 {
+	if g.lead == nil {
+		return nil
+	}
+	var nodes []uint64
+	g.node.WithProgress(func(node uint64, _ raft.ProgressType, progress tracker.Progress) {
+		f := g.lead.followers[node]
+		if slices.Contains(among, node) && f.standing == Confirmed && g.ticks-f.heardTick < electionTicks &&
+			progress.State == tracker.StateReplicate && !progress.IsPaused() {
+			nodes = append(nodes, node)
+		}
+	})
+	return nodes
+}
+
+func (g *group) inContact(node uint64) (Standing, bool) {
+	if node == g.self {
+		return g.standing, true
+	}
+	c, ok := g.contacts[node]
+	return c.standing, ok && g.ticks-c.tick <= silentTicks
+}
+
+func (g *group) waiting() string {
+	voters := g.known.members.voters
+	switch {
+	case len(voters) == 0:
+		return "this replica is empty, and waits for a leader to send it a copy"
+	case g.lead == nil && g.known.leader != raft.None:
+		return ""
+	case !slices.Contains(voters, g.self):
+		return "this replica has no vote, and hears no leader"
+	case !isQuorum(voters, g.inContact):
+		return g.explainNoQuorum()
+	case g.lead == nil:
+		return "electing a leader"
+	default:
+		return ""
+	}
+}
+
+func (g *group) explainNoQuorum() string {
+	var reasons []string
+	for _, node := range g.known.members.voters {
+		switch standing, present := g.inContact(node); {
+		case !present:
+			reasons = append(reasons, fmt.Sprintf("node %d does not answer", node))
+		case standing == Unconfirmed:
+			reasons = append(reasons, fmt.Sprintf("node %d has restarted, and cannot tell whether its disk is up to date", node))
+		case standing == Blank:
+			reasons = append(reasons, fmt.Sprintf("node %d has a new disk", node))
+		}
+	}
+	return "no quorum until a missing node is back: " + strings.Join(reasons, "; ")
+}

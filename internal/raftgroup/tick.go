@@ -1,0 +1,52 @@
+package raftgroup
+
+import (
+	"context"
+	"time"
+
+	"fernhill.example/quarry/internal/task"
+)
+
+// Timers count ticks and not time, so that a process that wakes from a pause
+// listens before it concludes that its peers are gone.
+const (
+	// tickInterval is also the time between heartbeats.
+	tickInterval = 100 * time.Millisecond
+	// electionTicks of silence, and up to half as many more, start an election.
+	electionTicks = 10
+	// For its first eagerForTicks, a replica that has found no leader campaigns
+	// every eagerTicks at most.
+	eagerTicks    = 4
+	eagerForTicks = 5 * electionTicks
+	// silentTicks without a word make a peer count as absent.
+	silentTicks = 2 * electionTicks
+	// stalledTicks without a finished write make a leader resign.
+	stalledTicks = 5 * electionTicks
+	// lingerTicks is how long proposers wait for their outcome after the
+	// replica has stopped leading. An orderly change of leader takes less.
+	lingerTicks = electionTicks / 2
+	// abandonTicks without a page end an incoming snapshot.
+	abandonTicks = 2 * int(pageTimeout/tickInterval)
+)
+
+func (h *Host) runTicker(ctx context.Context) {
+	for task.Sleep(ctx, h.rt, tickInterval) {
+		// Holding the outbox puts all groups' heartbeats into one envelope.
+		h.outbox.gather(func() {
+			for _, g := range h.allGroups() {
+				g.do(g.tick)
+			}
+		})
+	}
+}
+
+func (g *group) tick() {
+	g.ticks++
+	g.expireProposals()
+	g.expireIncoming()
+	if g.lead != nil {
+		g.tickLeadership()
+	} else {
+		g.tickElection()
+	}
+}
