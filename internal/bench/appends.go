@@ -32,6 +32,7 @@ type Appends struct {
 func (a Appends) run(ctx context.Context, s *session) error {
 	s.report.Title = fmt.Sprintf("%.0f appends a second of %s for %v, to %d files by Zipf %g",
 		a.Rate, describe(a.Size), a.Duration, a.Files, a.Skew)
+	s.prepareFor(a.Rate)
 	files := newArchive(s, a)
 	keeper := &archivist{archive: files, settle: a.Settle}
 	stopMonitor := s.monitor(ctx)

@@ -25,6 +25,7 @@ type Churn struct {
 
 func (b Churn) run(ctx context.Context, s *session) error {
 	s.report.Title = fmt.Sprintf("%.0f short-lived files a second of %d appends each, for %v", b.Rate, b.Appends, b.Duration)
+	s.prepareFor(b.Rate)
 	stopMonitor := s.monitor(ctx)
 	defer stopMonitor()
 	lives := newMeter(s.observe)

@@ -63,6 +63,7 @@ func (b Follow) run(ctx context.Context, s *session) error {
 		return err
 	}
 
+	s.prepareFor(b.Rate)
 	stopMonitor := s.monitor(ctx)
 	appends := newMeter(s.observe)
 	stopNarrating := s.narrate(ctx, appends)

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os/exec"
-	"strings"
 	"time"
 
 	"fernhill.example/quarry/client"
@@ -23,7 +21,7 @@ type Limits struct {
 	// NullServer is the command line of a process that calls ServeNull. Being a
 	// process of its own, its CPU can be told from the driver's.
 	NullServer []string
-	Rate       float64 // of requests to it, a second
+	Rate       float64 // at which to try the driver out against it, or zero
 	Dir        string  // on the disk to measure
 	Bytes      int64   // to write there
 }
@@ -57,44 +55,63 @@ func ServeNull(ctx context.Context, in io.Reader, out io.Writer) error {
 	return errors.Join(err, server.Close())
 }
 
-// measureNull sends the appends of the main benchmark, and so also shows what the driver costs.
+// measureNull saturates two threads, since a handler's cost is a limit only where
+// no thread idles. Then, if there is a Rate, it shows what the driver costs and
+// how well it keeps to that rate when no cluster holds it up.
 func (l Limits) measureNull(ctx context.Context, r *Report) error {
+	const threads, writers = 2, 256
+	var requests *meter
+	serverCPU, err := l.withNullServer(ctx, threads, func(s *session, request operation) {
+		requests = newMeter(s.observe)
+		requests.saturate(ctx, writers, nullDuration, request)
+	})
+	if err != nil {
+		return err
+	}
+	defer r.figure("null_cpu_per_request_us", microseconds(serverCPU)/float64(requests.total().Requests))
+	if l.Rate == 0 {
+		return nil
+	}
+	_, err = l.withNullServer(ctx, DriverThreads, func(s *session, request operation) {
+		s.prepareFor(l.Rate)
+		requests, before := newMeter(s.observe), processCPU()
+		requests.offer(ctx, l.Rate, nullDuration, request)
+		driverCPU, total := processCPU()-before, requests.total()
+		r.figure("driver_requests_per_second", float64(total.Requests)/time.Since(requests.start).Seconds())
+		r.figure("driver_lateness_p99_ms", requests.lateness.percentile(99))
+		r.figure("driver_null_p50_ms", total.P50)
+		r.figure("driver_null_p99_ms", total.P99)
+		r.figure("driver_cpu_per_request_us", microseconds(driverCPU)/float64(total.Requests))
+	})
+	return err
+}
+
+// withNullServer gives load the main benchmark's appends, aimed at a new null
+// server, and returns the CPU that this server used.
+func (l Limits) withNullServer(ctx context.Context, threads int, load func(*session, operation)) (time.Duration, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	server := exec.CommandContext(ctx, l.NullServer[0], l.NullServer[1:]...) //nolint:gosec // it is this program
+	server.Env = append(server.Environ(), fmt.Sprint("GOMAXPROCS=", threads))
 	lifeline, inErr := server.StdinPipe()
 	announcement, outErr := server.StdoutPipe()
 	if err := errors.Join(inErr, outErr); err != nil {
-		return err
+		return 0, err
 	}
 	if err := server.Start(); err != nil {
-		return err
+		return 0, err
 	}
-	requests, driverCPU, err := l.drive(ctx, announcement)
-	if err = errors.Join(err, lifeline.Close(), server.Wait()); err != nil {
-		return err
+	var address string
+	_, err := fmt.Fscanln(announcement, &address)
+	s := &session{Bench: Bench{Cluster: client.Cluster{Gateways: []string{address}, Token: "none"}}}
+	if err = errors.Join(err, s.connect(ctx)); err == nil {
+		files := newArchive(s, Appends{Files: 100_000, Skew: 1, Size: ledger.Mixed})
+		load(s, func() (time.Time, error) { return files.append(ctx) })
 	}
-	total := requests.publish(r, "null")
-	r.Timeline, r.Overview = nil, nil
-	r.figure("null_requests_per_second", float64(total.Requests-total.Failed)/nullDuration.Seconds())
-	r.figure("driver_cpu_per_request_us", microseconds(driverCPU)/float64(total.Requests))
-	r.figure("null_cpu_per_request_us", microseconds(server.ProcessState.UserTime()+server.ProcessState.SystemTime())/float64(total.Requests))
-	return nil
-}
-
-func (l Limits) drive(ctx context.Context, announcement io.Reader) (*meter, time.Duration, error) {
-	address, err := bufio.NewReader(announcement).ReadString('\n')
-	if err != nil {
-		return nil, 0, err
+	if err := errors.Join(err, errors.Join(s.failed.examples...), lifeline.Close(), server.Wait()); err != nil {
+		return 0, err
 	}
-	ctx, disconnect := context.WithCancel(ctx)
-	defer disconnect()
-	s := &session{Bench: Bench{Cluster: client.Cluster{Gateways: []string{strings.TrimSpace(address)}, Token: "none"}}}
-	if err := s.connect(ctx); err != nil {
-		return nil, 0, err
-	}
-	files := newArchive(s, Appends{Files: 100_000, Skew: 1, Size: ledger.Mixed})
-	requests, before := newMeter(s.observe), processCPU()
-	requests.offer(ctx, l.Rate, nullDuration, func() (time.Time, error) { return files.append(ctx) })
-	return requests, processCPU() - before, errors.Join(s.failed.examples...)
+	return server.ProcessState.UserTime() + server.ProcessState.SystemTime(), nil
 }
 
 // SetAgainst adds a machine's limits to the report, and its own figures as

@@ -4,50 +4,74 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 )
 
-const fsyncRounds = 500
+const (
+	fsyncRounds = 500
+	// A virtual disk's first pass over fresh blocks can be several times slower than its next.
+	diskPasses = 3
+)
 
-func (l Limits) measureDisk(ctx context.Context, r *Report) (err error) {
-	file, err := os.CreateTemp(l.Dir, "quarry-bench-")
+func (l Limits) measureDisk(ctx context.Context, r *Report) error {
+	block := make([]byte, 4<<20)
+	newNoise().fill(block)
+	fsyncs := newHistogram()
+	err := l.withScratchFile(func(file *os.File) error {
+		for range fsyncRounds {
+			start := time.Now()
+			_, err := file.Write(block[:4<<10])
+			if err = errors.Join(err, file.Sync()); err != nil {
+				return err
+			}
+			fsyncs.add(time.Since(start))
+		}
+		return nil
+	})
 	if err != nil {
 		return err
-	}
-	defer func() { err = errors.Join(err, file.Close(), os.Remove(file.Name())) }()
-
-	block, random := make([]byte, 4<<20), newNoise()
-	random.fill(block)
-	fsyncs := newHistogram()
-	for range fsyncRounds {
-		start := time.Now()
-		if _, err := file.Write(block[:4<<10]); err != nil {
-			return err
-		}
-		if err := file.Sync(); err != nil {
-			return err
-		}
-		fsyncs.add(time.Since(start))
 	}
 	r.figure("fsync_4kib_p50_ms", fsyncs.percentile(50))
 	r.figure("fsync_4kib_p99_ms", fsyncs.percentile(99))
 
-	// Several writers that each wait for their own blocks keep the device busy.
-	const writers, blocksPerSync = 4, 8
-	stretch := int64(len(block)) * blocksPerSync
-	stretches, start := max(1, l.Bytes/stretch), time.Now()
-	err = each(ctx, int(stretches), writers, func(_ context.Context, i int) error {
-		for offset := int64(0); offset < stretch; offset += int64(len(block)) {
-			if _, err := file.WriteAt(block, int64(i+1)*stretch+offset); err != nil {
-				return err
-			}
+	rates := make([]float64, diskPasses)
+	for pass := range rates {
+		if rates[pass], err = l.writeSequentially(ctx, block); err != nil {
+			return err
 		}
-		return file.Sync()
-	})
-	rate := megabytes(stretches*stretch) / time.Since(start).Seconds()
-	if err == nil {
-		r.figure("disk_write_mb_per_second", rate)
-		r.figure("disk_three_copies_mb_per_second", rate/3)
 	}
-	return err
+	r.figure("disk_write_worst_mb_per_second", slices.Min(rates))
+	r.figure("disk_write_mb_per_second", slices.Max(rates))
+	r.figure("disk_three_copies_mb_per_second", slices.Max(rates)/3)
+	return nil
+}
+
+// writeSequentially writes three files side by side, as three copies are, and
+// returns the megabytes a second of all together.
+func (l Limits) writeSequentially(ctx context.Context, block []byte) (float64, error) {
+	const writers, blocksPerSync = 3, 8
+	blocks := max(1, int(l.Bytes)/writers/len(block))
+	var elapsed [writers]time.Duration
+	start := time.Now()
+	err := each(ctx, writers, writers, func(ctx context.Context, i int) error {
+		return l.withScratchFile(func(file *os.File) (err error) {
+			for written := 1; written <= blocks && err == nil && ctx.Err() == nil; written++ {
+				if _, err = file.Write(block); err == nil && (written%blocksPerSync == 0 || written == blocks) {
+					err = file.Sync()
+				}
+			}
+			elapsed[i] = time.Since(start)
+			return err
+		})
+	})
+	return megabytes(int64(writers*blocks*len(block))) / slices.Max(elapsed[:]).Seconds(), err
+}
+
+func (l Limits) withScratchFile(use func(*os.File) error) error {
+	file, err := os.CreateTemp(l.Dir, "quarry-bench-")
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(file), file.Close(), os.Remove(file.Name()))
 }

@@ -10,16 +10,27 @@ import (
 )
 
 const (
+	// DriverThreads are enough for 100,000 requests a second. More would spend
+	// the machine's CPU on looking for work.
+	DriverThreads = 6
 	// maxInFlight bounds an open loop's goroutines and connections. Beyond it
 	// requests wait in the schedule, and their latency runs.
 	maxInFlight = 8192
 	// maxQueueing is how long a request waits so before it fails unsent.
 	maxQueueing = 10 * time.Second
+	// shortestSleep makes a fast loop send in small bursts, which saves wake-ups.
+	// The delay counts as latency, and as the driver's lateness.
+	shortestSleep = 500 * time.Microsecond
 	// tolerableLateness is a tenth of the bound on append latency.
 	tolerableLateness = appendP99Bound / 10
 )
 
 var errUnsent = errors.New("not sent: the requests before it were still unanswered ten seconds after it was due")
+
+// prepareFor opens the connections that a rate needs at the latency which is allowed.
+func (s *session) prepareFor(rate float64) {
+	s.gateway.Prepare(min(maxInFlight, int(rate*appendP99Bound.Seconds())))
+}
 
 // operation makes a request, and returns when it was answered if it was.
 type operation func() (answered time.Time, err error)
@@ -38,7 +49,7 @@ func (m *meter) offer(ctx context.Context, rate float64, duration time.Duration,
 		}
 		due := m.start.Add(time.Duration(elapsed * float64(time.Second)))
 		wait := time.Until(due)
-		if wait > 0 && sleep(ctx, wait) != nil {
+		if wait > 0 && sleep(ctx, max(wait, shortestSleep)) != nil {
 			return
 		}
 		if -wait > maxQueueing {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -51,9 +52,8 @@ func (b *benchVerbs) command(use, short string, measure measurement) *cobra.Comm
 		if err != nil {
 			return err
 		}
-		ctx, stop := untilSignal(cmd.Context())
+		ctx, stop := beginBench(cmd)
 		defer stop()
-		context.AfterFunc(ctx, stop) // a second signal skips the cleaning up
 		runner := bench.Bench{Cluster: cluster, Progress: func(format string, arguments ...any) {
 			fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", arguments...)
 		}}
@@ -72,6 +72,14 @@ func (b *benchVerbs) command(use, short string, measure measurement) *cobra.Comm
 	}}
 }
 
+// beginBench readies this process to be a driver.
+func beginBench(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.DriverThreads))
+	ctx, stop := untilSignal(cmd.Context())
+	context.AfterFunc(ctx, stop) // a second signal skips the cleaning up
+	return ctx, stop
+}
+
 // show prints what was measured, even by a run that then failed.
 func (b *benchVerbs) show(cmd *cobra.Command, report *bench.Report, err error) error {
 	if err == nil && report.WrongAnswers > 0 {
@@ -84,7 +92,7 @@ func (b *benchVerbs) show(cmd *cobra.Command, report *bench.Report, err error) e
 }
 
 func defaultLimits(dir string) bench.Limits {
-	return bench.Limits{Rate: 50_000, Dir: dir, Bytes: 2 << 30}
+	return bench.Limits{Dir: dir, Bytes: 2 << 30}
 }
 
 func measureLimits(ctx context.Context, limits bench.Limits) (*bench.Report, error) {
@@ -98,18 +106,19 @@ func measureLimits(ctx context.Context, limits bench.Limits) (*bench.Report, err
 
 func (b *benchVerbs) limitsCommand() *cobra.Command {
 	limits := defaultLimits(".")
+	limits.Rate = 50_000
 	cmd := &cobra.Command{
 		Use:   "limits",
 		Short: "This machine's limits: a null HTTP handler's CPU, the disk's rate and fsync time",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			ctx, stop := untilSignal(cmd.Context())
+			ctx, stop := beginBench(cmd)
 			defer stop()
 			report, err := measureLimits(ctx, limits)
 			return b.show(cmd, report, err)
 		},
 	}
-	cmd.Flags().Var(positive(&limits.Rate), "rate", "requests a second to the null handler")
+	cmd.Flags().Var(positive(&limits.Rate), "rate", "requests a second at which to try the driver out")
 	cmd.Flags().StringVar(&limits.Dir, "dir", limits.Dir, "a `folder` on the disk to measure")
 	cmd.Flags().Var((*byteCount)(&limits.Bytes), "size", "how much to write to it")
 	return cmd

@@ -22,6 +22,9 @@ const (
 	// maxIdle is shorter than any server's keep-alive, so that a request never
 	// fails on a connection that was closed for being idle.
 	maxIdle = 20 * time.Second
+	// refreshAfter is when a spare connection gets a turn, so that it is still
+	// there for the next burst. Dialing thousands at once prolongs any stall.
+	refreshAfter = maxIdle / 2
 	// shunPeriod is how long a server is passed over after a broken connection.
 	shunPeriod = time.Second
 )
@@ -42,7 +45,7 @@ type server struct {
 	shunnedUntil atomic.Int64 // Unix nanoseconds
 
 	mutex sync.Mutex
-	idle  []*connection // a stack, which keeps few connections warm
+	idle  []*connection // by age; using the youngest keeps few of them in the caches
 }
 
 // NewClient returns a client for the servers at the given http or https URLs.
@@ -68,6 +71,25 @@ func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, 
 		client.servers = append(client.servers, next)
 	}
 	return client, nil
+}
+
+// Prepare opens connections ahead of a load, so that it does not begin by
+// dialing. Failures are left for the requests to find.
+func (c *Client) Prepare(connections int) {
+	for _, target := range c.servers {
+		for range connections / len(c.servers) {
+			link, err := c.dial(target)
+			if err != nil {
+				break
+			}
+			// Only an answer, whatever it says, shows that the server has accepted it.
+			if _, _ = link.exchange(&Request{Method: "OPTIONS", Path: "*"}, nil); !link.reusable {
+				link.close()
+				break
+			}
+			target.put(link)
+		}
+	}
 }
 
 // Do sends the request once. It hands the body of a success to consume, which
@@ -109,8 +131,12 @@ func (s *server) take(now time.Time) *connection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.idle) > 0 {
-		link := s.idle[len(s.idle)-1]
-		s.idle = s.idle[:len(s.idle)-1]
+		link := s.idle[0]
+		if now.Sub(link.idleSince) > refreshAfter {
+			s.idle = s.idle[1:]
+		} else {
+			link, s.idle = s.idle[len(s.idle)-1], s.idle[:len(s.idle)-1]
+		}
 		if now.Sub(link.idleSince) < maxIdle {
 			return link
 		}

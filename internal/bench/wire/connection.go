@@ -96,17 +96,28 @@ func (c *connection) send(request *Request) error {
 type patientSocket struct {
 	conn     net.Conn
 	patience time.Duration
+	deadline time.Time
+}
+
+// extend moves the deadline only once it is off by a second, as that is not cheap.
+func (s *patientSocket) extend() error {
+	wanted := time.Now().Add(s.patience)
+	if wanted.Sub(s.deadline).Abs() < time.Second {
+		return nil
+	}
+	s.deadline = wanted
+	return s.conn.SetDeadline(wanted)
 }
 
 func (s *patientSocket) Read(buffer []byte) (int, error) {
-	if err := s.conn.SetReadDeadline(time.Now().Add(s.patience)); err != nil {
+	if err := s.extend(); err != nil {
 		return 0, err
 	}
 	return s.conn.Read(buffer)
 }
 
 func (s *patientSocket) Write(buffer []byte) (int, error) {
-	if err := s.conn.SetWriteDeadline(time.Now().Add(s.patience)); err != nil {
+	if err := s.extend(); err != nil {
 		return 0, err
 	}
 	return s.conn.Write(buffer)

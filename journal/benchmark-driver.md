@@ -1,0 +1,23 @@
+# The benchmark's driver must not be what it measures
+
+**Problem.** The first driver, aimed at a null `net/http` handler at 50,000 requests a second, reported a p99 of 416 ms
+and about 100 µs of CPU a request on both sides. Against a cluster, all of that would have been blamed on the cluster, and
+a target of "ten null requests an append" would have been five times too easy.
+
+**What it was.** Two things, told apart by the timeline and a profile.
+
+- Nearly all of the latency lay in the first second. A request that finds no free connection dials, dialing is slow, and
+  so more requests find none. The driver now opens the connections for 50 ms of load beforehand, and gives spare ones a
+  turn so that they stay open. Dialing alone was not enough (p99 of the first second still 320 ms at 80,000 a second):
+  each connection now also waits for one answer, which shows that the server has accepted it.
+- Over half of the CPU was Go's scheduler, looking for work on 32 threads: 95-108 µs a request. With bursts of half a
+  millisecond it was 45 µs on eight threads and 31 µs on four. The driver uses six.
+
+**Now**, on a machine that was busy with other work: 27 µs a request and a p99 of 4 ms at 50,000 a second; 28 µs and
+10 ms at 100,000. About a third of that is the kernel's loopback. The bursts add about half a millisecond to the median,
+which counts as the cluster's latency and is reported as the driver's lateness.
+
+**The null handler's cost** depends on idle threads in the same way: 100 µs on 32 threads at that rate, 18 µs on two
+saturated ones. `bench limits` gives the latter, the strictest.
+
+**The disk's rate** was 360 MB/s on a first pass and 1.5-2.3 GB/s seconds later, so the limit is the best of three.
