@@ -82,12 +82,12 @@ type patience struct {
 
 func (c *Client) patience() patience { return patience{limit: c.options.RetryFor} }
 
-// renew forgets the failures so far, because there has been progress.
-func (p *patience) renew() { *p = patience{limit: p.limit} }
-
 // wait returns nil once it is time for the next attempt, and otherwise the
 // error to give up with.
 func (p *patience) wait(ctx context.Context, failure error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	if p.firstFailure.IsZero() {
 		p.firstFailure = time.Now()
 	}

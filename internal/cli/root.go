@@ -7,14 +7,19 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
+
+// defaultRetryFor outlasts an election, yet tells a person soon that a cluster is down.
+const defaultRetryFor = 10 * time.Second
 
 // app holds the flags that every verb shares.
 type app struct {
 	clusterPath string
 	json        bool
+	retryFor    time.Duration
 }
 
 // Main runs the process's command line, and returns its exit code.
@@ -64,6 +69,7 @@ lies in the bucket "default".
 	flags.StringVar(&a.clusterPath, "cluster", "",
 		"`path` of cluster.json (default $"+clusterVariable+", then ./quarry-data, then the last \"quarry up\")")
 	flags.BoolVar(&a.json, "json", false, "print results as JSON, one value a line")
+	flags.DurationVar(&a.retryFor, "retry-for", defaultRetryFor, "how long to repeat a request that fails")
 
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
@@ -72,6 +78,10 @@ lies in the bucket "default".
 			root.AddCommand(command)
 		}
 	}
+	group("Read and write", a.putCommand(), a.getCommand(), a.catCommand(), a.appendCommand(), a.tailCommand(), a.truncateCommand())
+	group("Manage files", a.lsCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
+		a.expireCommand(), a.tierCommand(), a.bucketCommand())
+	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.benchCommand())
 	group("Run a cluster", a.upCommand(), a.initCommand())
 	return root
 }

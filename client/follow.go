@@ -1,0 +1,147 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// overlapBytes is how much a follower reads again when it resumes.
+const overlapBytes = 4 << 10
+
+// Follower reads a file's bytes and then each append as it commits.
+//
+// It never returns [io.EOF]. It ends with [ErrChanged] when the content changes
+// in any other way, and with [ErrNotFound] when the file is deleted or expires.
+//
+// When its gateway goes away it resumes on another, having checked that the file
+// is the same one and still has the last 4 KiB that were read. An overwrite of
+// only earlier bytes, during that gap, goes unnoticed.
+type Follower struct {
+	ctx      context.Context
+	file     File
+	fileID   string
+	position int64
+	// recent holds the bytes just before position.
+	recent   []byte
+	response *http.Response
+	ended    error
+}
+
+// Follow reads from offset on. Ending ctx is the way to interrupt a Read.
+func (f File) Follow(ctx context.Context, offset int64) (*Follower, error) {
+	follower := &Follower{ctx: ctx, file: f, position: offset}
+	if err := follower.connect(); err != nil {
+		return nil, err
+	}
+	return follower, nil
+}
+
+// Read implements [io.Reader]. It blocks until there are bytes.
+func (f *Follower) Read(buffer []byte) (int, error) {
+	patience := f.file.client.patience()
+	for f.ended == nil {
+		began := time.Now()
+		n, err := f.receive(buffer)
+		if err != nil {
+			f.disconnect()
+		}
+		if n > 0 || err == nil {
+			return n, nil
+		}
+		if f.ended == nil {
+			// A quiet file may outlast many gateways: a stream that lasted was progress.
+			if time.Since(began) > maxPause {
+				patience = f.file.client.patience()
+			}
+			f.ended = f.resume(&patience, err)
+		}
+	}
+	f.disconnect()
+	return 0, f.ended
+}
+
+// receive reads from the stream, and notes if the cluster ended it for good.
+func (f *Follower) receive(buffer []byte) (int, error) {
+	if f.response == nil {
+		return 0, io.ErrUnexpectedEOF
+	}
+	n, err := f.response.Body.Read(buffer)
+	f.position += int64(n)
+	f.recent = append(f.recent, buffer[max(0, n-overlapBytes):n]...)
+	f.recent = f.recent[max(0, len(f.recent)-overlapBytes):]
+	if !errors.Is(err, io.EOF) {
+		return n, err
+	}
+	switch reason := f.response.Trailer.Get("Quarry-Follow-End"); reason {
+	case "changed":
+		f.ended = ErrChanged
+	case "deleted":
+		f.ended = &Error{Code: ErrNotFound, Message: "the file was deleted"}
+	case "expired":
+		f.ended = &Error{Code: ErrNotFound, Message: "the file expired"}
+	}
+	return n, io.ErrUnexpectedEOF
+}
+
+func (f *Follower) resume(patience *patience, failure error) error {
+	for {
+		if err := patience.wait(f.ctx, failure); err != nil {
+			return err
+		}
+		if err := f.connect(); errors.Is(err, ErrRangeNotSatisfiable) {
+			return ErrChanged
+		} else if err != nil {
+			return err
+		}
+		again := make([]byte, len(f.recent))
+		if _, err := io.ReadFull(f.response.Body, again); err != nil {
+			f.disconnect()
+			continue
+		}
+		if !bytes.Equal(again, f.recent) {
+			return ErrChanged
+		}
+		return nil
+	}
+}
+
+func (f *Follower) connect() error {
+	from := f.position - int64(len(f.recent))
+	request := f.file.request(http.MethodGet, "follow&from="+strconv.FormatInt(from, 10))
+	request.quietBody = true
+	response, err := f.file.client.do(f.ctx, request)
+	if err != nil {
+		return err
+	}
+	f.response = response
+	info, err := parseInfo(response.Header)
+	if err == nil && f.fileID != "" && (info.FileID != f.fileID || len(f.recent) > 0 && info.Size < f.position) {
+		err = ErrChanged
+	}
+	if err != nil {
+		f.disconnect()
+		return err
+	}
+	f.fileID = info.FileID
+	return nil
+}
+
+func (f *Follower) disconnect() {
+	if f.response != nil {
+		_ = f.response.Body.Close() // Nothing that was read depends on it.
+		f.response = nil
+	}
+}
+
+// Close stops following. It must not be called during a Read.
+func (f *Follower) Close() error {
+	f.disconnect()
+	f.ended = fs.ErrClosed
+	return nil
+}

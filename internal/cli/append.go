@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+)
+
+func (a *app) appendCommand() *cobra.Command {
+	var lifetime expiryFlags
+	cmd := &cobra.Command{
+		Use:   "append NAME [LOCAL]",
+		Short: "Add to the end of a file, from a local file or a pipe",
+		Long: `Add to the end of a file, creating it if it is missing. The expiry flags count
+only then.
+
+A local file of up to 64 MiB is one atomic append. A pipe is appended as it
+flows, in whole lines where it has them, so that several can feed one file.`,
+		Example:           `  journalctl -f | quarry append default/logs/system --ttl 7d --anchor modified`,
+		Args:              cobra.RangeArgs(1, 2),
+		ValidArgsFunction: completeEach(a.completeName, nil),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			expiry, err := lifetime.expiry()
+			if err != nil {
+				return err
+			}
+			source, size, err := openSource(argumentOr(args, 1, standardStream))
+			if err != nil {
+				return err
+			}
+			defer source.Close()
+			return a.withFiles(args[:1], func(file client.File) error {
+				var bar progress
+				if size > 0 && !a.json {
+					bar = transferProgress(cmd, file.String(), size)
+					defer bar.finish()
+				}
+				send := func(batch []byte) error {
+					appended, err := file.Append(cmd.Context(), batch, client.WithExpiry(expiry))
+					if err != nil {
+						return err
+					}
+					return a.print(cmd, appended, nil)
+				}
+				content := io.TeeReader(source, bar)
+				if size <= 0 || size > client.MaxAppendBytes {
+					return batchLines(content, send)
+				}
+				whole, err := io.ReadAll(io.LimitReader(content, size))
+				if err != nil {
+					return err
+				}
+				return send(whole)
+			})
+		},
+	}
+	lifetime.register(cmd)
+	return cmd
+}

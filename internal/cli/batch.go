@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"time"
+)
+
+const (
+	readBytes     = 64 << 10
+	maxBatchBytes = 4 << 20
+	// lineWait is how long the start of a line is held back for its end.
+	lineWait = time.Second
+)
+
+// batchLines passes all of source to send, promptly. What arrives during one
+// send makes up the next, so a fast producer gets large batches and a slow one
+// no delay. Batches end at a newline, unless the line is very long or very late.
+func batchLines(source io.Reader, send func([]byte) error) error {
+	stop := make(chan struct{})
+	defer close(stop)
+	reads := readAhead(source, stop)
+
+	var pending []byte
+	var late <-chan time.Time
+	for {
+		cut := len(pending)
+		select {
+		case <-late:
+		case read := <-reads:
+			pending = append(pending, read.data...)
+			if read.err != nil {
+				return finishBatches(pending, read.err, send)
+			}
+			if len(reads) > 0 && len(pending) < maxBatchBytes {
+				continue
+			}
+			if cut = bytes.LastIndexByte(pending, '\n') + 1; cut == 0 && len(pending) >= maxBatchBytes {
+				cut = len(pending)
+			}
+		}
+		if cut > 0 {
+			if err := send(pending[:cut]); err != nil {
+				return err
+			}
+			pending, late = bytes.Clone(pending[cut:]), nil
+		}
+		if late == nil && len(pending) > 0 {
+			late = time.After(lineWait)
+		}
+	}
+}
+
+func finishBatches(pending []byte, cause error, send func([]byte) error) error {
+	if errors.Is(cause, io.EOF) {
+		cause = nil
+	}
+	if len(pending) == 0 {
+		return cause
+	}
+	return errors.Join(send(pending), cause)
+}
+
+type read struct {
+	data []byte
+	err  error
+}
+
+// readAhead reads up to one batch ahead, until an error or until stop is closed.
+func readAhead(source io.Reader, stop <-chan struct{}) <-chan read {
+	reads := make(chan read, maxBatchBytes/readBytes)
+	go func() {
+		buffer := make([]byte, readBytes)
+		for {
+			n, err := source.Read(buffer)
+			select {
+			case reads <- read{bytes.Clone(buffer[:n]), err}:
+			case <-stop:
+				return
+			}
+			if err != nil {
+				return
+			}
+		}
+	}()
+	return reads
+}

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"io"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+)
+
+// toTheEnd is the length of a range that stops only where the file does.
+const toTheEnd = math.MaxInt64
+
+func (a *app) catCommand() *cobra.Command {
+	var offset, length int64
+	cmd := &cobra.Command{
+		Use:               "cat NAME...",
+		Short:             "Print files, or a range of each",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: a.completeName,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !cmd.Flags().Changed("length") {
+				length = toTheEnd
+			}
+			if offset < 0 || length < 0 {
+				return usagef("--offset and --length cannot be negative")
+			}
+			return a.withFiles(args, func(file client.File) error { return copyRange(cmd, file, offset, length) })
+		},
+	}
+	cmd.Flags().Int64Var(&offset, "offset", 0, "begin at this `byte`")
+	cmd.Flags().Int64Var(&length, "length", 0, "print at most this many `bytes`")
+	return cmd
+}
+
+func copyRange(cmd *cobra.Command, file client.File, offset, length int64) error {
+	reader, err := file.OpenAt(cmd.Context(), offset)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	_, err = io.Copy(cmd.OutOrStdout(), io.LimitReader(reader, length))
+	return err
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+)
+
+func (a *app) layoutCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "layout NAME",
+		Short:             "Show a file's pieces, and the stores that hold them",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeEach(a.completeName),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withFiles(args, func(file client.File) error {
+				layout, err := file.Layout(cmd.Context())
+				if err != nil {
+					return err
+				}
+				return a.print(cmd, layout, func(w io.Writer) { describeLayout(w, layout) })
+			})
+		},
+	}
+}
+
+func describeLayout(w io.Writer, layout client.Layout) {
+	fmt.Fprintln(w, "OFFSET\tLENGTH\tCHUNK\tSTORES\tEXPIRES")
+	for _, extent := range layout.Extents {
+		expires := "never"
+		if extent.Expires != nil {
+			expires = formatTime(*extent.Expires)
+		}
+		fmt.Fprintf(w, "%d\t%d\t%s\t%s\t%s\n", extent.Offset, extent.Length, extent.Chunk, strings.Join(extent.Stores, " "), expires)
+	}
+	fmt.Fprintf(w, "\nextents %d, tier %s, links %d, digest %s\n", len(layout.Extents), layout.Tier, layout.Links, layout.Digest)
+}

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+)
+
+func (a *app) lsCommand() *cobra.Command {
+	var recursive bool
+	cmd := &cobra.Command{
+		Use:               "ls [BUCKET[/PREFIX]]",
+		Short:             "List files in key order",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: completeEach(a.completeName),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			bucket, prefix, _ := strings.Cut(argumentOr(args, 0, client.DefaultBucket), "/")
+			if bucket == "" {
+				return usagef("%q begins with no bucket", args[0])
+			}
+			return a.withClient(func(c *client.Client) error {
+				list := c.ListFolder
+				if recursive {
+					list = c.List
+				}
+				for entry, err := range list(cmd.Context(), bucket, prefix) {
+					if err != nil {
+						return fmt.Errorf("%s: %w", bucket, err)
+					}
+					if err := a.print(cmd, entry, func(w io.Writer) { describeEntry(w, bucket, entry) }); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		},
+	}
+	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "list every key, instead of one line for each folder")
+	return cmd
+}
+
+func describeEntry(w io.Writer, bucket string, entry client.Entry) {
+	size := "-"
+	if !entry.Folder {
+		size = formatBytes(entry.Size)
+	}
+	// Keys come from anyone who can write, and must not steer a terminal.
+	name := bucket + "/" + entry.Key
+	if strings.ContainsFunc(name, unicode.IsControl) {
+		name = strconv.Quote(name)
+	}
+	fmt.Fprintf(w, "%9s  %s\n", size, name)
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+)
+
+func (a *app) statusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's health, and what to do about any problem",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.withClient(func(c *client.Client) error {
+				status, err := c.Status(cmd.Context())
+				if err != nil {
+					return err
+				}
+				err = a.print(cmd, status, func(w io.Writer) {
+					describeHealth(w, status)
+					describeNodes(w, status.Nodes)
+					describeRepacking(w, status.Repack)
+				})
+				if err == nil && !status.Healthy {
+					return errUnhealthy
+				}
+				return err
+			})
+		},
+	}
+}
+
+func describeHealth(w io.Writer, status client.Status) {
+	health := "healthy"
+	if !status.Healthy {
+		health = "NOT HEALTHY"
+	}
+	fmt.Fprintf(w, "%s: %d files of %s, %s on disks\n",
+		health, status.Files, formatBytes(status.LogicalBytes), formatBytes(status.StoredBytes))
+	for _, problem := range status.Problems {
+		fmt.Fprintf(w, "\nproblem:\t%s\n", problem.What)
+		if problem.Doing != "" {
+			fmt.Fprintf(w, "  doing:\t%s\n", problem.Doing)
+		}
+		if problem.Advice != "" {
+			fmt.Fprintf(w, "  advice:\t%s\n", problem.Advice)
+		}
+	}
+}
+
+func describeNodes(w io.Writer, nodes []client.NodeStatus) {
+	fmt.Fprintln(w, "\nNODE\tROLE\tSTATE\tLEADS\tSTORED\tMEMORY\tCPU")
+	for _, node := range nodes {
+		if !node.Up {
+			fmt.Fprintf(w, "%s\t%s\tDOWN\t-\t-\t-\t-\n", node.Name, node.Role)
+			continue
+		}
+		fmt.Fprintf(w, "%s\t%s\tup\t%d\t%s\t%s\t%s\n", node.Name, node.Role, node.Leads,
+			formatBytes(node.StoredBytes), formatBytes(node.MemoryBytes), formatSeconds(node.CPUSeconds))
+	}
+}
+
+func describeRepacking(w io.Writer, repack client.RepackStatus) {
+	state := "on"
+	if repack.Paused {
+		state = `paused (see "quarry repack resume")`
+	}
+	fmt.Fprintf(w, "\nrepacking is %s\n", state)
+	fmt.Fprintf(w, "  backlog\t%d files, the oldest %s overdue\n", repack.BacklogFiles, formatSeconds(repack.OverdueSeconds))
+	fmt.Fprintf(w, "  committed\t%d swaps, %s written\n", repack.Committed, formatBytes(repack.BytesWritten))
+	fmt.Fprintf(w, "  refused\t%d", repack.Refused)
+	for _, cause := range slices.Sorted(maps.Keys(repack.RefusedByCause)) {
+		fmt.Fprintf(w, ", %s %d", cause, repack.RefusedByCause[cause])
+	}
+	fmt.Fprintln(w)
+}
