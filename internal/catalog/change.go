@@ -1,0 +1,181 @@
+package catalog
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/entry"
+)
+
+// change carries out a user's request. Everything that can refuse it is checked
+// before anything is changed.
+func (s *Shard) change(c *Change) *Result {
+	if !c.wellFormed() {
+		return ended(Outcome_OUTCOME_MALFORMED)
+	}
+	if replayed := s.replay(c.Key, c.Fingerprint); replayed != nil {
+		return replayed
+	}
+	if detour := s.checkFormers(c.Target); detour != nil {
+		return detour
+	}
+	e, link, detour := s.locate(c.Target)
+	if detour != nil {
+		return detour
+	}
+	if refusal := s.refuse(c, e); refusal != Outcome_OUTCOME_DONE {
+		return ended(refusal)
+	}
+	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
+		return s.begin(c, e, link)
+	}
+
+	if e == nil {
+		e = s.create(c.Target.Name, c.Expiry)
+	}
+	e.Version++
+	var offset int64
+	switch c.Verb {
+	case Verb_VERB_APPEND:
+		offset = e.Size
+		s.write(e, offset, c)
+	case Verb_VERB_PUT:
+		s.dropLayout(e)
+		e.CreatedAt, e.Expiry, e.Horizon = s.summary.Now, c.Expiry, 0
+		s.markRewritten(e, 0)
+		s.write(e, 0, c)
+	case Verb_VERB_OVERWRITE:
+		s.cut(e, c.Offset, c.Offset+totalLength(c.Chunks))
+		s.markRewritten(e, min(c.Offset, e.Size))
+		s.write(e, c.Offset, c)
+	case Verb_VERB_TRUNCATE:
+		s.cut(e, c.Offset, e.Size)
+		s.markRewritten(e, min(c.Offset, e.Size))
+		s.resize(e, c.Offset)
+		s.write(e, c.Offset, c)
+	case Verb_VERB_SET_EXPIRY:
+		e.Expiry = c.Expiry
+		s.coverExpiry(e)
+	case Verb_VERB_SET_TIER:
+		e.Tier = c.Tier
+	}
+	s.entries.put(e.Id, e)
+	info := describe(e)
+	info.Offset = offset
+	if c.Verb == Verb_VERB_DELETE {
+		s.retire(e, link)
+	}
+	return s.issueReceipt(c.Key, c.Fingerprint, info)
+}
+
+func (c *Change) wellFormed() bool {
+	_, known := Verb_name[int32(c.Verb)]
+	named := c.Target.GetPointer() == nil && c.Target.GetName() != ""
+	return known && len(c.Key) == KeyBytes && (named || c.Target.GetPointer().GetGeneration() != 0) &&
+		c.Offset >= 0 && c.Expiry.GetTtl() >= 0 && chunksWellFormed(c.Chunks) &&
+		(len(c.Chunks) == 0 || c.Verb <= Verb_VERB_OVERWRITE)
+}
+
+// checkFormers stops a request to a name that has lately led to other shards,
+// until its sender has seen that none of them carried it out already.
+func (s *Shard) checkFormers(target *Target) *Result {
+	if target.Pointer != nil {
+		return nil
+	}
+	if target.Retired != 0 {
+		s.unbind(target.Name, target.Retired)
+	}
+	binding := s.bindings.get(s.r, target.Name)
+	if len(binding.GetFormers()) == 0 || binding.Revision == target.CheckedRevision {
+		return nil
+	}
+	return &Result{Outcome: Outcome_OUTCOME_CHECK_FORMERS, Binding: binding.CloneVT()}
+}
+
+// refuse says why a change to a file, nil if there is none, cannot be made.
+func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
+	now := s.summary.Now
+	startsAnew := c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && e == nil
+	start := c.Offset
+	if c.Verb == Verb_VERB_APPEND {
+		start = e.GetSize()
+	}
+	switch {
+	case e == nil && !startsAnew:
+		return Outcome_OUTCOME_NOT_FOUND
+	case !c.Conditions.Hold(describe(e)):
+		return Outcome_OUTCOME_CONDITION_FAILED
+	case startsAnew && c.Expiry.Deadline(now, now) <= now,
+		c.Verb == Verb_VERB_SET_EXPIRY && c.Expiry.Deadline(e.CreatedAt, e.ModifiedAt) <= now:
+		return Outcome_OUTCOME_EXPIRY_IN_PAST
+	case start > entry.MaxSize-totalLength(c.Chunks):
+		return Outcome_OUTCOME_TOO_LARGE
+	case !s.admits(c.Writer, c.Chunks):
+		return Outcome_OUTCOME_FENCED
+	}
+	return Outcome_OUTCOME_DONE
+}
+
+// Hold reports whether the conditions hold for a file, nil if there is none. A
+// missing file has size zero.
+func (c *Conditions) Hold(info *Info) bool {
+	if c == nil {
+		return true
+	}
+	names := func(tags []string) bool {
+		return info != nil && (slices.Contains(tags, "*") || slices.Contains(tags, info.ETag()))
+	}
+	return (len(c.Match) == 0 || names(c.Match)) && !names(c.NoneMatch) &&
+		(c.Size == nil || *c.Size == info.GetSize()) &&
+		(c.File == nil || info != nil && *c.File == info.File)
+}
+
+// ETag names the content of this version.
+func (i *Info) ETag() string { return entry.ETag(i.File, i.ContentVersion) }
+
+func describe(e *entry.Entry) *Info {
+	if e == nil {
+		return nil
+	}
+	info := &Info{
+		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: e.RewriteVersion,
+		Size: e.Size, ModifiedAt: e.ModifiedAt, Extents: e.Extents,
+	}
+	if expiry := e.ExpiresAt(); expiry != entry.Never {
+		info.ExpiresAt = expiry
+	}
+	return info
+}
+
+func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
+	id := s.newID()
+	s.bind(name, &Pointer{File: id, Generation: id})
+	s.summary.Files++
+	return &entry.Entry{
+		Id: id, CreatedAt: s.summary.Now, Expiry: expiry,
+		Links:    []*entry.Link{{Name: name, Generation: id, Origin: id}},
+		Progress: &entry.Progress{Round: 1, Marks: 1},
+	}
+}
+
+// write records a change of content, and lays its chunks over a range that has
+// no extents.
+func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
+	e.ContentVersion, e.ModifiedAt = e.Version, s.summary.Now
+	s.coverExpiry(e)
+	if len(c.Chunks) > 0 {
+		end := s.lay(e, offset, c.Writer, c.Chunks, s.summary.Now)
+		s.resize(e, max(e.Size, end))
+		s.summary.WrittenBytes += end - offset
+	}
+	s.wantRepack(e)
+}
+
+func (s *Shard) markRewritten(e *entry.Entry, from int64) {
+	e.RewriteVersion = e.Version
+	markDirty(e, from)
+}
+
+func (s *Shard) resize(e *entry.Entry, size int64) {
+	s.summary.LogicalBytes += size - e.Size
+	e.Size = size
+}

@@ -1,0 +1,47 @@
+package catalog
+
+import "fernhill.example/quarry/internal/entry"
+
+// coverExpiry follows every change that may have moved a file's expiry. If that
+// has passed the horizon, it raises the holds on all the file's chunks, in the
+// same commit.
+func (s *Shard) coverExpiry(e *entry.Entry) {
+	expiry := e.ExpiresAt()
+	if expiry > e.Horizon {
+		e.Horizon = e.NextHorizon(s.Granularity)
+		s.scanExtents(e.Id, e.Layout, 0, e.Size, func(x *entry.Extent) bool {
+			s.extendHold(x.Chunk.Slab, e.Horizon)
+			return true
+		})
+	}
+	// A check that comes too early only schedules the next, so an expiry that
+	// slides away costs its writes nothing.
+	if e.ExpiryCheck == 0 || expiry < e.ExpiryCheck {
+		s.scheduleExpiry(e, expiry)
+	}
+}
+
+func (s *Shard) scheduleExpiry(e *entry.Entry, at int64) {
+	if e.ExpiryCheck != 0 {
+		s.w.Delete(expiryQueue.key(uint64(e.ExpiryCheck), e.Id))
+		e.ExpiryCheck = 0
+	}
+	if at != entry.Never {
+		e.ExpiryCheck = at
+		s.w.Set(expiryQueue.key(uint64(at), e.Id), nil)
+	}
+}
+
+// checkExpiry removes a file if it has expired. Requests have found it gone ever
+// since the log's time passed its expiry; this frees what it held.
+func (s *Shard) checkExpiry(file uint64) {
+	e := s.entries.get(s.r, file)
+	if expiry := e.ExpiresAt(); expiry > s.summary.Now {
+		s.scheduleExpiry(e, expiry)
+		s.entries.put(file, e)
+		return
+	}
+	for len(e.Links) > 0 {
+		s.retire(e, e.Links[0])
+	}
+}

@@ -1,0 +1,125 @@
+package catalog
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/entry"
+)
+
+// takeHold counts a new chunk of a file into the hold on its slab.
+func (s *Shard) takeHold(writer uint64, c *NewChunk, e *entry.Entry, fileOffset int64) {
+	chunk := c.Chunk
+	hold := s.holds.get(s.r, chunk.Slab)
+	if hold == nil {
+		hold = &Hold{Slab: chunk.Slab, Writer: writer, Serial: c.Serial}
+	} else if hold.LiveBytes == 0 {
+		s.w.Delete(deadQueue.key(chunk.Slab))
+	}
+	hold.LiveBytes += chunk.Length
+	hold.WrittenBytes += chunk.Length
+	hold.StoredBytes += c.End - chunk.Offset
+	hold.End = max(hold.End, c.End)
+	hold.Until = max(hold.Until, e.Horizon)
+	hold.Staged = chunk.Staged
+	s.holds.put(chunk.Slab, hold)
+	if !chunk.Staged {
+		save(s.w, tenantSpace.key(chunk.Slab, uint64(chunk.Offset)),
+			&Tenant{File: e.Id, FileOffset: fileOffset, Length: chunk.Length, End: c.End})
+	}
+}
+
+func (s *Shard) extendHold(slab uint64, until int64) {
+	if hold := s.holds.get(s.r, slab); hold.Until < until {
+		hold.Until = until
+		s.holds.put(slab, hold)
+	}
+}
+
+// loseBytes records garbage, in the commit that made it.
+func (s *Shard) loseBytes(slab uint64, length int64) {
+	hold := s.holds.get(s.r, slab)
+	hold.LiveBytes -= length
+	s.holds.put(slab, hold)
+	switch {
+	case hold.LiveBytes == 0:
+		hold.DiedAt = s.index
+		s.w.Set(deadQueue.key(slab), nil)
+	case !hold.Staged && !hold.Sparse && hold.mostlyDead():
+		s.w.Set(sparseQueue.key(slab), nil)
+	}
+}
+
+func (h *Hold) mostlyDead() bool { return 2*h.LiveBytes < h.WrittenBytes }
+
+// releasable reports whether no file, no commit to come and no reader can need
+// the slab. No clock has a say in it.
+func (s *state) releasable(hold *Hold, leases []*Lease) bool {
+	mayRead := func(l *Lease) bool { return l.Watermark < hold.DiedAt || l.pinned(hold.Slab) }
+	return hold != nil && hold.LiveBytes == 0 && !s.isOpen(hold.Writer, hold.Serial) &&
+		!slices.ContainsFunc(leases, mayRead)
+}
+
+func (s *Shard) releaseHold(slab uint64) {
+	hold := s.holds.get(s.r, slab)
+	if !s.releasable(hold, s.allLeases()) {
+		return
+	}
+	s.holds.put(slab, nil)
+	s.w.Delete(deadQueue.key(slab))
+	if !hold.Staged {
+		s.w.Delete(sparseQueue.key(slab))
+		const mostTenants = 1 << 20 // Far more than any writer puts in a slab.
+		for _, key := range firstKeys(s.r, tenantSpace.key(slab), tenantSpace.key(slab+1), mostTenants) {
+			s.w.Delete(key)
+		}
+	}
+	s.notify(entry.ShardOf(slab), &Command{Kind: &Command_Released{&Released{Slab: slab, Shard: s.Shard}}})
+}
+
+func (s *state) scanTenants(slab uint64, from int64, visit func(offset int64, tenant *Tenant) bool) {
+	s.r.Scan(tenantSpace.key(slab, uint64(from)), tenantSpace.key(slab+1), func(key, value []byte) bool {
+		return visit(int64(number(key, 1)), decode[Tenant](key, value))
+	})
+}
+
+// evacuable reports whether a slab in the sparse queue has all its tenants.
+func (s *state) evacuable(slab uint64) bool {
+	hold := s.holds.get(s.r, slab)
+	return !s.isOpen(hold.Writer, hold.Serial)
+}
+
+// evacuate queues the files that still live in a mostly dead slab for a repack.
+// It looks at up to limit tenants, and returns how many.
+func (s *Shard) evacuate(slab uint64, limit int) int {
+	key := sparseQueue.key(slab)
+	hold := s.holds.get(s.r, slab)
+	if hold.LiveBytes == 0 || !hold.mostlyDead() {
+		s.w.Delete(key)
+		return 0
+	}
+	hold.Sparse = true
+	s.holds.put(slab, hold)
+	var tenants []*Tenant
+	s.scanTenants(slab, s.loadOffset(key), func(_ int64, tenant *Tenant) bool {
+		tenants = append(tenants, tenant)
+		return len(tenants) < limit
+	})
+	for _, tenant := range tenants {
+		e := s.liveEntry(tenant.File)
+		if e == nil {
+			continue
+		}
+		inSlab := func(x *entry.Extent) bool { return x.Chunk.Slab == slab }
+		if slices.ContainsFunc(s.extentsIn(e, tenant.FileOffset, tenant.FileOffset+tenant.Length), inSlab) {
+			markDirty(e, tenant.FileOffset)
+			s.wantRepack(e)
+			s.entries.put(e.Id, e)
+		}
+	}
+	if len(tenants) < limit {
+		s.w.Delete(key)
+	} else {
+		s.saveOffset(key, tenants[limit-1].End)
+	}
+	return len(tenants)
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import "encoding/binary"
+
+// space is the first byte of a key. Numbers follow it big-endian, so that keys
+// sort as their numbers do.
+type space byte
+
+const (
+	summarySpace space = 'A' //                        → Summary
+	bindingSpace space = 'n' // name                   → Binding
+	entrySpace   space = 'e' // file                   → Entry
+	extentSpace  space = 'x' // file, layout, end      → Extent
+	receiptSpace space = 'i' // period, key            → Receipt
+	txnSpace     space = 't' // transaction            → Transaction
+	leaseSpace   space = 'l' // holder                 → Lease
+	holdSpace    space = 'h' // slab                   → Hold
+	tenantSpace  space = 'k' // slab, offset           → Tenant
+	slabSpace    space = 's' // slab                   → Slab
+
+	// The queues, which spare every background job a scan of all files.
+	repackQueue  space = 'R' // due, file              → round
+	expiryQueue  space = 'E' // time, file
+	droppedQueue space = 'D' // file, layout             extents to let go of
+	formerQueue  space = 'F' // time, name               formers to forget
+	deadQueue    space = 'H' // slab                     holds without a live byte
+	sparseQueue  space = 'P' // slab                   → offset of the next tenant to move
+	slabQueue    space = 'S' // slab                     slabs that are not simply sealed
+	suspectQueue space = 'U' // slab
+	noticeQueue  space = 'N' // notice                 → Notice
+)
+
+func (s space) key(numbers ...uint64) []byte {
+	key := append(make([]byte, 0, 1+8*len(numbers)), byte(s))
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+// end is the first key after the whole space.
+func (s space) end() []byte { return []byte{byte(s) + 1} }
+
+// number returns the i'th number of a key.
+func number(key []byte, i int) uint64 { return binary.BigEndian.Uint64(key[1+8*i:]) }
+
+func bindingKey(name string) []byte {
+	return append(append(make([]byte, 0, 1+len(name)), byte(bindingSpace)), name...)
+}
+
+// extentKey sorts by the extent's end, so that one seek finds the first extent
+// that reaches past an offset.
+func extentKey(file, layout uint64, end int64) []byte {
+	return extentSpace.key(file, layout, uint64(end))
+}

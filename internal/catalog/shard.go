@@ -1,0 +1,162 @@
+// Package catalog is the state machine of one metadata shard: names, entries,
+// layouts, holds, leases and slab records, and every rule about them.
+//
+// It is deterministic. Commands and the time come in through the log; results
+// go out. It does no I/O but through the key-value store that it is handed.
+package catalog
+
+import (
+	"time"
+
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/kv"
+)
+
+// Settings are the same on every replica of a shard, for ever.
+type Settings struct {
+	Shard       uint32
+	Shards      int
+	Granularity time.Duration
+}
+
+// state reads a shard's records. Commands and queries share it.
+type state struct {
+	Settings
+	r        kv.Reader
+	summary  *Summary
+	bindings table[string, Binding, *Binding]
+	entries  table[uint64, entry.Entry, *entry.Entry]
+	holds    table[uint64, Hold, *Hold]
+	leases   table[uint64, Lease, *Lease]
+}
+
+func newState(settings Settings, r kv.Reader) state {
+	s := state{Settings: settings, r: r, summary: load[Summary](r, summarySpace.key())}
+	if s.summary == nil {
+		s.summary = &Summary{}
+	}
+	s.bindings.key = bindingKey
+	s.entries.key = func(file uint64) []byte { return entrySpace.key(file) }
+	s.holds.key = func(slab uint64) []byte { return holdSpace.key(slab) }
+	s.leases.key = func(holder uint64) []byte { return leaseSpace.key(holder) }
+	return s
+}
+
+// Shard applies a shard's log. It is not safe for concurrent use.
+type Shard struct {
+	state
+	w        kv.Writer
+	index    uint64
+	receipts receiptFilters
+}
+
+// NewShard resumes from a shard's stored state, which may be empty.
+func NewShard(settings Settings, stored kv.Reader) *Shard {
+	s := &Shard{state: newState(settings, stored)}
+	s.receipts.firstPeriod = receiptPeriod(s.summary.Now) + 1
+	return s
+}
+
+// Apply carries out one log entry.
+func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []*Result {
+	s.r, s.w, s.index = w, w, index
+	s.summary.Now = max(s.summary.Now, now.UnixNano())
+	results := make([]*Result, len(batch.Commands))
+	for i, command := range batch.Commands {
+		results[i] = s.apply(command)
+	}
+	return results
+}
+
+// Flush writes back what the entries applied since the last Flush have changed,
+// and tells changed about each file among that.
+func (s *Shard) Flush(w kv.Writer, changed func(file uint64)) {
+	for _, file := range s.entries.order {
+		changed(file)
+	}
+	s.bindings.flush(w)
+	s.entries.flush(w)
+	s.holds.flush(w)
+	s.leases.flush(w)
+	save(w, summarySpace.key(), s.summary)
+}
+
+func (s *Shard) apply(command *Command) *Result {
+	switch c := command.GetKind().(type) {
+	case *Command_Change:
+		return s.change(c.Change)
+	case *Command_Lock:
+		return s.lock(c.Lock)
+	case *Command_Freeze:
+		return s.freeze(c.Freeze)
+	case *Command_Decide:
+		return s.decide(c.Decide)
+	case *Command_Resolve:
+		return s.resolve(c.Resolve)
+	case *Command_Thaw:
+		s.thaw(c.Thaw)
+	case *Command_Unlock:
+		s.unlock(c.Unlock)
+	case *Command_ForgetTransaction:
+		s.w.Delete(txnSpace.key(c.ForgetTransaction))
+	case *Command_Unbind:
+		s.unbind(c.Unbind.Name, c.Unbind.Generation)
+	case *Command_Swap:
+		return s.swap(c.Swap)
+	case *Command_Review:
+		s.review(c.Review)
+	case *Command_PauseRepack:
+		s.summary.RepackPaused = c.PauseRepack
+	case *Command_Renew:
+		return s.renew(c.Renew)
+	case *Command_ExpireLease:
+		s.expireLease(c.ExpireLease)
+	case *Command_Fence:
+		return s.fence(c.Fence)
+	case *Command_ReleaseHold:
+		s.releaseHold(c.ReleaseHold)
+	case *Command_CreateSlab:
+		return s.createSlab(c.CreateSlab)
+	case *Command_CloseSlab:
+		return s.closeSlab(c.CloseSlab)
+	case *Command_MarkSealed:
+		s.markSealed(c.MarkSealed)
+	case *Command_Released:
+		s.released(c.Released)
+	case *Command_ForgetSlab:
+		s.forgetSlab(c.ForgetSlab)
+	case *Command_SuspectSlab:
+		s.suspectSlab(c.SuspectSlab)
+	case *Command_ClearSuspect:
+		s.w.Delete(suspectQueue.key(c.ClearSuspect))
+	case *Command_ReserveCopy:
+		return s.reserveCopy(c.ReserveCopy)
+	case *Command_ReplaceCopy:
+		return s.replaceCopy(c.ReplaceCopy)
+	case *Command_Sweep:
+		s.sweep()
+	case *Command_ForgetNotice:
+		s.w.Delete(noticeQueue.key(c.ForgetNotice))
+	default:
+		return ended(Outcome_OUTCOME_MALFORMED)
+	}
+	return &Result{}
+}
+
+func ended(outcome Outcome) *Result { return &Result{Outcome: outcome} }
+
+// newID returns an id that was never given out before, by any shard.
+func (s *Shard) newID() uint64 {
+	s.summary.Ids++
+	return entry.NewID(s.Shard, s.summary.Ids)
+}
+
+// notify has a shard carry out a command: this one now, another one soon.
+func (s *Shard) notify(shard uint32, command *Command) {
+	if shard == s.Shard {
+		s.apply(command)
+		return
+	}
+	id := s.newID()
+	save(s.w, noticeQueue.key(id), &Notice{Id: id, Shard: shard, Command: command})
+}

@@ -1,0 +1,154 @@
+package catalog
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/entry"
+)
+
+// Namers returns the shards that may name the slab. All of them must have
+// fenced it before it closes.
+func (slab *Slab) Namers(shards int) []uint32 {
+	if slab.Kind == SlabKind_SLAB_KIND_PACK {
+		return []uint32{entry.ShardOf(slab.Id)}
+	}
+	all := make([]uint32, shards)
+	for i := range all {
+		all[i] = uint32(i + 1)
+	}
+	return all
+}
+
+// Final reports whether the slab's length is known and its bytes are still wanted.
+func (slab *Slab) Final() bool {
+	return slab.GetState() == SlabState_SLAB_STATE_CLOSED || slab.GetState() == SlabState_SLAB_STATE_SEALED
+}
+
+// Wants reports whether a copy is, or may become, one of the slab's.
+func (slab *Slab) Wants(copyID uint32) bool {
+	listed := slices.ContainsFunc(slab.Copies, func(c *Copy) bool { return c.Id == copyID })
+	making := slab.Pending != nil && slab.Pending.Id == copyID
+	return slab.State != SlabState_SLAB_STATE_CONDEMNED && (listed || making || copyID >= slab.NextCopy)
+}
+
+func (s *state) slab(id uint64) *Slab { return load[Slab](s.r, slabSpace.key(id)) }
+
+// deleted reports whether a slab without a record once had one. A record is made
+// before the slab's first byte and goes only after its verdict, so this is that verdict.
+func (s *state) deleted(id uint64) bool {
+	return entry.ShardOf(id) == s.Shard && id <= entry.NewID(s.Shard, s.summary.Ids)
+}
+
+func (s *Shard) saveSlab(slab *Slab) {
+	held := func(shard uint32) bool { return !slices.Contains(slab.Released, shard) }
+	if slab.Final() && !slices.ContainsFunc(slab.Holders, held) {
+		slab.State = SlabState_SLAB_STATE_CONDEMNED
+	}
+	save(s.w, slabSpace.key(slab.Id), slab)
+	if slab.State == SlabState_SLAB_STATE_SEALED {
+		s.w.Delete(slabQueue.key(slab.Id))
+	} else {
+		s.w.Set(slabQueue.key(slab.Id), nil)
+	}
+}
+
+func (s *Shard) createSlab(c *Slab) *Result {
+	if !s.isOpen(c.Writer, c.Serial) {
+		return ended(Outcome_OUTCOME_FENCED)
+	}
+	slab := &Slab{Id: s.newID(), Kind: c.Kind, Writer: c.Writer, Serial: c.Serial}
+	for _, place := range c.Copies {
+		slab.Copies = append(slab.Copies, &Copy{Store: place.GetStore(), Id: slab.NextCopy})
+		slab.NextCopy++
+	}
+	s.saveSlab(slab)
+	return &Result{Slab: slab}
+}
+
+func (s *Shard) closeSlab(c *CloseSlab) *Result {
+	slab := s.slab(c.Slab)
+	if slab == nil {
+		return ended(Outcome_OUTCOME_NOT_FOUND)
+	}
+	if slab.State == SlabState_SLAB_STATE_OPEN {
+		slab.State, slab.Length, slab.Holders = SlabState_SLAB_STATE_CLOSED, c.Length, c.Holders
+		if slab.Kind == SlabKind_SLAB_KIND_PACK {
+			slab.Gaps = s.gaps(slab.Id)
+		}
+		s.saveSlab(slab)
+	}
+	return &Result{Slab: slab}
+}
+
+// gaps returns what lies between the committed chunks of a fenced slab that only
+// this shard may name: the output of repacks that were refused or never finished.
+func (s *state) gaps(slab uint64) (gaps []*Gap) {
+	var end int64
+	s.scanTenants(slab, 0, func(offset int64, tenant *Tenant) bool {
+		if offset > end {
+			gaps = append(gaps, &Gap{Offset: end, Length: offset - end})
+		}
+		end = tenant.End
+		return true
+	})
+	return gaps
+}
+
+func (s *Shard) markSealed(c *MarkSealed) {
+	if slab := s.slab(c.Slab); slab.GetState() == SlabState_SLAB_STATE_CLOSED {
+		slab.State = SlabState_SLAB_STATE_SEALED
+		s.saveSlab(slab)
+	}
+}
+
+func (s *Shard) released(c *Released) {
+	if slab := s.slab(c.Slab); slab != nil && !slices.Contains(slab.Released, c.Shard) {
+		slab.Released = append(slab.Released, c.Shard)
+		s.saveSlab(slab)
+	}
+}
+
+func (s *Shard) forgetSlab(id uint64) {
+	if s.slab(id).GetState() == SlabState_SLAB_STATE_CONDEMNED {
+		s.w.Delete(slabSpace.key(id))
+		s.w.Delete(slabQueue.key(id))
+		s.w.Delete(suspectQueue.key(id))
+	}
+}
+
+func (s *Shard) suspectSlab(id uint64) {
+	if s.slab(id) != nil {
+		s.w.Set(suspectQueue.key(id), nil)
+	}
+}
+
+// reserveCopy gives a new copy its id before its first byte. An earlier
+// reservation lapses, and whatever was made of it is swept.
+func (s *Shard) reserveCopy(c *ReserveCopy) *Result {
+	slab := s.slab(c.Slab)
+	if !slab.Final() {
+		return ended(Outcome_OUTCOME_NOT_FOUND)
+	}
+	slab.Pending = &Copy{Store: c.Store, Id: slab.NextCopy}
+	slab.NextCopy++
+	s.saveSlab(slab)
+	return &Result{Slab: slab}
+}
+
+func (s *Shard) replaceCopy(c *ReplaceCopy) *Result {
+	slab := s.slab(c.Slab)
+	if !slab.Final() {
+		return ended(Outcome_OUTCOME_NOT_FOUND)
+	}
+	old := slices.IndexFunc(slab.Copies, func(held *Copy) bool { return held.Id == c.Old })
+	if old < 0 || slab.Pending == nil || slab.Pending.Id != c.New {
+		return ended(Outcome_OUTCOME_CONDITION_FAILED)
+	}
+	doubled := func(held *Copy) bool { return held.Id != c.Old && held.Store == slab.Pending.Store }
+	if slices.ContainsFunc(slab.Copies, doubled) {
+		return ended(Outcome_OUTCOME_EXISTS)
+	}
+	slab.Copies[old], slab.Pending = slab.Pending, nil
+	s.saveSlab(slab)
+	return &Result{Slab: slab}
+}

@@ -1,0 +1,77 @@
+package catalog
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/entry"
+)
+
+// compare recomputes a swap's digest. It returns the entry and the range's
+// extents, and a refusal if any input has changed.
+func (s *state) compare(c *Swap) (*entry.Entry, []*entry.Extent, *Result) {
+	e := s.liveEntry(c.File)
+	if e == nil {
+		return nil, nil, inputsChanged(entry.InputFile)
+	}
+	extents := s.extentsIn(e, max(c.From, 0), c.To)
+	input, changed := entry.DigestOf(e, c.To, extents).Changed(c.Digest)
+	switch {
+	case !changed:
+		return e, extents, nil
+	case input == entry.InputExtents && e.RewriteVersion == c.RewriteVersion:
+		return e, extents, ended(Outcome_OUTCOME_OVERTAKEN)
+	default:
+		return e, extents, inputsChanged(input)
+	}
+}
+
+func inputsChanged(input entry.Input) *Result {
+	return &Result{Outcome: Outcome_OUTCOME_INPUTS_CHANGED, ChangedInput: uint32(input)}
+}
+
+// swap splices new chunks into a layout. It writes back nothing that the
+// repacker copied, and changes nothing that a user can see.
+func (s *Shard) swap(c *Swap) *Result {
+	if c.From < 0 || len(c.Chunks) == 0 || !chunksWellFormed(c.Chunks) || totalLength(c.Chunks) != c.To-c.From {
+		return ended(Outcome_OUTCOME_MALFORMED)
+	}
+	e, extents, refusal := s.compare(c)
+	first := func(x *entry.Extent) bool { return x.Chunk.EqualVT(c.Chunks[0].Chunk) }
+	switch {
+	case slices.ContainsFunc(extents, first):
+		return &Result{} // A repeat of a swap that was made.
+	case refusal != nil:
+		if refusal.Outcome == Outcome_OUTCOME_INPUTS_CHANGED {
+			s.countRefusal(refusal.ChangedInput)
+		}
+		return refusal
+	case len(extents) == 0 || extents[0].Offset != c.From || extents[len(extents)-1].End() != c.To:
+		return ended(Outcome_OUTCOME_MALFORMED)
+	case c.Until < e.Horizon:
+		return ended(Outcome_OUTCOME_SHORT_LIVED)
+	case !s.admits(c.Writer, c.Chunks):
+		return ended(Outcome_OUTCOME_FENCED)
+	case s.summary.RepackPaused && !c.Requested:
+		return ended(Outcome_OUTCOME_PAUSED)
+	}
+	var writtenAt int64
+	for _, x := range extents {
+		writtenAt = max(writtenAt, x.WrittenAt)
+		s.removeExtent(e, x)
+		s.loseBytes(x.Chunk.Slab, x.Length)
+	}
+	s.lay(e, c.From, c.Writer, c.Chunks, writtenAt)
+	s.entries.put(e.Id, e)
+	s.summary.Swaps++
+	s.summary.RepackedBytes += c.To - c.From
+	return &Result{}
+}
+
+func (s *Shard) countRefusal(input uint32) {
+	if s.summary.Refusals == nil {
+		s.summary.Refusals = make([]int64, entry.InputExtents+1)
+	}
+	if int(input) < len(s.summary.Refusals) {
+		s.summary.Refusals[input]++
+	}
+}

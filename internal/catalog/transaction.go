@@ -1,0 +1,158 @@
+package catalog
+
+import (
+	"time"
+
+	"fernhill.example/quarry/internal/entry"
+)
+
+// A link or a rename touches up to three shards. In order:
+//
+//	begin    the file's shard          records the transaction
+//	lock     the destination's shard   holds the name still
+//	freeze   the replaced file's shard holds still what the name leads to
+//	decide   the file's shard          commits or aborts: the one moment that counts
+//	thaw, unlock, forget               tidy up, in that order
+//
+// Whoever meets a lock or a frozen link resolves the transaction and tidies up.
+
+// transactionPatience is how long a transaction is safe from those that it blocks.
+const transactionPatience = 2 * time.Second
+
+func (s *Shard) begin(c *Change, e *entry.Entry, link *entry.Link) *Result {
+	t := &Transaction{
+		Id: s.newID(), Source: &Pointer{File: e.Id, Generation: link.Generation}, Destination: c.Destination,
+		KeepsSource: c.Verb == Verb_VERB_LINK, Conditions: c.Conditions, BeganAt: s.summary.Now,
+		Key: c.Key, Fingerprint: c.Fingerprint,
+	}
+	save(s.w, txnSpace.key(t.Id), t)
+	return &Result{Transaction: t}
+}
+
+func (s *Shard) lock(c *Lock) *Result {
+	binding := s.binding(c.Name)
+	if binding.LockedBy != 0 && binding.LockedBy != c.Transaction {
+		return blocked(&Blocker{Transaction: binding.LockedBy, Name: c.Name})
+	}
+	binding.LockedBy = c.Transaction
+	s.saveBinding(c.Name, binding)
+	return &Result{Pointer: binding.Pointer}
+}
+
+func (s *Shard) freeze(c *Freeze) *Result {
+	e := s.liveEntry(c.Pointer.GetFile())
+	if e == nil || e.Link(c.Pointer.GetGeneration()) == nil {
+		return ended(Outcome_OUTCOME_RETIRED)
+	}
+	link := e.Link(c.Pointer.Generation)
+	if link.FrozenBy != 0 && link.FrozenBy != c.Transaction {
+		return blocked(&Blocker{Transaction: link.FrozenBy, Pointer: c.Pointer})
+	}
+	link.FrozenBy = c.Transaction
+	s.entries.put(e.Id, e)
+	return &Result{}
+}
+
+func (s *Shard) decide(c *Decide) *Result {
+	key := txnSpace.key(c.Transaction)
+	t := load[Transaction](s.r, key)
+	if t == nil {
+		return ended(Outcome_OUTCOME_ABORTED)
+	}
+	result := s.replay(t.Key, t.Fingerprint)
+	if result == nil {
+		result = s.commit(t, c)
+	}
+	if t.Committed {
+		save(s.w, key, t)
+	} else {
+		s.w.Delete(key)
+	}
+	if result == nil {
+		return ended(Outcome_OUTCOME_ABORTED)
+	}
+	return result
+}
+
+// commit makes the transaction's link, or says why not. It returns nil where only
+// a new attempt can tell.
+func (s *Shard) commit(t *Transaction, c *Decide) *Result {
+	e := s.liveEntry(t.Source.File)
+	if t.Committed || e == nil {
+		return nil
+	}
+	source := e.Link(t.Source.Generation)
+	switch {
+	case source == nil:
+		return nil
+	case source.FrozenBy != 0 && source.FrozenBy != t.Id:
+		return blocked(&Blocker{Transaction: source.FrozenBy, Pointer: t.Source})
+	case !t.Conditions.Hold(describe(e)):
+		return ended(Outcome_OUTCOME_CONDITION_FAILED)
+	case c.Replaced != nil && !c.MayReplace:
+		return ended(Outcome_OUTCOME_EXISTS)
+	case source.Name == t.Destination:
+		return s.issueReceipt(t.Key, t.Fingerprint, describe(e)) // A rename onto itself changes nothing.
+	case t.KeepsSource && len(e.Links) >= entry.MaxLinks:
+		return ended(Outcome_OUTCOME_TOO_MANY_LINKS)
+	}
+	t.Committed, t.Replaced = true, c.Replaced
+	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id}
+	e.Links = append(e.Links, link)
+	e.Version++
+	s.entries.put(e.Id, e)
+	if !t.KeepsSource {
+		link.Origin = source.Origin
+		s.retire(e, source)
+	}
+	if c.Replaced.GetFile() == e.Id { // Another name of this very file: one change, one version.
+		if replaced := e.Link(c.Replaced.Generation); replaced != nil {
+			s.retire(e, replaced)
+		}
+	}
+	return s.issueReceipt(t.Key, t.Fingerprint, describe(e))
+}
+
+func (s *Shard) resolve(c *Resolve) *Result {
+	key := txnSpace.key(c.Transaction)
+	switch t := load[Transaction](s.r, key); {
+	case t.GetCommitted():
+		return &Result{Transaction: t}
+	case t != nil && !c.Abandon && !t.stalled(s.summary.Now):
+		return ended(Outcome_OUTCOME_BLOCKED)
+	default:
+		s.w.Delete(key)
+		return ended(Outcome_OUTCOME_ABORTED)
+	}
+}
+
+func (t *Transaction) stalled(now int64) bool { return now-t.BeganAt > int64(transactionPatience) }
+
+func (s *Shard) thaw(c *Thaw) {
+	e := s.entries.get(s.r, c.Pointer.GetFile())
+	if e == nil {
+		return
+	}
+	link := e.Link(c.Pointer.Generation)
+	if link == nil || link.FrozenBy != c.Transaction {
+		return
+	}
+	link.FrozenBy = 0
+	s.entries.put(e.Id, e)
+	if c.Committed {
+		e.Version++
+		s.retire(e, link)
+	}
+}
+
+func (s *Shard) unlock(c *Unlock) {
+	binding := s.binding(c.Name)
+	if binding.LockedBy != c.Transaction {
+		return
+	}
+	binding.LockedBy = 0
+	s.saveBinding(c.Name, binding)
+	if c.File != 0 {
+		s.bind(c.Name, &Pointer{File: c.File, Generation: c.Transaction})
+	}
+}

@@ -1,0 +1,49 @@
+// Package entry holds Quarry's words: entry, extent, layout, lifetime and
+// digest. It does no I/O and reads no clock.
+package entry
+
+import (
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// MaxSize keeps every sum of an offset and a length far from overflow.
+	MaxSize = 1 << 50
+	// MaxLinks bounds an entry's record, which each write rewrites.
+	MaxLinks = 256
+
+	shardBits = 12
+	// MaxShards is how many shards an id can tell apart.
+	MaxShards = 1<<shardBits - 1
+)
+
+// NewID returns the id of the count'th thing born in a shard. Files, slabs and
+// transactions carry their shard in their id, and stay there for life.
+func NewID(shard uint32, count uint64) uint64 { return count<<shardBits | uint64(shard) }
+
+// ShardOf returns the shard in which an id was born.
+func ShardOf(id uint64) uint32 { return uint32(id & MaxShards) }
+
+// ShardOfName returns the shard that binds a name, from 1 to shards.
+func ShardOfName(name string, shards int) uint32 {
+	return uint32(xxhash.Sum64String(name)%uint64(shards)) + 1
+}
+
+// ETag names a file's content. A repack keeps it.
+func ETag(file, contentVersion uint64) string {
+	tag := append(make([]byte, 0, 36), '"')
+	tag = append(strconv.AppendUint(tag, file, 16), '-')
+	return string(append(strconv.AppendUint(tag, contentVersion, 16), '"'))
+}
+
+// Link returns the link of the given generation, or nil if it was retired.
+func (e *Entry) Link(generation uint64) *Link {
+	for _, link := range e.Links {
+		if link.Generation == generation {
+			return link
+		}
+	}
+	return nil
+}
