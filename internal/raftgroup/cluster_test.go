@@ -80,7 +80,7 @@ func playSeed(seed uint64, voters int, script func(c *cluster)) (trace uint64, e
 
 func (c *cluster) check(ok bool, format string, values ...any) {
 	if !ok {
-		c.world.Fail(fmt.Errorf("at %v: %s", c.world.Elapsed(), fmt.Sprintf(format, values...)))
+		c.world.Fail(fmt.Errorf(format, values...))
 	}
 }
 
@@ -207,7 +207,8 @@ func (c *cluster) settle(nodes ...*node) (leader *node) {
 		leader = nodes[at]
 		status := leader.status()
 		return !slices.ContainsFunc(nodes, func(n *node) bool {
-			return !slices.Contains(status.CaughtUp, n.id) || n.status().Applied != status.Committed
+			own := n.status()
+			return !slices.Contains(status.CaughtUp, n.id) || own.Applied != status.Committed || own.Standing != raftgroup.Confirmed
 		})
 	})
 	return leader
