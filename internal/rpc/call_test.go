@@ -144,7 +144,9 @@ func TestIdlePeersAreDroppedAndBusyOnesKept(t *testing.T) {
 	abandoned := idle.callLater(ctx, "hang", Express)
 	idleStream := <-entered
 	cancel()
-	<-abandoned
+	if err := <-abandoned; !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
 	busy.callLater(t.Context(), "hang", Express)
 	busyStream := <-entered
 	for range 2 {

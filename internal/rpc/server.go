@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 
@@ -42,8 +43,10 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux M
 		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
 	case <-ctx.Done():
 		transport.Stop()
-		<-served
-		return nil
+		if err := <-served; !errors.Is(err, grpc.ErrServerStopped) {
+			return err
+		}
+		return nil // It was stopped before it had begun.
 	}
 }
 

@@ -35,7 +35,7 @@ const (
 
 func dialOptions(config *tls.Config, buffers *BufferPool) []grpc.DialOption {
 	return []grpc.DialOption{
-		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithTransportCredentials(corkedTLS{credentials.NewTLS(config), buffers}),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithDisableServiceConfig(),
@@ -56,7 +56,7 @@ func dialOptions(config *tls.Config, buffers *BufferPool) []grpc.DialOption {
 
 func serverOptions(config *tls.Config, buffers *BufferPool) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.Creds(credentials.NewTLS(config)),
+		grpc.Creds(corkedTLS{credentials.NewTLS(config), buffers}),
 		grpc.ConnectionTimeout(dialTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingInterval, Timeout: silenceTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingInterval / 2, PermitWithoutStream: true}),

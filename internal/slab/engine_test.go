@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"fernhill.example/quarry/internal/disk"
@@ -24,6 +25,7 @@ func must[T any](value T, err error) T {
 type watchedDir struct {
 	disk.Dir
 	open, reads atomic.Int64
+	syncError   error
 }
 
 type watchedFile struct {
@@ -46,6 +48,8 @@ func (f watchedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.dir.reads.Add(1)
 	return f.File.ReadAt(buffer, offset)
 }
+
+func (f watchedFile) Sync() error { return errors.Join(f.File.Sync(), f.dir.syncError) }
 
 func (f watchedFile) Close() error {
 	f.dir.open.Add(-1)
@@ -84,6 +88,19 @@ func TestOpenFilesAreBoundedAndCopiesGrowRegardless(t *testing.T) {
 				t.Fatalf("%d files are open; error %v", dir.open.Load(), err)
 			}
 		}
+	}
+}
+
+func TestWriteErrorIsNotLostWithAnEvictedFile(t *testing.T) {
+	engine, dir := openWatched(t)
+	engine.handles.capacity = 0
+	dir.syncError = syscall.EIO
+	if err := engine.Append(t.Context(), ID{Slab: 7}, 0, AppendChunk(nil, 7, 0, noise(1)), Deferred); err != nil {
+		t.Fatal(err)
+	}
+	dir.syncError = nil
+	if err := engine.Append(t.Context(), ID{Slab: 7}, StoredLength(1), nil, Synced); !errors.Is(err, ErrFailed) {
+		t.Errorf("the sync after a lost write gave %v", err)
 	}
 }
 
