@@ -94,7 +94,8 @@ func (g *group) setMembers(next members) {
 }
 
 // Drop stops this node's replica of a group that it has been removed from, and
-// deletes it in the background. A leader can add the node again.
+// deletes it in the background; after a crash before that, it is back. A leader
+// can add the node again.
 func (h *Host) Drop(group uint32) {
 	g := h.group(group)
 	g.do(func() {

@@ -2,8 +2,6 @@ package raftgroup_test
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -33,6 +31,8 @@ type cluster struct {
 	history map[uint64]string
 	saved   []string // the commands whose proposers were told so
 	serial  int
+
+	segmentBytes int64
 }
 
 type node struct {
@@ -65,6 +65,7 @@ func playSeed(seed uint64, voters int, script func(c *cluster)) (trace uint64, e
 	world := sim.NewWorld(seed)
 	err = world.Run(func(director *sim.Process) {
 		c := &cluster{world: world, director: director, network: world.NewNetwork(), history: map[uint64]string{}}
+		c.segmentBytes = 4 << 10
 		var ids []uint64
 		for range voters {
 			ids = append(ids, c.addNode().id)
@@ -129,7 +130,7 @@ func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config
 	return raftgroup.Config{
 		ID: n.id, Runtime: n.process, Network: c.network.From(n.process, address(n.id)),
 		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Logger: slog.New(slog.DiscardHandler),
-		Address: address, Founding: founding, SegmentBytes: 4 << 10, RetainBytes: 2 << 10,
+		Address: address, Founding: founding, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
 		NewMachine: func(group uint32, state kv.Reader) raftgroup.Machine {
 			if group == theGroup {
 				n.machines++
@@ -212,122 +213,4 @@ func (c *cluster) settle(nodes ...*node) (leader *node) {
 		})
 	})
 	return leader
-}
-
-// propose offers a new command, padded to a size.
-func (c *cluster) propose(n *node, size int) (command string, err error) {
-	c.serial++
-	command, err = fmt.Sprintf("%-*d", size, c.serial), raftgroup.ErrUnknown
-	host := n.host
-	c.on(n, func(ctx context.Context) {
-		var result any
-		if result, err = host.Propose(ctx, theGroup, []byte(command)); err == nil {
-			c.check(result == command, "proposed %.8q, and got the result of %.8q", command, result)
-			c.saved = append(c.saved, command)
-		}
-	})
-	return command, err
-}
-
-func (c *cluster) save(leader *node, count, size int) {
-	for range count {
-		_, err := c.propose(leader, size)
-		c.must(err)
-	}
-}
-
-// read returns the list, and fails the run if that lacks what was saved before.
-func (c *cluster) read(n *node) (commands []string, err error) {
-	host, saved := n.host, c.saved
-	err = errors.New("the node died")
-	c.on(n, func(ctx context.Context) {
-		var view *raftgroup.View
-		if view, err = host.Read(ctx, theGroup); err != nil {
-			return
-		}
-		defer view.Close()
-		commands = readList(view)
-		present := map[string]bool{}
-		for _, command := range commands {
-			c.check(!present[command], "node %d applied %.8q twice", n.id, command)
-			present[command] = true
-		}
-		for _, command := range saved {
-			c.check(present[command], "node %d answered a read without the saved command %.8q", n.id, command)
-		}
-	})
-	return commands, err
-}
-
-func (c *cluster) transfer(from, to *node) {
-	c.on(from, func(context.Context) { from.host.TransferLeadership(theGroup, to.id) })
-	c.until("a transfer of leadership", to.leads)
-}
-
-// converge waits for the nodes, and then has each in turn lead and show its list.
-func (c *cluster) converge(nodes ...*node) (commands []string) {
-	for i, n := range nodes {
-		c.until("a transfer of leadership", func() bool {
-			leader := c.settle(nodes...)
-			c.on(leader, func(context.Context) { leader.host.TransferLeadership(theGroup, n.id) })
-			return leader == n
-		})
-		own, err := c.read(n)
-		c.must(err)
-		c.check(i == 0 || slices.Equal(own, commands), "node %d has a list of its own", n.id)
-		commands = own
-	}
-	return commands
-}
-
-// refuse has the nodes try to write and read for a good while, and none succeed.
-func (c *cluster) refuse(nodes ...*node) {
-	for deadline := c.world.Elapsed() + patience; c.world.Elapsed() < deadline; c.sleep(50 * time.Millisecond) {
-		for _, n := range nodes {
-			_, err := c.read(n)
-			c.check(err != nil, "node %d answered a read without a quorum", n.id)
-			_, err = c.propose(n, 0)
-			c.check(err != nil, "node %d committed without a quorum", n.id)
-		}
-	}
-}
-
-// list is a machine that appends each command to a list.
-type list struct {
-	cluster *cluster
-	length  uint64
-}
-
-func (l *list) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
-	applied := fmt.Sprintf("%.8q as number %d at %d", command, l.length, now.UnixNano())
-	if earlier, ok := l.cluster.history[index]; ok {
-		l.cluster.check(earlier == applied, "index %d was applied as %s and as %s", index, earlier, applied)
-	}
-	l.cluster.history[index] = applied
-	w.Set(binary.BigEndian.AppendUint64(nil, l.length), command)
-	l.length++
-	return string(command)
-}
-
-func (*list) Flush(kv.Writer) {}
-func (*list) Committed()      {}
-
-func readList(r kv.Reader) (commands []string) {
-	r.Scan(nil, []byte{0xff}, func(_, value []byte) bool {
-		commands = append(commands, string(value))
-		return true
-	})
-	return commands
-}
-
-// slowStore lets other tasks, and crashes, happen around a flush.
-type slowStore struct {
-	*kv.Memory
-	rt task.Runtime
-}
-
-func (s slowStore) Flush() {
-	task.Sleep(context.Background(), s.rt, 20*time.Millisecond)
-	s.Memory.Flush()
-	task.Sleep(context.Background(), s.rt, 20*time.Millisecond)
 }

@@ -3,6 +3,7 @@ package raftgroup_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/internal/raftgroup"
 	"fernhill.example/quarry/internal/task"
@@ -162,5 +163,19 @@ func TestGroupOfOneComesBack(t *testing.T) {
 			_, err := c.read(only)
 			return err == nil
 		})
+	})
+}
+
+// The commit index on disk lags, and a group of one has no round to wait for.
+func TestGroupOfOneDoesNotReadBeforeItHasCommitted(t *testing.T) {
+	play(t, 1, func(c *cluster) {
+		only := c.nodes[0]
+		c.save(only, 5, 0)
+		c.crash(only)
+		only.disk.ShortestSync, only.disk.LongestSync = 200*time.Millisecond, 200*time.Millisecond
+		c.start(only)
+		c.until("an election", func() bool { return only.status().Leader == only.id })
+		_, err := c.read(only)
+		c.must(err)
 	})
 }

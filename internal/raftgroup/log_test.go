@@ -109,3 +109,18 @@ func TestFailedSyncStopsTheHost(t *testing.T) {
 		c.check(only.err != nil, "Run hid the failure")
 	})
 }
+
+func TestFramesSurviveInASegmentWithHeadroom(t *testing.T) {
+	play(t, 1, func(c *cluster) {
+		only := c.nodes[0]
+		c.segmentBytes = 0
+		for range 3 {
+			c.crash(only)
+			c.start(only)
+			c.save(c.settle(only), 40, 10<<10)
+		}
+		c.crash(only)
+		c.start(only)
+		c.converge(only)
+	})
+}

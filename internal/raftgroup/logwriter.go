@@ -76,7 +76,7 @@ func (w *logWriter) writeRound(round []write) error {
 		}
 	}
 	if len(frame.Records) > 0 {
-		if err := w.segment.append(&frame); err != nil {
+		if err := w.segment.append(&frame, headroomBytes(w.host.config.SegmentBytes)); err != nil {
 			return fmt.Errorf("write the Raft log: %w", err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/internal/raftgroup"
 )
@@ -39,7 +40,8 @@ func (c *cluster) leave(members []*node, n *node) []*node {
 
 func (c *cluster) drop(n *node) {
 	c.on(n, func(context.Context) { n.host.Drop(theGroup) })
-	c.until("the deletion of the replica", func() bool { return n.storedBytes() < 100 })
+	c.until("the deletion of the replica", func() bool { return storedBytes(n.store) < 100 && storedBytes(n.store.Crash()) < 100 })
+	c.sleep(100 * time.Millisecond) // The flush, if there was nothing large to delete.
 }
 
 func (c *cluster) newNode() *node {

@@ -22,6 +22,10 @@ const (
 	segmentSuffix = ".log"
 	draftName     = "segment.draft"
 
+	blockBytes = 4096
+	// headroomShare is how many times a file grows on its way to being full.
+	headroomShare = 256
+
 	// keptBufferBytes keeps one huge frame from pinning its memory.
 	keptBufferBytes = 4 << 20
 )
@@ -33,13 +37,18 @@ func segmentNumber(name string) (uint64, bool) {
 	return number, err == nil && name == segmentName(number)
 }
 
+func headroomBytes(segmentBytes int64) int64 {
+	return segmentBytes / headroomShare / blockBytes * blockBytes
+}
+
 // segment is the file that the log is being written to.
 type segment struct {
 	file       disk.File
 	number     uint64
 	salt       uint32
 	frames     uint64
-	sizeBytes  int64
+	sizeBytes  int64 // up to the end of the last frame
+	fileBytes  int64
 	imageBytes int64
 	buffer     []byte
 }
@@ -62,7 +71,7 @@ func createSegment(dir disk.Dir, number uint64, salt uint32, image *Frame) (*seg
 
 func (s *segment) publish(dir disk.Dir, image *Frame) error {
 	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), segmentVersion)
-	if err := s.write(binary.LittleEndian.AppendUint32(header, s.salt), image); err != nil {
+	if err := s.write(binary.LittleEndian.AppendUint32(header, s.salt), image, 0); err != nil {
 		return err
 	}
 	s.imageBytes = s.sizeBytes
@@ -86,18 +95,26 @@ func (s *segment) publish(dir disk.Dir, image *Frame) error {
 	return nil
 }
 
-// append makes one frame durable.
-func (s *segment) append(frame *Frame) error { return s.write(s.buffer[:0], frame) }
+// append makes one frame durable. If that grows the file, it adds headroom of
+// zeros: an fsync that overwrites needs no commit of the file system's journal,
+// and costs less than half as much.
+func (s *segment) append(frame *Frame, headroomBytes int64) error {
+	return s.write(s.buffer[:0], frame, headroomBytes)
+}
 
-func (s *segment) write(before []byte, frame *Frame) error {
+func (s *segment) write(before []byte, frame *Frame, headroomBytes int64) error {
 	s.frames++
 	data := appendFrame(before, s.salt, s.frames, frame)
+	end := s.sizeBytes + int64(len(data))
+	if end > s.fileBytes {
+		data, s.fileBytes = append(data, make([]byte, headroomBytes)...), end+headroomBytes
+	}
 	if cap(data) <= keptBufferBytes {
 		s.buffer = data
 	}
 	if _, err := s.file.WriteAt(data, s.sizeBytes); err != nil {
 		return err
 	}
-	s.sizeBytes += int64(len(data))
+	s.sizeBytes = end
 	return s.file.Sync()
 }

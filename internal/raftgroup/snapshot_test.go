@@ -3,6 +3,8 @@ package raftgroup_test
 import (
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/kv"
 )
 
 // fallBehind leaves a follower without several pages' worth of commands.
@@ -17,8 +19,8 @@ func fallBehind(c *cluster) (follower *node) {
 	return follower
 }
 
-func (n *node) storedBytes() (size int) {
-	n.store.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
+func storedBytes(store kv.Reader) (size int) {
+	store.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
 		size += len(key) + len(value)
 		return true
 	})
@@ -27,7 +29,7 @@ func (n *node) storedBytes() (size int) {
 
 func (c *cluster) checkOneCopy(n *node) {
 	const oneCopyBytes = 12*300<<10 + 5<<10 + 1<<10
-	c.check(n.storedBytes() < oneCopyBytes, "node %d stores %d bytes", n.id, n.storedBytes())
+	c.check(storedBytes(n.store) < oneCopyBytes, "node %d stores %d bytes", n.id, storedBytes(n.store))
 }
 
 func TestFollowerCatchesUpFromASnapshot(t *testing.T) {
@@ -58,7 +60,7 @@ func TestCrashWhileASnapshotArrives(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		follower := fallBehind(c)
 		c.network.Heal()
-		for follower.storedBytes() < 1<<20 {
+		for storedBytes(follower.store) < 1<<20 {
 			c.sleep(50 * time.Microsecond)
 		}
 		c.sleep(c.world.Between(0, 50*time.Millisecond))
@@ -76,10 +78,25 @@ func TestAbandonedSnapshotIsDeleted(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		follower := fallBehind(c)
 		c.network.Heal()
-		for follower.storedBytes() < 1<<20 {
+		for storedBytes(follower.store) < 1<<20 {
 			c.sleep(10 * time.Microsecond)
 		}
 		c.isolate(follower)
-		c.until("the deletion of the pages", func() bool { return follower.storedBytes() < 1<<10 })
+		c.until("the deletion of the pages", func() bool { return storedBytes(follower.store) < 1<<10 })
+	})
+}
+
+func TestOpenDeletesAnUnfinishedSnapshot(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		follower := fallBehind(c)
+		c.network.Heal()
+		for storedBytes(follower.store) < 1<<20 {
+			c.sleep(10 * time.Microsecond)
+		}
+		c.isolate(follower)
+		follower.store.Flush()
+		c.crash(follower)
+		c.start(follower)
+		c.check(storedBytes(follower.store) < 1<<10, "%d bytes are left", storedBytes(follower.store))
 	})
 }
