@@ -283,6 +283,7 @@ type Command struct {
 	//	*Command_ReplaceCopy
 	//	*Command_Sweep
 	//	*Command_ForgetNotice
+	//	*Command_ScrubbedTo
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -568,6 +569,15 @@ func (x *Command) GetForgetNotice() uint64 {
 	return 0
 }
 
+func (x *Command) GetScrubbedTo() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ScrubbedTo); ok {
+			return x.ScrubbedTo
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -686,6 +696,10 @@ type Command_ForgetNotice struct {
 	ForgetNotice uint64 `protobuf:"varint,27,opt,name=forget_notice,json=forgetNotice,proto3,oneof"`
 }
 
+type Command_ScrubbedTo struct {
+	ScrubbedTo uint64 `protobuf:"varint,28,opt,name=scrubbed_to,json=scrubbedTo,proto3,oneof"`
+}
+
 func (*Command_Change) isCommand_Kind() {}
 
 func (*Command_Lock) isCommand_Kind() {}
@@ -739,6 +753,8 @@ func (*Command_ReplaceCopy) isCommand_Kind() {}
 func (*Command_Sweep) isCommand_Kind() {}
 
 func (*Command_ForgetNotice) isCommand_Kind() {}
+
+func (*Command_ScrubbedTo) isCommand_Kind() {}
 
 // Target says which file a request means.
 type Target struct {
@@ -2345,7 +2361,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xc6\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xe9\n" +
 	"\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x12*\n" +
@@ -2379,7 +2395,9 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\freserve_copy\x18\x18 \x01(\v2\x1b.quarry.catalog.ReserveCopyH\x00R\vreserveCopy\x12@\n" +
 	"\freplace_copy\x18\x19 \x01(\v2\x1b.quarry.catalog.ReplaceCopyH\x00R\vreplaceCopy\x12-\n" +
 	"\x05sweep\x18\x1a \x01(\v2\x15.quarry.catalog.SweepH\x00R\x05sweep\x12%\n" +
-	"\rforget_notice\x18\x1b \x01(\x04H\x00R\fforgetNoticeB\x06\n" +
+	"\rforget_notice\x18\x1b \x01(\x04H\x00R\fforgetNotice\x12!\n" +
+	"\vscrubbed_to\x18\x1c \x01(\x04H\x00R\n" +
+	"scrubbedToB\x06\n" +
 	"\x04kind\"\xac\x01\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
@@ -2678,6 +2696,7 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_ReplaceCopy)(nil),
 		(*Command_Sweep)(nil),
 		(*Command_ForgetNotice)(nil),
+		(*Command_ScrubbedTo)(nil),
 	}
 	file_internal_catalog_commands_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

@@ -307,6 +307,15 @@ func (m *Command_ForgetNotice) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_ScrubbedTo) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_ScrubbedTo)(nil)
+	}
+	r := new(Command_ScrubbedTo)
+	r.ScrubbedTo = m.ScrubbedTo
+	return r
+}
+
 func (m *Target) CloneVT() *Target {
 	if m == nil {
 		return (*Target)(nil)
@@ -1494,6 +1503,23 @@ func (this *Command_ForgetNotice) EqualVT(thatIface isCommand_Kind) bool {
 		return false
 	}
 	if this.ForgetNotice != that.ForgetNotice {
+		return false
+	}
+	return true
+}
+
+func (this *Command_ScrubbedTo) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_ScrubbedTo)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ScrubbedTo != that.ScrubbedTo {
 		return false
 	}
 	return true
@@ -2874,6 +2900,20 @@ func (m *Command_ForgetNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x1
 	i--
 	dAtA[i] = 0xd8
+	return len(dAtA) - i, nil
+}
+func (m *Command_ScrubbedTo) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ScrubbedTo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubbedTo))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xe0
 	return len(dAtA) - i, nil
 }
 func (m *Target) MarshalVT() (dAtA []byte, err error) {
@@ -4667,6 +4707,15 @@ func (m *Command_ForgetNotice) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgetNotice))
 	return n
 }
+func (m *Command_ScrubbedTo) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ScrubbedTo))
+	return n
+}
 func (m *Target) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6292,6 +6341,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_ForgetNotice{ForgetNotice: v}
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedTo", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_ScrubbedTo{ScrubbedTo: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10840,6 +10909,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_ForgetNotice{ForgetNotice: v}
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedTo", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_ScrubbedTo{ScrubbedTo: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

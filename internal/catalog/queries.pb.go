@@ -38,6 +38,7 @@ type Query struct {
 	//	*Query_Chores
 	//	*Query_Audit
 	//	*Query_Summary
+	//	*Query_Unscrubbed
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,6 +180,15 @@ func (x *Query) GetSummary() *Page {
 	return nil
 }
 
+func (x *Query) GetUnscrubbed() *Page {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Unscrubbed); ok {
+			return x.Unscrubbed
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -234,6 +244,11 @@ type Query_Summary struct {
 	Summary *Page `protobuf:"bytes,11,opt,name=summary,proto3,oneof"`
 }
 
+type Query_Unscrubbed struct {
+	// The slab records that the scrub comes to next.
+	Unscrubbed *Page `protobuf:"bytes,12,opt,name=unscrubbed,proto3,oneof"`
+}
+
 func (*Query_Look) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -255,6 +270,8 @@ func (*Query_Chores) isQuery_Kind() {}
 func (*Query_Audit) isQuery_Kind() {}
 
 func (*Query_Summary) isQuery_Kind() {}
+
+func (*Query_Unscrubbed) isQuery_Kind() {}
 
 // Look asks for a file's info and, if limit is set, for the extents of a range.
 type Look struct {
@@ -571,7 +588,9 @@ type Answer struct {
 	Uses     []*Use    `protobuf:"bytes,17,rep,name=uses,proto3" json:"uses,omitempty"`
 	Summary  *Summary  `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
 	// How long the oldest file in the repack queue has been due.
-	Overdue       int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// To a Look with detail: the shard's time.
+	Now           int64 `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +754,13 @@ func (x *Answer) GetSummary() *Summary {
 func (x *Answer) GetOverdue() int64 {
 	if x != nil {
 		return x.Overdue
+	}
+	return 0
+}
+
+func (x *Answer) GetNow() int64 {
+	if x != nil {
+		return x.Now
 	}
 	return 0
 }
@@ -951,7 +977,7 @@ var File_internal_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/queries.proto\x12\x0equarry.catalog\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"\xa5\x04\n" +
+	"\x1einternal/catalog/queries.proto\x12\x0equarry.catalog\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"\xdd\x04\n" +
 	"\x05Query\x12*\n" +
 	"\x04look\x18\x01 \x01(\v2\x14.quarry.catalog.LookH\x00R\x04look\x12*\n" +
 	"\x04list\x18\x02 \x01(\v2\x14.quarry.catalog.ListH\x00R\x04list\x122\n" +
@@ -964,7 +990,10 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x06chores\x18\t \x01(\v2\x14.quarry.catalog.PageH\x00R\x06chores\x12-\n" +
 	"\x05audit\x18\n" +
 	" \x01(\v2\x15.quarry.catalog.AuditH\x00R\x05audit\x120\n" +
-	"\asummary\x18\v \x01(\v2\x14.quarry.catalog.PageH\x00R\asummaryB\x06\n" +
+	"\asummary\x18\v \x01(\v2\x14.quarry.catalog.PageH\x00R\asummary\x126\n" +
+	"\n" +
+	"unscrubbed\x18\f \x01(\v2\x14.quarry.catalog.PageH\x00R\n" +
+	"unscrubbedB\x06\n" +
 	"\x04kind\"\xb8\x01\n" +
 	"\x04Look\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
@@ -983,7 +1012,7 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x04Page\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"\x1f\n" +
 	"\x05Audit\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"\x91\x05\n" +
+	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"\xa3\x05\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1004,7 +1033,8 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x06chores\x18\x10 \x01(\v2\x16.quarry.catalog.ChoresR\x06chores\x12'\n" +
 	"\x04uses\x18\x11 \x03(\v2\x13.quarry.catalog.UseR\x04uses\x121\n" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +
-	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\"P\n" +
+	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12\x10\n" +
+	"\x03now\x18\x14 \x01(\x03R\x03now\"P\n" +
 	"\x06Listed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1e\n" +
@@ -1072,23 +1102,24 @@ var file_internal_catalog_queries_proto_depIdxs = []int32{
 	4,  // 8: quarry.catalog.Query.chores:type_name -> quarry.catalog.Page
 	5,  // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
 	4,  // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
-	12, // 11: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
-	13, // 12: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	14, // 13: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	15, // 14: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	16, // 15: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	17, // 16: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	7,  // 17: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	8,  // 18: quarry.catalog.Answer.chores:type_name -> quarry.catalog.Chores
-	9,  // 19: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	18, // 20: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	19, // 21: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
-	20, // 22: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 11: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
+	12, // 12: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
+	13, // 13: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	14, // 14: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	15, // 15: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	16, // 16: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	17, // 17: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	7,  // 18: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	8,  // 19: quarry.catalog.Answer.chores:type_name -> quarry.catalog.Chores
+	9,  // 20: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	18, // 21: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	19, // 22: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
+	20, // 23: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_queries_proto_init() }
@@ -1110,6 +1141,7 @@ func file_internal_catalog_queries_proto_init() {
 		(*Query_Chores)(nil),
 		(*Query_Audit)(nil),
 		(*Query_Summary)(nil),
+		(*Query_Unscrubbed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

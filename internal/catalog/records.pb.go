@@ -149,7 +149,9 @@ type Summary struct {
 	Swaps              int64  `protobuf:"varint,10,opt,name=swaps,proto3" json:"swaps,omitempty"`
 	RepackedBytes      int64  `protobuf:"varint,11,opt,name=repacked_bytes,json=repackedBytes,proto3" json:"repacked_bytes,omitempty"`
 	// Refused swaps, indexed by the digest's input that had changed.
-	Refusals      []int64 `protobuf:"varint,12,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals []int64 `protobuf:"varint,12,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`
+	// The last slab that the scrub has read in its current round.
+	ScrubbedTo    uint64 `protobuf:"varint,13,opt,name=scrubbed_to,json=scrubbedTo,proto3" json:"scrubbed_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *Summary) GetRefusals() []int64 {
 		return x.Refusals
 	}
 	return nil
+}
+
+func (x *Summary) GetScrubbedTo() uint64 {
+	if x != nil {
+		return x.ScrubbedTo
+	}
+	return 0
 }
 
 // Pointer leads from a name to one link of a file.
@@ -1403,7 +1412,7 @@ var File_internal_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\xfa\x02\n" +
+	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\x9b\x03\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -1417,7 +1426,9 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x05swaps\x18\n" +
 	" \x01(\x03R\x05swaps\x12%\n" +
 	"\x0erepacked_bytes\x18\v \x01(\x03R\rrepackedBytes\x12\x1a\n" +
-	"\brefusals\x18\f \x03(\x03R\brefusals\"=\n" +
+	"\brefusals\x18\f \x03(\x03R\brefusals\x12\x1f\n" +
+	"\vscrubbed_to\x18\r \x01(\x04R\n" +
+	"scrubbedTo\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +

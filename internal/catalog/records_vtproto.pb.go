@@ -38,6 +38,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.BacklogFiles = m.BacklogFiles
 	r.Swaps = m.Swaps
 	r.RepackedBytes = m.RepackedBytes
+	r.ScrubbedTo = m.ScrubbedTo
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -457,6 +458,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ScrubbedTo != that.ScrubbedTo {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1025,6 +1029,11 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScrubbedTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubbedTo))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.Refusals) > 0 {
 		var pksize2 int
@@ -2152,6 +2161,9 @@ func (m *Summary) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.ScrubbedTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubbedTo))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2879,6 +2891,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refusals", wireType)
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedTo", wireType)
+			}
+			m.ScrubbedTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubbedTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -5791,6 +5822,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refusals", wireType)
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedTo", wireType)
+			}
+			m.ScrubbedTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubbedTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

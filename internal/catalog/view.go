@@ -48,6 +48,10 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.holdsOn(q.Holds.GetIds())
 	case *Query_AllSlabs:
 		return v.slabPage(slabSpace, q.AllSlabs)
+	case *Query_Unscrubbed:
+		a := v.slabPage(slabSpace, &Page{After: v.summary.ScrubbedTo})
+		a.Summary = v.summary
+		return a
 	case *Query_Suspects:
 		return v.slabPage(suspectQueue, q.Suspects)
 	case *Query_Chores:
@@ -104,7 +108,7 @@ func (v *View) look(q *Look) *Answer {
 		})
 	}
 	if q.Detail {
-		a.Entry = e
+		a.Entry, a.Now = e, v.now
 		for _, slab := range entry.Slabs(a.Extents) {
 			a.Holds = append(a.Holds, v.holds.get(v.r, slab))
 		}
@@ -173,3 +177,6 @@ func (v *View) summarize() *Answer {
 	}
 	return a
 }
+
+// Query wraps a look.
+func (q *Look) Query() *Query { return &Query{Kind: &Query_Look{q}} }

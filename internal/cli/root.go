@@ -83,6 +83,7 @@ lies in the bucket "default".
 		a.expireCommand(), a.tierCommand(), a.bucketCommand())
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.benchCommand())
 	group("Run a cluster", a.upCommand(), a.initCommand())
+	group("Run one node", nodeCommands()...)
 	return root
 }
 

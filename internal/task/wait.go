@@ -114,3 +114,12 @@ func (s Slots) Acquire(ctx context.Context, timeout time.Duration) bool {
 
 // Release returns a slot.
 func (s Slots) Release() { s.free <- struct{}{} }
+
+// Every calls work with a pause in between, until ctx ends. The pauses vary a
+// little, so that loops which start together drift apart.
+func Every(ctx context.Context, rt Runtime, pause time.Duration, work func()) {
+	for ctx.Err() == nil {
+		work()
+		Sleep(ctx, rt, pause-time.Duration(rt.Random()%uint64(pause/4)))
+	}
+}

@@ -1,0 +1,192 @@
+package chunks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/placement"
+	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// LongestSlabAge bounds how long a lane keeps writing one slab. Until the
+	// slab is fenced it can be neither repaired nor rid of aborted repacks.
+	LongestSlabAge = 30 * time.Second
+	stagingSlabAge = 10 * time.Second
+
+	fullSlabBytes = 128 << 20
+	// fullSlabChunks bounds the work of closing or releasing a slab whose chunks are indexed.
+	fullSlabChunks = 4096
+	maxFlights     = 3
+)
+
+// Lane writes one slab after another, one batch of chunks at a time. So the
+// copies of a slab are equal up to its last acknowledged chunk, and a lane that
+// meets trouble just leaves the slab: nobody has to agree on what follows there.
+type Lane struct {
+	client *Client
+	kind   catalog.SlabKind
+	home   uint32
+
+	turn    task.Slots
+	current *openSlab
+	// left is closed when the lane leaves the current slab.
+	left chan struct{}
+}
+
+// NewLane returns a lane for slabs of one kind, recorded in the given shard, or
+// with zero in any.
+func (c *Client) NewLane(kind catalog.SlabKind, home uint32) *Lane {
+	return &Lane{client: c, kind: kind, home: home, turn: task.NewSlots(c.rt, 1)}
+}
+
+// Written is a chunk that is durable on three stores.
+type Written struct {
+	*catalog.NewChunk
+	slab *openSlab
+}
+
+// Release says that no further commit will name the chunk. It must be called
+// once, whatever became of the commit. It deletes nothing: the slab is fenced,
+// and then the shards' holds tell what is garbage.
+func (w Written) Release() { w.slab.release() }
+
+// Write makes each payload a chunk.
+func (l *Lane) Write(ctx context.Context, payloads [][]byte) ([]Written, error) {
+	c := l.client
+	ctx, cancel := c.rt.WithTimeout(ctx, patience)
+	defer cancel()
+	if !l.turn.Acquire(ctx, task.Forever) {
+		return nil, ErrUnavailable
+	}
+	defer l.turn.Release()
+	if l.current != nil && l.worn(l.current) {
+		l.leave()
+	}
+	landed, err := l.race(ctx, payloads)
+	if err != nil || landed.slab != l.current {
+		l.leave()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if l.current == nil {
+		l.enter(landed.slab)
+	}
+	written := make([]Written, len(payloads))
+	for i, chunk := range landed.chunks {
+		written[i] = Written{chunk, l.current}
+		l.current.length = chunk.End
+	}
+	l.current.chunks += len(written)
+	l.current.users.Add(int64(len(written)))
+	return written, nil
+}
+
+// Close leaves the current slab. The lane may be used again.
+func (l *Lane) Close() {
+	l.turn.Acquire(context.Background(), task.Forever)
+	defer l.turn.Release()
+	l.leave()
+}
+
+func (l *Lane) worn(slab *openSlab) bool {
+	picker := l.client.picker
+	troubled := func(c *catalog.Copy) bool { return !picker.Responsive(c.Store) }
+	return slab.length >= fullSlabBytes || l.client.session.Outdated(slab.record.Serial) ||
+		l.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= fullSlabChunks ||
+		slices.ContainsFunc(slab.record.Copies, troubled) && picker.Pick(placement.Copies) != nil
+}
+
+func (l *Lane) enter(slab *openSlab) {
+	left, age := make(chan struct{}), LongestSlabAge
+	if l.kind == catalog.SlabKind_SLAB_KIND_STAGING {
+		age = stagingSlabAge
+	}
+	l.current, l.left = slab, left
+	l.client.rt.Go(func() {
+		if !l.client.rt.Wait(context.Background(), left, age) {
+			l.Close()
+		}
+	})
+}
+
+func (l *Lane) leave() {
+	if l.current != nil {
+		l.current.release()
+		l.current = nil
+		close(l.left)
+	}
+}
+
+// race returns the first flight to land. It starts with the current slab, and
+// adds a flight to a new slab whenever one fails or a store is slow.
+func (l *Lane) race(ctx context.Context, payloads [][]byte) (landed *flight, err error) {
+	c, changed := l.client, task.NewSignal()
+	var flights []*flight
+	discard := func(f *flight) {
+		if f != landed && f.slab != l.current {
+			f.slab.release()
+		}
+	}
+	defer func() {
+		for _, f := range flights {
+			discard(f)
+		}
+	}()
+	if l.current != nil {
+		flights = append(flights, c.launch(ctx, l.current, payloads, changed))
+	}
+	backoff := task.Backoff{First: time.Millisecond, Longest: 250 * time.Millisecond}
+	for slow := slowAfter(int(storedLength(payloads))); ctx.Err() == nil; {
+		if len(flights) > 0 && !c.rt.Wait(ctx, changed, slow) {
+			l.blame(flights[len(flights)-1])
+			slow *= 2
+		}
+		for i := 0; i < len(flights); i++ {
+			switch waiting, failure := flights[i].state(); {
+			case failure != nil:
+				discard(flights[i])
+				flights, err = slices.Delete(flights, i, i+1), failure
+				i--
+			case len(waiting) == 0:
+				return flights[i], nil
+			}
+		}
+		stores := c.picker.Pick(placement.Copies)
+		if stores == nil && len(flights) == 0 {
+			if stores = c.picker.PickAny(placement.Copies); stores == nil {
+				return nil, ErrNoSpace
+			}
+			if err != nil {
+				backoff.Sleep(ctx, c.rt)
+			}
+		}
+		if stores != nil && len(flights) < maxFlights {
+			slab, failure := c.open(ctx, l.kind, l.home, stores)
+			if failure != nil {
+				err = failure
+				backoff.Sleep(ctx, c.rt)
+				continue
+			}
+			flights = append(flights, c.launch(ctx, slab, payloads, changed))
+		}
+	}
+	if errors.Is(err, store.ErrFull) {
+		return nil, ErrNoSpace
+	}
+	return nil, fmt.Errorf("%w to a write: %w", ErrUnavailable, errors.Join(err, ctx.Err()))
+}
+
+// blame has the stores avoided that a flight is still waiting for.
+func (l *Lane) blame(f *flight) {
+	waiting, _ := f.state()
+	for _, name := range waiting {
+		l.client.picker.Avoid(name)
+	}
+}

@@ -1,0 +1,71 @@
+package chunks
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/lease"
+	"fernhill.example/quarry/internal/meta"
+)
+
+// openSlab is a slab that this process may still name in a commit.
+type openSlab struct {
+	record  *catalog.Slab
+	session *lease.Session
+	// length and chunks belong to the lane that writes the slab.
+	length int64
+	chunks int
+	// users counts the lane, and the writes whose commit is not over.
+	users atomic.Int64
+}
+
+// release has the slab fenced once its last user is done.
+func (s *openSlab) release() {
+	if s.users.Add(-1) == 0 {
+		s.session.CloseSerial(s.record.Serial)
+	}
+}
+
+// open records a new slab in its home shard, before any byte of it is written.
+// With home zero any shard will do, and one that is electing a leader is passed over.
+func (c *Client) open(ctx context.Context, kind catalog.SlabKind, home uint32, stores []string) (*openSlab, error) {
+	if home != 0 {
+		return c.openIn(ctx, kind, home, stores)
+	}
+	first, timeout := c.rt.Random()%uint64(c.meta.Shards()), 50*time.Millisecond
+	for i := uint64(0); ; i, timeout = i+1, min(timeout*3/2, 2*time.Second) {
+		attempt, cancel := c.rt.WithTimeout(ctx, timeout)
+		slab, err := c.openIn(attempt, kind, uint32((first+i)%uint64(c.meta.Shards()))+1, stores)
+		cancel()
+		if err == nil || ctx.Err() != nil || i == uint64(c.meta.Shards()) {
+			return slab, err
+		}
+	}
+}
+
+func (c *Client) openIn(ctx context.Context, kind catalog.SlabKind, home uint32, stores []string) (*openSlab, error) {
+	if err := c.session.Ensure(ctx, home); err != nil {
+		return nil, err
+	}
+	wanted := &catalog.Slab{Kind: kind, Writer: c.session.Holder(), Serial: c.session.OpenSerial()}
+	for _, name := range stores {
+		wanted.Copies = append(wanted.Copies, &catalog.Copy{Store: name})
+	}
+	result, err := c.meta.Do(ctx, home, &catalog.Command{Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}})
+	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
+		if err = c.session.Refresh(ctx, home); err == nil {
+			err = fmt.Errorf("%w: the lease in shard %d had lapsed", meta.ErrUnavailable, home)
+		}
+	}
+	if err != nil {
+		c.session.CloseSerial(wanted.Serial)
+		return nil, err
+	}
+	slab := &openSlab{record: result.Slab.CloneVT(), session: c.session}
+	slab.users.Store(1)
+	c.places.Add(slab.record.Id, slab.record.Copies)
+	return slab, nil
+}

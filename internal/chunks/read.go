@@ -1,0 +1,215 @@
+package chunks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/slab"
+	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	requestBytes   = 1 << 20
+	requestParts   = 1024
+	requestsAtOnce = 8
+)
+
+// Part is an extent of at most MaxLength, and where its bytes are to go.
+type Part struct {
+	*entry.Extent
+	Into []byte
+}
+
+func (p Part) frames() (offset, length, skip int64) {
+	return slab.Locate(p.Chunk.Offset, p.Chunk.Length, p.Skip, p.Length)
+}
+
+// fill verifies the part's frames, and for a whole chunk also the checksum that
+// was committed with it.
+func (p Part) fill(frames []byte) bool {
+	offset, _, skip := p.frames()
+	return slab.Decode(p.Into, p.Chunk.Slab, offset, frames, skip) == nil &&
+		(!p.Whole() || slab.Checksum(0, p.Into) == p.Chunk.Checksum)
+}
+
+// Read fills the parts with verified bytes. It asks for all that lie in one slab
+// together, and reorders the slice.
+func (c *Client) Read(ctx context.Context, parts []Part) error {
+	ctx, cancel := c.rt.WithTimeout(ctx, patience)
+	defer cancel()
+	slices.SortFunc(parts, func(a, b Part) int {
+		return cmp.Or(cmp.Compare(a.Chunk.Slab, b.Chunk.Slab), cmp.Compare(a.Chunk.Offset, b.Chunk.Offset), cmp.Compare(a.Skip, b.Skip))
+	})
+	var requests [][]Part
+	for len(parts) > 0 {
+		count, bytes := 0, int64(0)
+		for count < min(len(parts), requestParts) && bytes < requestBytes && parts[count].Chunk.Slab == parts[0].Chunk.Slab {
+			_, length, _ := parts[count].frames()
+			bytes += length
+			count++
+		}
+		requests, parts = append(requests, parts[:count:count]), parts[count:]
+	}
+	errs := make([]error, len(requests))
+	task.Each(c.rt, len(requests), requestsAtOnce, func(i int) { errs[i] = c.readSlab(ctx, requests[i]) })
+	failure := &ReadError{Cause: cmp.Or(errs...)}
+	if failure.Cause == nil {
+		return nil
+	}
+	for i, err := range errs {
+		if err != nil {
+			failure.Slabs = append(failure.Slabs, requests[i][0].Chunk.Slab)
+		}
+	}
+	return failure
+}
+
+// ReadError is the only error of Read. The parts in all other slabs were filled.
+type ReadError struct {
+	Slabs []uint64
+	Cause error
+}
+
+func (e *ReadError) Error() string { return e.Cause.Error() }
+func (e *ReadError) Unwrap() error { return e.Cause }
+
+// readSlab tries the copies where the slab was last seen, then looks it up again.
+func (c *Client) readSlab(ctx context.Context, parts []Part) error {
+	id := parts[0].Chunk.Slab
+	backoff := task.Backoff{First: 20 * time.Millisecond, Longest: time.Second}
+	for {
+		copies, err := c.locate(ctx, id)
+		if err == nil {
+			parts, err = c.readCopies(ctx, copies, parts)
+		}
+		if err == nil || errors.Is(err, ErrGone) {
+			return err
+		}
+		c.places.Remove(id)
+		if !backoff.Sleep(ctx, c.rt) {
+			return fmt.Errorf("%w with slab %x: %w", ErrUnavailable, id, err)
+		}
+	}
+}
+
+func (c *Client) locate(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
+	if copies, ok := c.places.Get(id); ok {
+		return copies, nil
+	}
+	records, err := c.meta.Slabs(ctx, []uint64{id})
+	if err != nil {
+		return nil, err
+	}
+	record := records.Found[id]
+	if record == nil || record.State == catalog.SlabState_SLAB_STATE_CONDEMNED {
+		return nil, ErrGone
+	}
+	copies := record.CloneVT().Copies
+	c.places.Add(id, copies)
+	return copies, nil
+}
+
+// reply is one store's answer to a read.
+type reply struct {
+	from   string
+	frames []byte
+	err    error
+}
+
+// readCopies asks one copy after another, the next as soon as the last has failed
+// or is slow. It returns the parts that none of them had intact.
+func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts []Part) (_ []Part, err error) {
+	id, bytes := parts[0].Chunk.Slab, 0
+	offsets, lengths := make([]int64, len(parts)), make([]int64, len(parts))
+	for i, part := range parts {
+		offsets[i], lengths[i], _ = part.frames()
+		bytes += int(lengths[i])
+	}
+	ctx, cancel := c.rt.WithTimeout(ctx, 100*slowAfter(bytes))
+	defer cancel()
+	copies = c.byPreference(copies)
+	replies, arrived := make(chan reply, len(copies)), make(chan struct{}, len(copies))
+	filled := make([]bool, len(parts))
+	for asked, answered := 0, 0; answered < len(copies) && ctx.Err() == nil; {
+		timeout := task.Forever
+		if asked < len(copies) {
+			place := copies[asked]
+			asked, timeout = asked+1, slowAfter(bytes)
+			c.rt.Go(func() {
+				request := &store.ReadRequest{Id: &store.CopyID{Slab: id, Copy: place.Id}, Offsets: offsets, Lengths: lengths}
+				frames, err := c.stores.Read(ctx, c.address(place.Store), request)
+				replies <- reply{place.Store, frames, err}
+				arrived <- struct{}{}
+			})
+		}
+		if !c.rt.Wait(ctx, arrived, timeout) {
+			if ctx.Err() == nil {
+				c.picker.Avoid(copies[asked-1].Store)
+			}
+			continue
+		}
+		answered++
+		r := <-replies
+		if r.err == nil && len(r.frames) == bytes && fillAll(parts, filled, r.frames, lengths) {
+			return nil, nil
+		}
+		err = cmp.Or(r.err, store.ErrDamaged)
+		c.complain(id, r.from, err)
+	}
+	var missing []Part
+	for i, part := range parts {
+		if !filled[i] {
+			missing = append(missing, part)
+		}
+	}
+	return missing, cmp.Or(err, ctx.Err())
+}
+
+func fillAll(parts []Part, filled []bool, frames []byte, lengths []int64) bool {
+	for i, part := range parts {
+		filled[i] = filled[i] || part.fill(frames[:lengths[i]])
+		frames = frames[lengths[i]:]
+	}
+	return !slices.Contains(filled, false)
+}
+
+// byPreference spreads reads over the copies, and leaves troubled stores for last.
+func (c *Client) byPreference(copies []*catalog.Copy) []*catalog.Copy {
+	var good, troubled []*catalog.Copy
+	first := int(c.rt.Random() % uint64(len(copies)))
+	for i := range copies {
+		if place := copies[(first+i)%len(copies)]; c.picker.Responsive(place.Store) {
+			good = append(good, place)
+		} else {
+			troubled = append(troubled, place)
+		}
+	}
+	return append(good, troubled...)
+}
+
+// complain avoids a store that did not answer, and tells repair about a copy
+// that is missing or damaged.
+func (c *Client) complain(id uint64, name string, cause error) {
+	if !errors.Is(cause, store.ErrMissing) && !errors.Is(cause, store.ErrDamaged) {
+		c.picker.Avoid(name)
+		return
+	}
+	c.places.Remove(id)
+	now := c.rt.Elapsed()
+	if last, ok := c.suspected.Get(id); ok && now-last < time.Minute {
+		return
+	}
+	c.suspected.Add(id, now)
+	c.logger.Warn("a copy could not be read", "slab", id, "store", name, "cause", cause)
+	c.rt.Go(func() {
+		// If this is lost, the scrub finds the copy.
+		_, _ = c.meta.Do(context.Background(), entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: id}})
+	})
+}

@@ -1,0 +1,153 @@
+package files
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/meta"
+)
+
+// Request is a user's change to a file.
+type Request struct {
+	Verb catalog.Verb
+	// Name and Destination are "bucket/key".
+	Name, Destination string
+	// IdempotencyKey may be empty.
+	IdempotencyKey string
+	Conditions     *catalog.Conditions
+	// KeepDestination makes a rename fail if its destination exists.
+	KeepDestination bool
+	// Offset is where to overwrite, or to truncate.
+	Offset int64
+	Expiry *entry.Expiry
+	Tier   entry.Tier
+	// Body is for append, put and overwrite. Its Length is -1 if unknown.
+	Body   io.Reader
+	Length int64
+}
+
+// Change carries a request out, atomically and durably, and describes the
+// version that it made.
+func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, error) {
+	if err := s.check(ctx, request); err != nil {
+		return nil, err
+	}
+	w := write{request: request, route: s.newRoute(&catalog.Target{Name: request.Name})}
+	defer w.body.release()
+	if request.Body != nil {
+		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
+			return nil, err
+		}
+		if err := s.receive(ctx, request, &w.body); err != nil {
+			return nil, err
+		}
+		w.route = s.newRoute(w.route.target) // An upload's time is not the commit's.
+	}
+	w.key = s.hashKey(request)
+	info, err := s.commit(ctx, &w)
+	switch {
+	case err != nil && w.uncertain:
+		return nil, fmt.Errorf("%w: %s", ErrUncertain, err.Error())
+	case errors.Is(err, meta.ErrOverloaded):
+		return nil, ErrOverloaded
+	}
+	return info, err
+}
+
+func (s *Service) check(ctx context.Context, request *Request) error {
+	switch {
+	case request.Offset < 0:
+		return fmt.Errorf("%w: an offset or a size cannot be negative", ErrInvalid)
+	case request.Verb == catalog.Verb_VERB_APPEND && request.Length > MaxAppendBytes:
+		return errLongAppend
+	case request.Verb == catalog.Verb_VERB_LINK || request.Verb == catalog.Verb_VERB_RENAME:
+		if err := s.checkName(ctx, request.Destination); err != nil {
+			return err
+		}
+	}
+	return s.checkName(ctx, request.Name)
+}
+
+// hashKey ties an idempotency key to all that a URL says. A request without one
+// gets a random key, which makes the gateway's own retries safe.
+func (s *Service) hashKey(request *Request) []byte {
+	if request.IdempotencyKey == "" {
+		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.rt.Random()), s.rt.Random())
+	}
+	text := make([]byte, 0, 256)
+	text = binary.AppendVarint(append(text, byte(request.Verb), byte(request.Tier)), request.Offset)
+	for _, field := range [...]string{request.Name, request.Destination, request.IdempotencyKey} {
+		text = append(binary.AppendUvarint(text, uint64(len(field))), field...)
+	}
+	sum := sha256.Sum256(text)
+	return sum[:catalog.KeyBytes]
+}
+
+// write is a request on its way to being committed.
+type write struct {
+	request *Request
+	key     []byte
+	body    body
+	route   route
+	// uncertain is set once a command that could make the change got no answer.
+	uncertain bool
+}
+
+func (w *write) change(writer uint64) *catalog.Change {
+	r := w.request
+	return &catalog.Change{
+		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.body.fingerprint, Conditions: r.Conditions,
+		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
+	}
+}
+
+func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
+	for {
+		change := w.change(s.session.Holder())
+		result, repeated, err := s.meta.Commit(ctx, s.shardOf(change.Target), &catalog.Command{Kind: &catalog.Command_Change{Change: change}})
+		w.uncertain = w.uncertain || repeated
+		if err == nil && result.Transaction != nil {
+			result, err = s.transact(ctx, w, result.Transaction)
+		}
+		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_FORMERS {
+			binding := result.Binding
+			if result, err = s.findReceipt(ctx, change, binding.Formers); err == nil && result == nil {
+				w.route.target = &catalog.Target{Name: w.request.Name, CheckedRevision: binding.Revision}
+				continue
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if result.Outcome == catalog.Outcome_OUTCOME_DONE {
+			return result.Info, nil
+		}
+		if err := s.detour(ctx, &w.route, result); err != nil {
+			return nil, err
+		}
+		if result.Outcome == catalog.Outcome_OUTCOME_FENCED {
+			if err := s.restage(ctx, &w.body); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// findReceipt asks the shards that a name has lately led to whether one of them
+// has made this change already. They can no longer make it, so a no is final.
+func (s *Service) findReceipt(ctx context.Context, change *catalog.Change, formers []*catalog.Former) (*catalog.Result, error) {
+	query := &catalog.Query{Kind: &catalog.Query_Receipt{Receipt: &catalog.Change{Key: change.Key, Fingerprint: change.Fingerprint}}}
+	for _, former := range formers {
+		answer, err := s.meta.Ask(ctx, former.Shard, query)
+		if err != nil || answer.Outcome() != catalog.Outcome_OUTCOME_NOT_FOUND {
+			return answer.GetResult(), err
+		}
+	}
+	return nil, nil
+}

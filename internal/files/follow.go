@@ -1,0 +1,63 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+)
+
+// FollowEnd is why following a file ended.
+type FollowEnd string
+
+// The reasons.
+const (
+	Changed FollowEnd = "changed"
+	Deleted FollowEnd = "deleted"
+	Expired FollowEnd = "expired"
+)
+
+// Follow writes a file's bytes from an offset on, and then each append as it
+// commits. It calls begin once the file is found. It stays with the file through
+// renames, and ends when the name is deleted or bytes already there may have changed.
+func (s *Service) Follow(ctx context.Context, name string, from int64, begin func(*catalog.Info), w io.Writer) (FollowEnd, error) {
+	r, err := s.Open(ctx, name, Range{from, entry.MaxSize})
+	if err != nil {
+		return "", err
+	}
+	last := r.Info
+	target := &catalog.Target{Pointer: &catalog.Pointer{File: last.File}, Origin: r.version.first.Origin}
+	watch := func(ctx context.Context, _ uint32, look *catalog.Look) (*catalog.Answer, error) {
+		return s.meta.Watch(ctx, look, last.Version)
+	}
+	begin(last)
+	for {
+		_, err := r.WriteTo(w)
+		r.Close()
+		if err != nil {
+			return "", err
+		}
+		r, err = s.open(ctx, target, Range{r.Range.To, entry.MaxSize}, watch)
+		switch {
+		case errors.Is(err, ErrNotFound):
+			return s.whyGone(ctx, last), nil
+		case err != nil:
+			return "", err
+		case r.Info.RewriteVersion != last.RewriteVersion:
+			r.Close()
+			return Changed, nil
+		}
+		last = r.Info
+	}
+}
+
+// whyGone goes by the shard's clock, as the gateway's own may be wrong.
+func (s *Service) whyGone(ctx context.Context, last *catalog.Info) FollowEnd {
+	answer, _ := s.meta.Ask(ctx, entry.ShardOf(last.File), &catalog.Query{Kind: &catalog.Query_Summary{Summary: &catalog.Page{}}})
+	if last.ExpiresAt != 0 && last.ExpiresAt <= answer.GetSummary().GetNow() {
+		return Expired
+	}
+	return Deleted
+}

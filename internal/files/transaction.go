@@ -1,0 +1,42 @@
+package files
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+)
+
+// transact drives a link or a rename that has begun, as catalog/transaction.go
+// lays out. It never waits while it holds a lock, so two cannot deadlock: one that
+// is blocked gives up, and its request starts over.
+func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction) (*catalog.Result, error) {
+	held := &catalog.Blocker{Transaction: t.Id, Name: t.Destination}
+	defer func() {
+		// If this fails, whoever meets the transaction next finishes it.
+		_ = s.meta.Finish(context.WithoutCancel(ctx), held)
+	}()
+
+	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination}
+	locked, err := s.meta.Do(ctx, entry.ShardOfName(t.Destination, s.meta.Shards()), &catalog.Command{Kind: &catalog.Command_Lock{Lock: lock}})
+	if err != nil || locked.Outcome != catalog.Outcome_OUTCOME_DONE {
+		return locked, err
+	}
+	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource && !w.request.KeepDestination}
+	if held.Pointer = locked.Pointer; held.Pointer != nil {
+		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer}
+		frozen, err := s.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
+		switch {
+		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED:
+			return frozen, err
+		case frozen.Outcome == catalog.Outcome_OUTCOME_DONE:
+			decide.Replaced = held.Pointer
+		}
+	}
+	result, repeated, err := s.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}})
+	w.uncertain = w.uncertain || repeated
+	if result.GetOutcome() == catalog.Outcome_OUTCOME_EXISTS && !t.KeepsSource {
+		return nil, ErrConditionFailed
+	}
+	return result, err
+}

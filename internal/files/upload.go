@@ -1,0 +1,102 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// uploadLanes is how many chunks of a long body are on their way at once.
+	uploadLanes = 3
+	// maxUploadChunks keeps one commit within one message. It allows 2 TiB.
+	maxUploadChunks = 1 << 18
+)
+
+// uploadLane is a lane, with the chunk that it is writing.
+type uploadLane struct {
+	*chunks.Lane
+	buffer  []byte
+	writing *task.Future[[]chunks.Written]
+}
+
+// collect waits for the lane's chunk, and adds it to a body.
+func (l *uploadLane) collect(b *body) error {
+	if l.writing == nil {
+		return nil
+	}
+	written, err := l.writing.Result()
+	l.writing, b.written = nil, append(b.written, written...)
+	return err
+}
+
+// upload streams a large body into slabs of its own, in bounded memory.
+func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, b *body) (err error) {
+	chunkLength, lanes := int64(chunks.MaxLength), make([]uploadLane, uploadLanes)
+	if request.Length >= 0 && request.Length <= 2*chunkLength {
+		chunkLength, lanes = min(chunkLength, request.Length), lanes[:1]
+	}
+	reserved := 2 * chunkLength * int64(len(lanes)) // Each chunk, and its frames.
+	if err := s.uploadMemory.take(ctx, s.rt, reserved); err != nil {
+		return err
+	}
+	defer s.uploadMemory.give(reserved)
+	for i := range lanes {
+		lanes[i].Lane = s.chunks.NewLane(catalog.SlabKind_SLAB_KIND_UPLOAD, 0)
+		defer lanes[i].Close()
+	}
+	turn, hash := 0, xxhash.New()
+	defer func() {
+		for i := range lanes {
+			err = errors.Join(err, lanes[(turn+i)%len(lanes)].collect(b))
+		}
+		b.fingerprint = hash.Sum64()
+	}()
+
+	for total := int64(0); ; turn++ {
+		lane := &lanes[turn%len(lanes)]
+		if err := lane.collect(b); err != nil {
+			return err
+		}
+		if lane.buffer == nil {
+			lane.buffer = make([]byte, chunkLength)
+		}
+		data, err := fill(lane.buffer, from)
+		total += int64(len(data))
+		switch {
+		case err != nil:
+			return brokenBody(err)
+		case len(data) == 0 && total < request.Length:
+			return brokenBody(io.ErrUnexpectedEOF)
+		case len(data) == 0:
+			return nil
+		case request.Verb == catalog.Verb_VERB_APPEND && total > MaxAppendBytes:
+			return errLongAppend
+		case turn == maxUploadChunks:
+			return fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, maxUploadChunks*chunkLength)
+		}
+		lane.writing = task.Start(s.rt, func() ([]chunks.Written, error) { return lane.Write(ctx, [][]byte{data}) })
+		_, _ = hash.Write(data) // It cannot fail.
+	}
+}
+
+// fill reads until the buffer is full or the reader ends. Unlike io.ReadFull it
+// does not mistake a reader that broke off for one that ended.
+func fill(buffer []byte, from io.Reader) ([]byte, error) {
+	for filled := 0; filled < len(buffer); {
+		count, err := from.Read(buffer[filled:])
+		if filled += count; err == io.EOF {
+			return buffer[:filled], nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return buffer, nil
+}

@@ -1,0 +1,112 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/lease"
+	"fernhill.example/quarry/internal/meta"
+)
+
+// Range is the bytes [From, To) of a file. A negative From counts from its end.
+type Range struct{ From, To int64 }
+
+// Whole is all of a file.
+var Whole = Range{0, entry.MaxSize}
+
+// version is the layout of a range at one moment, with its slabs kept alive.
+type version struct {
+	// first is the first page of the layout; the others wait in rest.
+	first *catalog.Answer
+	rest  *spool
+	cover *lease.Read
+}
+
+func (v *version) close() {
+	v.cover.End()
+	v.rest.close()
+}
+
+// pages returns a function that returns one page after another, and then nil.
+func (v *version) pages() func() (*catalog.Answer, error) {
+	next := -2
+	return func() (*catalog.Answer, error) {
+		if next++; next < 0 {
+			return v.first, nil
+		}
+		return v.rest.page(next)
+	}
+}
+
+// asker puts a look to a shard.
+type asker func(ctx context.Context, shard uint32, look *catalog.Look) (*catalog.Answer, error)
+
+func (s *Service) ask(ctx context.Context, shard uint32, look *catalog.Look) (*catalog.Answer, error) {
+	return s.meta.Ask(ctx, shard, look.Query())
+}
+
+// find follows a look to its file, and fetches all of the layout that it asks for.
+func (s *Service) find(ctx context.Context, look *catalog.Look, ask asker) (*version, error) {
+	r := s.newRoute(look.Target)
+	for {
+		look = &catalog.Look{Target: r.target, Reader: s.session.Holder(), Limit: look.Limit, From: look.From, To: look.To, Detail: look.Detail}
+		shard := s.shardOf(r.target)
+		v := &version{cover: s.session.BeginRead(shard)}
+		var err error
+		if v.first, err = ask(ctx, shard, look); err == nil && v.first.More {
+			err = s.fetchPages(ctx, shard, look, v)
+		} else if err == nil {
+			v.cover.Needs(entry.Slabs(v.first.Extents))
+		}
+		if err == nil && v.first.Outcome() == catalog.Outcome_OUTCOME_DONE {
+			return v, nil
+		}
+		v.close()
+		switch {
+		case err == nil:
+			err = s.detour(ctx, &r, v.first.Result)
+		case errors.Is(err, meta.ErrScanLost) && s.rt.Elapsed() < r.deadline:
+			err = nil
+		case errors.Is(err, meta.ErrOverloaded):
+			err = ErrOverloaded
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// fetchPages takes a long layout from the shard at once, so that a slow client
+// keeps no view open there, and a change of leader cannot break its read.
+func (s *Service) fetchPages(ctx context.Context, shard uint32, look *catalog.Look, v *version) error {
+	var slabs []uint64
+	v.first, v.rest = nil, s.newSpool()
+	err := s.meta.Scan(ctx, shard, look, func(page *catalog.Answer) error {
+		slabs = append(slabs, entry.Slabs(page.Extents)...)
+		slices.Sort(slabs)
+		slabs = slices.Compact(slabs)
+		if v.first == nil {
+			v.first = page
+			return nil
+		}
+		return v.rest.add(page)
+	})
+	v.cover.Needs(slabs)
+	return err
+}
+
+// Stat describes a file's current version.
+func (s *Service) Stat(ctx context.Context, name string) (*catalog.Info, error) {
+	if err := s.checkName(ctx, name); err != nil {
+		return nil, err
+	}
+	v, err := s.find(ctx, &catalog.Look{Target: &catalog.Target{Name: name}}, s.ask)
+	if err != nil {
+		return nil, err
+	}
+	v.close()
+	return v.first.Result.Info, nil
+}

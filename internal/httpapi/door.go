@@ -1,0 +1,133 @@
+// Package httpapi is the HTTP door, as docs/api.md describes it. It translates
+// and authenticates, and has no rules of its own.
+package httpapi
+
+import (
+	"crypto/subtle"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/repack"
+)
+
+// maxRequests bounds the requests in progress, and so the memory that they hold.
+const maxRequests = 16 << 10
+
+// Config is what the door leads to.
+type Config struct {
+	Files             *files.Service
+	Repacker          *repack.Repacker
+	Inspector         inspect.Inspector
+	Token, AdminToken string
+	Metrics           prometheus.Registerer
+	Logger            *slog.Logger
+}
+
+type door struct {
+	Config
+	requests  atomic.Int64
+	durations *prometheus.HistogramVec
+}
+
+// New returns the handler of everything under /v1/.
+func New(c Config) http.Handler {
+	d := &door{Config: c, durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "quarry_gateway_request_duration_seconds", Help: "Time to serve a request, by what it asked for and how it ended.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
+	}, []string{"operation", "outcome"})}
+	c.Metrics.MustRegister(d.durations)
+	return d
+}
+
+// exchange is one request and its answer.
+type exchange struct {
+	*door
+	w     http.ResponseWriter
+	r     *http.Request
+	query url.Values
+	// name is "bucket/key", or a bucket.
+	name string
+	// answering is set once the status line is out, and an error can only break the connection.
+	answering bool
+}
+
+// operation is one thing that can be asked for.
+type operation struct {
+	name  string
+	serve func(*exchange) error
+}
+
+func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	began, x := time.Now(), &exchange{door: d, w: w, r: r}
+	op, err := x.route()
+	if err == nil {
+		defer d.requests.Add(-1)
+		if err = files.ErrOverloaded; d.requests.Add(1) <= maxRequests {
+			err = op.serve(x)
+		}
+	}
+	outcome := "ok"
+	if err != nil {
+		outcome = x.fail(err)
+	}
+	d.durations.WithLabelValues(op.name, outcome).Observe(time.Since(began).Seconds())
+	if err != nil && x.answering {
+		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
+	}
+}
+
+func (x *exchange) route() (op operation, err error) {
+	admin := x.bears(x.AdminToken)
+	if !admin && !x.bears(x.Token) {
+		return op, &problem{http.StatusUnauthorized, "unauthorized", "send Authorization: Bearer TOKEN, with a token from cluster.json"}
+	}
+	if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
+		return op, invalid("the query cannot be read: %v", err)
+	}
+	var isFile bool
+	if x.name, isFile = strings.CutPrefix(x.r.URL.Path, "/v1/files/"); isFile {
+		return x.routeFile()
+	}
+	if op, err = x.routeCluster(); err == nil && !admin {
+		err = &problem{http.StatusForbidden, "forbidden", "this request needs the admin token"}
+	}
+	return op, err
+}
+
+func (x *exchange) bears(token string) bool {
+	scheme, given, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
+	return token != "" && strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(given), []byte(token)) == 1
+}
+
+// number returns a parameter that is a whole number, or otherwise if it is absent.
+func (x *exchange) number(parameter string, otherwise int64) (int64, error) {
+	if !x.query.Has(parameter) {
+		return otherwise, nil
+	}
+	return wholeNumber(parameter, x.query.Get(parameter))
+}
+
+func wholeNumber(what, text string) (int64, error) {
+	number, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, invalid("%s must be a whole number, not %q", what, text)
+	}
+	return int64(number), nil
+}
+
+func (x *exchange) answerJSON(status int, value any) error {
+	x.w.Header().Set("Content-Type", "application/json")
+	x.w.WriteHeader(status)
+	x.answering = true
+	return json.NewEncoder(x.w).Encode(value)
+}

@@ -1,0 +1,106 @@
+package httpapi
+
+import (
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+)
+
+// describe sets the headers that describe a version. They are spelt as net/http
+// would, and share one allocation, because this runs for every append.
+func (x *exchange) describe(info *catalog.Info) {
+	values := []string{
+		formatFileID(info.File), strconv.FormatUint(info.Version, 10), strconv.FormatInt(info.Size, 10),
+		info.ETag(), time.Unix(0, info.ModifiedAt).UTC().Format(http.TimeFormat),
+	}
+	header := x.w.Header()
+	for i, name := range [...]string{"Quarry-File-Id", "Quarry-Version", "Quarry-Size", "Etag", "Last-Modified"} {
+		header[name] = values[i : i+1 : i+1]
+	}
+	if info.ExpiresAt != 0 {
+		header.Set("Quarry-Expires-At", formatTime(info.ExpiresAt))
+	}
+}
+
+func formatFileID(file uint64) string { return strconv.FormatUint(file, 10) }
+
+func formatTime(nanoseconds int64) string {
+	return time.Unix(0, nanoseconds).UTC().Format("2006-01-02T15:04:05.000000000Z07:00")
+}
+
+// header returns a header whose name is in canonical form, and whether it is there.
+func (x *exchange) header(name string) (string, bool) {
+	values := x.r.Header[name]
+	return strings.Join(values, ","), len(values) > 0
+}
+
+// conditions returns nil if the request has none.
+func (x *exchange) conditions() (*catalog.Conditions, error) {
+	c := catalog.Conditions{Match: x.tags("If-Match"), NoneMatch: x.tags("If-None-Match")}
+	if text, ok := x.header("Quarry-If-Size"); ok {
+		size, err := wholeNumber("Quarry-If-Size", text)
+		if err != nil {
+			return nil, err
+		}
+		c.Size = &size
+	}
+	if text, ok := x.header("Quarry-If-File-Id"); ok {
+		file, _ := strconv.ParseUint(text, 10, 64) // What is not an id names no file.
+		c.File = &file
+	}
+	if c.Match == nil && c.NoneMatch == nil && c.Size == nil && c.File == nil {
+		return nil, nil
+	}
+	return c.CloneVT(), nil
+}
+
+func (x *exchange) tags(name string) (tags []string) {
+	if list, ok := x.header(name); ok {
+		for tag := range strings.SplitSeq(list, ",") {
+			if tag = strings.TrimSpace(tag); tag != "*" && !strings.HasSuffix(tag, `"`) {
+				tag = `"` + tag + `"`
+			}
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}
+
+// expiry returns nil for a permanent file, and whether the request said anything.
+func (x *exchange) expiry() (expiry *entry.Expiry, given bool, err error) {
+	ttl, hasTTL := x.header("Quarry-Ttl")
+	at, hasAt := x.header("Quarry-Expires-At")
+	anchor, hasAnchor := x.header("Quarry-Ttl-Anchor")
+	switch {
+	case hasTTL && hasAt:
+		return nil, false, invalid("give Quarry-TTL or Quarry-Expires-At, not both")
+	case hasAnchor && (!hasTTL || anchor != "created" && anchor != "modified"):
+		return nil, false, invalid("Quarry-TTL-Anchor is created or modified, and goes with Quarry-TTL")
+	case hasAt:
+		moment, err := time.Parse(time.RFC3339Nano, at)
+		if err != nil || moment.After(time.Unix(0, entry.LatestExpiry)) {
+			return nil, false, invalid("Quarry-Expires-At must be an RFC 3339 time before the year 2200, not %q", at)
+		}
+		if moment.Unix() < 1 {
+			moment = time.Unix(1, 0) // As long past as any.
+		}
+		return &entry.Expiry{At: moment.UnixNano()}, true, nil
+	case !hasTTL || ttl == "none":
+		return nil, hasTTL, nil
+	}
+	seconds, err := strconv.ParseFloat(ttl, 64)
+	if err != nil || strings.Trim(ttl, "0123456789.") != "" || seconds > entry.MaxTTL.Seconds() {
+		return nil, false, invalid("Quarry-TTL must be none, or seconds up to a hundred years, not %q", ttl)
+	}
+	whole, fraction := math.Modf(seconds)
+	expiry = &entry.Expiry{Ttl: int64(whole)*int64(time.Second) + int64(math.Ceil(fraction*float64(time.Second)))}
+	if anchor == "modified" {
+		expiry.Anchor = entry.Anchor_ANCHOR_MODIFIED
+	}
+	return expiry, true, nil
+}

@@ -1,0 +1,44 @@
+package httpapi
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
+)
+
+type extentJSON struct {
+	Offset  int64    `json:"offset"`
+	Length  int64    `json:"length"`
+	Chunk   string   `json:"chunk"`
+	Stores  []string `json:"stores"`
+	Expires *string  `json:"expires"`
+}
+
+// layout streams its JSON, as a layout may have millions of extents.
+func (x *exchange) layout() error {
+	encoder, separator := json.NewEncoder(x.w), ""
+	digest, err := x.Files.Layout(x.r.Context(), x.name, func(info *catalog.Info, e *entry.Entry) {
+		x.describe(info)
+		x.w.Header().Set("Content-Type", "application/json")
+		x.answering = true
+		// A failed write fails the later ones too.
+		_, _ = fmt.Fprintf(x.w, `{"tier":%q,"links":%d,"extents":[`, tierNames[e.Tier], len(e.Links))
+	}, func(piece files.Piece) error {
+		line := extentJSON{piece.Offset, piece.Length, fmt.Sprintf("%x-%x", piece.Chunk.Slab, piece.Chunk.Offset), piece.Stores, nil}
+		if piece.Until != entry.Never {
+			line.Expires = new(formatTime(piece.Until))
+		}
+		_, _ = io.WriteString(x.w, separator)
+		separator = ","
+		return encoder.Encode(line)
+	})
+	if err == nil {
+		_, err = fmt.Fprintf(x.w, "],\"digest\":\"%x\"}\n", sha256.Sum256(digest))
+	}
+	return err
+}

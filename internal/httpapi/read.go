@@ -1,0 +1,171 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
+)
+
+// byteRange returns the one range that a request asks for. As HTTP has it, a
+// header that is malformed or asks for several is answered with the whole file.
+func (x *exchange) byteRange() (part files.Range, partial bool) {
+	spec, ok := strings.CutPrefix(x.r.Header.Get("Range"), "bytes=")
+	firstText, lastText, dashed := strings.Cut(strings.TrimSpace(spec), "-")
+	if !ok || !dashed {
+		return files.Whole, false
+	}
+	position := func(text string) (int64, bool) {
+		number, _ := strconv.ParseUint(text, 10, 64) // Too large a number comes back as the largest.
+		return int64(min(number, entry.MaxSize)), text != "" && strings.Trim(text, "0123456789") == ""
+	}
+	first, hasFirst := position(firstText)
+	last, hasLast := position(lastText)
+	switch {
+	case hasFirst && hasLast && first <= last:
+		return files.Range{From: first, To: last + 1}, true
+	case hasFirst && lastText == "":
+		return files.Range{From: first, To: entry.MaxSize}, true
+	case firstText == "" && hasLast && last == 0:
+		return files.Range{}, true
+	case firstText == "" && hasLast:
+		return files.Range{From: -last, To: entry.MaxSize}, true
+	}
+	return files.Whole, false
+}
+
+// rangeIsStale reports whether If-Range names another version than this one.
+func (x *exchange) rangeIsStale(info *catalog.Info) bool {
+	tag, given := x.header("If-Range")
+	return given && tag != info.ETag()
+}
+
+func (x *exchange) get() error {
+	part, partial := x.byteRange()
+	reader, err := x.Files.Open(x.r.Context(), x.name, part)
+	if err == nil && partial && x.rangeIsStale(reader.Info) {
+		reader.Close()
+		partial = false
+		reader, err = x.Files.Open(x.r.Context(), x.name, files.Whole)
+	}
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	var served *files.Range
+	if partial {
+		served = &reader.Range
+	}
+	if hasBody, err := x.beginRead(reader.Info, served); !hasBody {
+		return err
+	}
+	_, err = reader.WriteTo(x.w)
+	return err
+}
+
+func (x *exchange) head() error {
+	info, err := x.Files.Stat(x.r.Context(), x.name)
+	if err != nil {
+		return err
+	}
+	var served *files.Range
+	if part, partial := x.byteRange(); partial && !x.rangeIsStale(info) {
+		if part.From < 0 {
+			part.From = max(info.Size+part.From, 0)
+		}
+		served = &files.Range{From: part.From, To: min(part.To, info.Size)}
+	}
+	_, err = x.beginRead(info, served)
+	return err
+}
+
+// beginRead sends the head of the answer to a read of a part, or with nil of the
+// whole, and reports whether the bytes are to follow.
+func (x *exchange) beginRead(info *catalog.Info, part *files.Range) (bool, error) {
+	conditions, err := x.conditions()
+	if err != nil {
+		return false, err
+	}
+	unchanged := &catalog.Conditions{}
+	if conditions != nil {
+		unchanged.NoneMatch, conditions.NoneMatch = conditions.NoneMatch, nil
+	}
+	if !conditions.Hold(info) {
+		return false, files.ErrConditionFailed
+	}
+	x.describe(info)
+	header, status, length := x.w.Header(), http.StatusOK, info.Size
+	header.Set("Quarry-Extents", strconv.FormatInt(info.Extents, 10))
+	header.Set("Accept-Ranges", "bytes")
+	switch {
+	case !unchanged.Hold(info):
+		x.w.WriteHeader(http.StatusNotModified)
+		return false, nil
+	case part != nil && part.From >= part.To:
+		header.Set("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
+		return false, &problem{http.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", fmt.Sprintf("the file has %d bytes", info.Size)}
+	case part != nil:
+		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", part.From, part.To-1, info.Size))
+		status, length = http.StatusPartialContent, part.To-part.From
+	}
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Content-Length", strconv.FormatInt(length, 10))
+	x.w.WriteHeader(status)
+	x.answering = true
+	return true, nil
+}
+
+func (x *exchange) follow() error {
+	from, err := x.number("from", 0)
+	if err != nil {
+		return err
+	}
+	ctx, out := x.r.Context(), flushing{x.w}
+	end, err := x.Files.Follow(ctx, x.name, min(from, entry.MaxSize), func(info *catalog.Info) {
+		x.describe(info)
+		x.w.Header().Set("Content-Type", "application/octet-stream")
+		x.w.Header().Set("Trailer", "Quarry-Follow-End")
+		x.answering = true
+		_, _ = out.Write(nil) // A client that has gone cancels ctx.
+	}, out)
+	if x.answering && stopping(ctx) {
+		err, end = nil, cmp.Or(end, "shutdown")
+	}
+	if err == nil {
+		x.w.Header().Set("Quarry-Follow-End", string(end))
+	}
+	return err
+}
+
+// flushing sends each write at once.
+type flushing struct{ w http.ResponseWriter }
+
+func (f flushing) Write(data []byte) (int, error) {
+	count, err := f.w.Write(data)
+	return count, cmp.Or(err, http.NewResponseController(f.w).Flush())
+}
+
+func (x *exchange) list() error {
+	bucket, key, _ := strings.Cut(x.name, "/")
+	if key != "" {
+		return invalid("?list takes a bucket; give the start of the keys as prefix")
+	}
+	limit, err := x.number("limit", 1000)
+	if err != nil {
+		return err
+	}
+	var page struct {
+		Files []files.Listed `json:"files"`
+		Next  string         `json:"next"`
+	}
+	page.Files, page.Next, err = x.Files.List(x.r.Context(), bucket, x.query.Get("prefix"), x.query.Get("after"), int(min(limit, files.MaxListed)))
+	if err != nil {
+		return err
+	}
+	return x.answerJSON(http.StatusOK, page)
+}

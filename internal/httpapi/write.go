@@ -1,0 +1,124 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
+)
+
+// change completes a request from what all writes share, and carries it out.
+func (x *exchange) change(request *files.Request) (err error) {
+	request.Name = x.name
+	request.IdempotencyKey, _ = x.header("Idempotency-Key")
+	if request.Conditions, err = x.conditions(); err != nil {
+		return err
+	}
+	if c := request.Conditions; request.Destination != "" && slices.Contains(c.GetNoneMatch(), "*") {
+		request.KeepDestination, c.NoneMatch = true, nil
+	}
+	info, err := x.Files.Change(x.r.Context(), request)
+	if err != nil {
+		return err
+	}
+	switch request.Verb {
+	case catalog.Verb_VERB_DELETE:
+		x.w.WriteHeader(http.StatusNoContent)
+		return nil
+	case catalog.Verb_VERB_APPEND:
+		x.w.Header()["Quarry-Offset"] = []string{strconv.FormatInt(info.Offset, 10)}
+	}
+	x.describe(info)
+	return nil
+}
+
+func (x *exchange) withBody(verb catalog.Verb) *files.Request {
+	return &files.Request{Verb: verb, Body: &patientBody{x: x}, Length: x.r.ContentLength}
+}
+
+func (x *exchange) create(verb catalog.Verb) (err error) {
+	request := x.withBody(verb)
+	if request.Expiry, _, err = x.expiry(); err != nil {
+		return err
+	}
+	return x.change(request)
+}
+
+func (x *exchange) append() error { return x.create(catalog.Verb_VERB_APPEND) }
+
+func (x *exchange) put() error {
+	if _, partial := x.header("Content-Range"); partial {
+		return invalid("PUT replaces a whole file; PATCH ?offset=N overwrites a range")
+	}
+	return x.create(catalog.Verb_VERB_PUT)
+}
+
+func (x *exchange) overwrite() (err error) {
+	request := x.withBody(catalog.Verb_VERB_OVERWRITE)
+	if request.Offset, err = x.number("offset", 0); err != nil {
+		return err
+	}
+	return x.change(request)
+}
+
+func (x *exchange) truncate() error {
+	size, err := x.number("truncate", 0)
+	if err != nil {
+		return err
+	}
+	return x.change(&files.Request{Verb: catalog.Verb_VERB_TRUNCATE, Offset: size})
+}
+
+func (x *exchange) delete() error { return x.change(&files.Request{Verb: catalog.Verb_VERB_DELETE}) }
+
+func (x *exchange) setExpiry() error {
+	expiry, given, err := x.expiry()
+	if err != nil {
+		return err
+	}
+	if !given {
+		return invalid("?expiry needs Quarry-TTL or Quarry-Expires-At")
+	}
+	return x.change(&files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Expiry: expiry})
+}
+
+var tierNames = []string{entry.Tier_TIER_HOT: "hot", entry.Tier_TIER_COLD: "cold"}
+
+func (x *exchange) setTier() error {
+	tier := slices.Index(tierNames, x.query.Get("tier"))
+	if tier < 0 {
+		return invalid("tier is %s", strings.Join(tierNames, " or "))
+	}
+	return x.change(&files.Request{Verb: catalog.Verb_VERB_SET_TIER, Tier: entry.Tier(tier)})
+}
+
+func (x *exchange) link() error {
+	return x.change(&files.Request{Verb: catalog.Verb_VERB_LINK, Destination: x.query.Get("link")})
+}
+
+func (x *exchange) rename() error {
+	return x.change(&files.Request{Verb: catalog.Verb_VERB_RENAME, Destination: x.query.Get("rename")})
+}
+
+func (x *exchange) repack() error {
+	conditions, err := x.conditions()
+	if err != nil {
+		return err
+	}
+	info, err := x.Files.Stat(x.r.Context(), x.name)
+	if err != nil {
+		return err
+	}
+	if !conditions.Hold(info) {
+		return files.ErrConditionFailed
+	}
+	if err := x.Repacker.File(x.r.Context(), info); err != nil {
+		return err
+	}
+	x.describe(info)
+	return nil
+}

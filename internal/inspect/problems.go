@@ -1,0 +1,117 @@
+package inspect
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/roster"
+)
+
+// Problem is something that keeps a cluster from being healthy.
+type Problem struct {
+	What   string `json:"what"`
+	Doing  string `json:"doing"`
+	Advice string `json:"advice"`
+}
+
+const justWait = "Nothing, unless this lasts: then read the meta nodes' logs."
+
+// problems lists the worst first.
+func (o observation) problems() []Problem {
+	problems := append([]Problem{}, o.shardProblems()...)
+	problems = append(problems, o.slabProblems()...)
+	leaders := o.leaders()
+	for i, node := range o.roster.Nodes {
+		report := o.reports[i]
+		behind := 0
+		for group, members := range o.roster.Groups {
+			leader := leaders[uint32(group)]
+			if leader != nil && slices.Contains(members.Replicas, node.Id) && !slices.Contains(leader.CaughtUp, node.Id) {
+				behind++
+			}
+		}
+		switch {
+		case report == nil:
+			problems = append(problems, down(node))
+		case node.Disk == roster.Disk_DISK_FAILED:
+			problems = append(problems, Problem{node.Name + "'s disk failed a write and is out of service.",
+				"Its slabs are being copied to other stores.", "Replace the disk, and start the store on an empty directory."})
+		case node.Disk == roster.Disk_DISK_FULL:
+			problems = append(problems, Problem{node.Name + " is full.",
+				"Writes go to the other stores. Reads, deletes and reclamation go on.", "Delete files, or add stores."})
+		case node.Down || node.Boot != report.Boot:
+			problems = append(problems, Problem{node.Name + " has not yet reported to the root group.",
+				"It tries every second.", "If this lasts, check that it can reach the meta nodes."})
+		case behind > 0:
+			problems = append(problems, Problem{fmt.Sprintf("%s is behind in %d groups.", node.Name, behind),
+				"It is catching up, and counts for less in a quorum until it has.", "Stop no other meta node meanwhile."})
+		}
+	}
+	return problems
+}
+
+func down(node *roster.Node) Problem {
+	doing := map[config.Role]string{
+		config.Meta:     "The other replicas carry on without it, if there are enough.",
+		config.Store:    "Writes go to the other stores. After a minute its slabs are copied to them.",
+		config.Gateway:  "Its leases will lapse, and what it left unfinished will be reclaimed.",
+		config.Repacker: "Other repackers, if there are any, take over its files.",
+	}
+	advice := "Start it again; an empty directory will do if its disk is lost."
+	if node.Role == string(config.Meta) {
+		advice += " Restart no other meta node meanwhile."
+	}
+	return Problem{node.Name + " does not answer.", doing[config.Role(node.Role)], advice}
+}
+
+func (o observation) shardProblems() []Problem {
+	var stopped []uint32
+	var why string
+	leaders := o.leaders()
+	for group := range uint32(len(o.roster.Groups)) {
+		if leaders[group] == nil || leaders[group].Waiting != "" || group != roster.RootGroup && o.summaries[group-1] == nil {
+			stopped = append(stopped, group)
+		}
+	}
+	if len(stopped) == 0 {
+		return nil
+	}
+	for _, report := range o.reports {
+		for _, group := range report.GetGroups() {
+			if slices.Contains(stopped, group.Group) {
+				why = cmp.Or(why, group.Waiting)
+			}
+		}
+	}
+	return []Problem{{
+		fmt.Sprintf("Metadata groups %v take no requests, and the totals here leave them out: %s.", stopped, cmp.Or(why, "they have no leader")),
+		"They wait for enough replicas, rather than risk forgetting a write.",
+		"Bring back the meta nodes that are down, with their disks if at all possible.",
+	}}
+}
+
+func (o observation) slabProblems() (problems []Problem) {
+	var endangered, unreadable, unsurveyed int64
+	epoch := o.roster.StoresEpoch()
+	for group, leader := range o.leaders() {
+		endangered, unreadable = endangered+leader.EndangeredSlabs, unreadable+leader.UnreadableSlabs
+		if group != roster.RootGroup && leader.SurveyedEpoch != epoch {
+			unsurveyed++
+		}
+	}
+	if unreadable > 0 {
+		problems = append(problems, Problem{fmt.Sprintf("%d slabs have no copy within reach.", unreadable),
+			"Reads that need them fail.", "Bring back the stores that are down, with their disks."})
+	}
+	if endangered > 0 {
+		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies.", endangered),
+			"They are being copied, the most endangered first.", "Keep at least three stores up, with free space."})
+	}
+	if unsurveyed > 0 {
+		problems = append(problems, Problem{fmt.Sprintf("%d shards have not checked their slabs since a store or a leader changed.", unsurveyed),
+			"They are comparing their records with the stores.", justWait})
+	}
+	return problems
+}

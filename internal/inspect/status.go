@@ -1,0 +1,150 @@
+// Package inspect tells an operator how the cluster is: status asks the nodes, and
+// fsck compares the metadata with the stores. Neither changes anything.
+package inspect
+
+import (
+	"context"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/task"
+)
+
+// statusTimeout keeps the status prompt when it is needed most.
+const statusTimeout = 2 * time.Second
+
+var reportRoute = rpc.Route{Name: "node.report"}
+
+// ServeReports adds the handler by which a node accounts for itself.
+func ServeReports(mux rpc.Mux, report func() *Report) {
+	rpc.Handle(mux, reportRoute, func(context.Context, *ReportRequest) (*Report, error) { return report(), nil })
+}
+
+// Inspector looks at a cluster.
+type Inspector struct{ census.Taker }
+
+// Status is the cluster at a glance.
+type Status struct {
+	Healthy      bool         `json:"healthy"`
+	Problems     []Problem    `json:"problems"`
+	Nodes        []NodeStatus `json:"nodes"`
+	Files        int64        `json:"files"`
+	LogicalBytes int64        `json:"logical_bytes"`
+	StoredBytes  int64        `json:"stored_bytes"`
+	WrittenBytes int64        `json:"written_bytes"`
+	Repack       RepackStatus `json:"repack"`
+}
+
+// NodeStatus is one node.
+type NodeStatus struct {
+	Name        string  `json:"name"`
+	Role        string  `json:"role"`
+	Rack        string  `json:"rack"`
+	Up          bool    `json:"up"`
+	Leads       int     `json:"leads"`
+	CPUSeconds  float64 `json:"cpu_seconds"`
+	MemoryBytes int64   `json:"memory_bytes"`
+	StoredBytes int64   `json:"stored_bytes"`
+	FreeBytes   int64   `json:"free_bytes"`
+}
+
+// RepackStatus sums the shards' repack queues and counters.
+type RepackStatus struct {
+	Paused         bool             `json:"paused"`
+	BacklogFiles   int64            `json:"backlog_files"`
+	OverdueSeconds float64          `json:"overdue_seconds"`
+	Committed      int64            `json:"committed"`
+	Refused        int64            `json:"refused"`
+	RefusedByCause map[string]int64 `json:"refused_by_cause"`
+	BytesWritten   int64            `json:"bytes_written"`
+}
+
+// observation is what could be learned in time. Whoever did not answer is nil.
+type observation struct {
+	roster    *roster.Roster
+	reports   []*Report
+	summaries []*catalog.Answer
+}
+
+// Status works whatever is down, and says what it could not learn.
+func (in Inspector) Status(ctx context.Context) Status {
+	seen := in.observe(ctx)
+	status := Status{Problems: seen.problems(), Repack: RepackStatus{RefusedByCause: map[string]int64{}}}
+	status.Healthy = len(status.Problems) == 0
+	leaders := seen.leaders()
+	for i, node := range seen.roster.Nodes {
+		report := seen.reports[i]
+		line := NodeStatus{
+			Name: node.Name, Role: node.Role, Rack: node.Rack, Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
+			MemoryBytes: report.GetMemoryBytes(), StoredBytes: report.GetStoredBytes(), FreeBytes: report.GetFreeBytes(),
+		}
+		for _, group := range report.GetGroups() {
+			if group.Group != roster.RootGroup && leaders[group.Group] == group {
+				line.Leads++
+			}
+		}
+		status.Nodes, status.StoredBytes = append(status.Nodes, line), status.StoredBytes+line.StoredBytes
+	}
+	for _, answer := range seen.summaries {
+		if answer != nil {
+			status.add(answer.Summary, time.Duration(answer.Overdue))
+		}
+	}
+	return status
+}
+
+func (s *Status) add(shard *catalog.Summary, overdue time.Duration) {
+	s.Files += shard.Files
+	s.LogicalBytes += shard.LogicalBytes
+	s.WrittenBytes += shard.WrittenBytes
+	r := &s.Repack
+	r.Paused = r.Paused || shard.RepackPaused
+	r.BacklogFiles += shard.BacklogFiles
+	r.OverdueSeconds = max(r.OverdueSeconds, overdue.Seconds())
+	r.Committed += shard.Swaps
+	r.BytesWritten += shard.RepackedBytes
+	for input, count := range shard.Refusals {
+		if r.Refused += count; count > 0 {
+			r.RefusedByCause[entry.Input(input).String()] += count
+		}
+	}
+}
+
+func (in Inspector) observe(ctx context.Context) observation {
+	refreshing, cancel := in.Runtime.WithTimeout(ctx, statusTimeout/4)
+	defer cancel()
+	nodes, _ := in.Meta.RefreshRoster(refreshing) // The last one known will do.
+	seen := observation{nodes, make([]*Report, len(nodes.Nodes)), make([]*catalog.Answer, nodes.Shards())}
+	ctx, cancel = in.Runtime.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	task.All(in.Runtime, func() {
+		task.Each(in.Runtime, len(nodes.Nodes), len(nodes.Nodes), func(i int) {
+			if report := (&Report{}); in.Stores.Network.Call(ctx, nodes.Nodes[i].Address, reportRoute, &ReportRequest{}, report) == nil {
+				seen.reports[i] = report
+			}
+		})
+	}, func() {
+		_ = in.Meta.EachShard(func(shard uint32) (err error) {
+			seen.summaries[shard-1], err = in.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Summary{Summary: &catalog.Page{}}})
+			return err
+		})
+	})
+	return seen
+}
+
+// leaders returns each group's report from its newest leader.
+func (o observation) leaders() map[uint32]*GroupReport {
+	leaders := map[uint32]*GroupReport{}
+	for _, report := range o.reports {
+		for _, group := range report.GetGroups() {
+			if group.Leads && group.Term > leaders[group.Group].GetTerm() {
+				leaders[group.Group] = group
+			}
+		}
+	}
+	return leaders
+}

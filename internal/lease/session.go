@@ -1,0 +1,180 @@
+// Package lease keeps one process's leases, one in each shard. They tell the
+// shard which of the process's slabs may still be named in a commit, and which
+// dead slabs its reads may still need.
+package lease
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// Length is how long a shard's leader keeps a lease that is not renewed.
+	Length = 45 * time.Second
+	// RenewalPause is the time between renewals.
+	RenewalPause = 2 * time.Second
+
+	patience = 10 * time.Second
+)
+
+// Session is the holder of a set of leases. A restarted process is a new holder.
+type Session struct {
+	rt     task.Runtime
+	meta   *meta.Client
+	holder uint64
+	shards []shardLease
+	// floor is the highest of the shards' floors.
+	floor atomic.Uint64
+
+	mu          sync.Mutex
+	nextSerial  uint64
+	openSerials []uint64
+}
+
+// shardLease is this process's side of its lease in one shard.
+type shardLease struct {
+	live atomic.Bool
+	// hurry asks for a renewal now.
+	hurry task.Signal
+
+	mu       sync.Mutex
+	sequence uint64
+	// Slabs with a serial below floor are older than the lease, and fenced.
+	floor uint64
+	// index is where the last renewal stands in the shard's log.
+	index uint64
+	reads map[*Read]struct{}
+	// renewed is closed after the next renewal that has not been started yet.
+	renewed chan struct{}
+}
+
+// NewSession returns a holder without leases. Run gets and keeps them.
+func NewSession(rt task.Runtime, client *meta.Client) *Session {
+	s := &Session{rt: rt, meta: client, holder: rt.Random() | 1, shards: make([]shardLease, client.Shards()+1)}
+	for i := range s.shards {
+		l := &s.shards[i]
+		l.hurry, l.reads, l.renewed = task.NewSignal(), map[*Read]struct{}{}, make(chan struct{})
+	}
+	return s
+}
+
+// Holder is the id that the session writes and reads under.
+func (s *Session) Holder() uint64 { return s.holder }
+
+// Run renews the leases until ctx ends.
+func (s *Session) Run(ctx context.Context) {
+	_ = s.meta.EachShard(func(shard uint32) error {
+		for ctx.Err() == nil {
+			if s.renew(ctx, shard) {
+				s.rt.Wait(ctx, s.shards[shard].hurry, RenewalPause-time.Duration(s.rt.Random()%uint64(RenewalPause/4)))
+			} else {
+				task.Sleep(ctx, s.rt, 20*time.Millisecond)
+			}
+		}
+		return nil
+	})
+}
+
+// Ensure waits until the session has, as far as it knows, a lease in a shard.
+func (s *Session) Ensure(ctx context.Context, shard uint32) error {
+	if s.shards[shard].live.Load() {
+		return nil
+	}
+	return s.Refresh(ctx, shard)
+}
+
+// Refresh renews a lease now, or replaces it. It is the answer to a shard's
+// refusal of a slab or a read.
+func (s *Session) Refresh(ctx context.Context, shard uint32) error {
+	l := &s.shards[shard]
+	l.mu.Lock()
+	renewed := l.renewed
+	l.mu.Unlock()
+	l.hurry.Notify()
+	if !s.rt.Wait(ctx, renewed, patience) || !l.live.Load() {
+		return fmt.Errorf("%w: no lease in shard %d", meta.ErrUnavailable, shard)
+	}
+	return nil
+}
+
+// renew reports whether the shard has taken a renewal.
+func (s *Session) renew(ctx context.Context, shard uint32) bool {
+	l := &s.shards[shard]
+	l.mu.Lock()
+	renewed := l.renewed
+	l.renewed = make(chan struct{})
+	l.mu.Unlock()
+	defer close(renewed)
+
+	// Tickets change when other holders' leases end, so a few tries may be needed.
+	const tries = 8
+	var ticket *uint64
+	for range tries {
+		renewal := &catalog.Renew{Lease: s.describe(l, ticket), Ticket: ticket}
+		result, err := s.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_Renew{Renew: renewal}})
+		if err != nil {
+			return false
+		}
+		if result.Outcome == catalog.Outcome_OUTCOME_DONE {
+			l.mu.Lock()
+			l.index = result.Index
+			l.mu.Unlock()
+			l.live.Store(true)
+			return true
+		}
+		l.live.Store(false)
+		ticket = &result.Ticket
+	}
+	return false
+}
+
+// describe returns the lease as it should now stand. With a ticket it is a new
+// one; the serials are read after the ticket was, so that every slab which the
+// shard has called fenced lies below the new floor.
+func (s *Session) describe(l *shardLease, ticket *uint64) *catalog.Lease {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if ticket != nil {
+		l.floor = s.nextSerial
+		s.floor.Store(s.nextSerial)
+	}
+	l.sequence++
+	first, _ := slices.BinarySearch(s.openSerials, l.floor)
+	lease := &catalog.Lease{
+		Holder: s.holder, Sequence: l.sequence, NextSerial: s.nextSerial, OpenSerials: slices.Clone(s.openSerials[first:]),
+	}
+	lease.Watermark, lease.Pins = l.cover()
+	return lease
+}
+
+// OpenSerial numbers a new slab. Commits may name it until CloseSerial.
+func (s *Session) OpenSerial() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.openSerials = append(s.openSerials, s.nextSerial)
+	s.nextSerial++
+	return s.nextSerial - 1
+}
+
+// CloseSerial has the next renewals fence a slab.
+func (s *Session) CloseSerial(serial uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, open := slices.BinarySearch(s.openSerials, serial); open {
+		s.openSerials = slices.Delete(s.openSerials, i, i+1)
+	}
+}
+
+// Outdated reports whether a slab is older than one of the leases, whose shard
+// therefore refuses it.
+func (s *Session) Outdated(serial uint64) bool { return serial < s.floor.Load() }

@@ -1,0 +1,118 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// attemptTimeout is about how long the others take to replace a frozen leader.
+	attemptTimeout = 1500 * time.Millisecond
+	// patience bounds all attempts at one request.
+	patience = 10 * time.Second
+)
+
+var (
+	// ErrOverloaded means that a request was turned away, and had no effect.
+	ErrOverloaded = errors.New("the metadata service is overloaded")
+	// ErrUnavailable means that no answer came. A command may still take effect.
+	ErrUnavailable = errors.New("the metadata service did not answer")
+)
+
+// Client talks to the leaders of all groups.
+type Client struct {
+	rt      task.Runtime
+	network rpc.Network
+	groups  []groupClient
+
+	adopting sync.Mutex
+	roster   atomic.Pointer[roster.Roster]
+}
+
+type groupClient struct {
+	// leader is the node to try first.
+	leader   atomic.Uint64
+	commands *task.Batcher[*commandCall]
+	queries  *task.Batcher[*queryCall]
+}
+
+// NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
+func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Client {
+	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1)}
+	c.roster.Store(roster.Founding(cluster))
+	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
+		c.groups[shard].commands = task.NewBatcher(rt, commandLimits, func(_ int, calls []*commandCall) { c.sendCommands(shard, calls) })
+		c.groups[shard].queries = task.NewBatcher(rt, queryLimits, func(_ int, calls []*queryCall) { c.sendQueries(shard, calls) })
+	}
+	return c
+}
+
+// Roster returns the newest roster that this process has seen.
+func (c *Client) Roster() *roster.Roster { return c.roster.Load() }
+
+// Shards is how many shards there are. They count from 1.
+func (c *Client) Shards() int { return len(c.groups) - 1 }
+
+// EachShard calls work for all shards at once, and joins their errors.
+func (c *Client) EachShard(work func(shard uint32) error) error {
+	errs := make([]error, c.Shards())
+	task.Each(c.rt, len(errs), len(errs), func(i int) { errs[i] = work(uint32(i + 1)) })
+	return errors.Join(errs...)
+}
+
+func (c *Client) adopt(newer *roster.Roster) {
+	c.adopting.Lock()
+	defer c.adopting.Unlock()
+	if newer.GetVersion() > c.Roster().Version {
+		c.roster.Store(newer.CloneVT())
+	}
+}
+
+func (c *Client) address(node uint64) string { return c.Roster().NodeByID(node).GetAddress() }
+
+// call finds a group's leader and gets its answer. It also reports whether the
+// request was repeated after an attempt of unknown outcome.
+func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, request rpc.Message, timeout time.Duration) (response *Response, repeated bool, err error) {
+	leader, deadline := &c.groups[group].leader, c.rt.Elapsed()+patience
+	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
+	for ctx.Err() == nil && c.rt.Elapsed() < deadline {
+		replicas, believed := c.Roster().Groups[group].Replicas, leader.Load()
+		node := believed
+		if node == 0 {
+			node = replicas[0]
+		}
+		response = &Response{}
+		attempt, cancel := c.rt.WithTimeout(ctx, timeout)
+		err := c.network.Call(attempt, c.address(node), route, request, response)
+		cancel()
+		switch {
+		case err == nil && response.Status == Status_STATUS_ANSWERED:
+			return response, repeated, nil
+		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
+			return nil, false, ErrOverloaded
+		case err == nil && response.Status == Status_STATUS_UNKNOWN, err != nil && !errors.Is(err, rpc.ErrNotSent):
+			repeated = true
+		}
+		next := response.Leader
+		if next == 0 {
+			next = replicas[(slices.Index(replicas, node)+1)%len(replicas)]
+		}
+		if ctx.Err() == nil {
+			leader.CompareAndSwap(believed, next)
+		}
+		backoff.Sleep(ctx, c.rt)
+	}
+	return nil, repeated, unavailable(group)
+}
+
+func unavailable(group uint32) error { return fmt.Errorf("%w for shard %d", ErrUnavailable, group) }

@@ -1,0 +1,81 @@
+package meta
+
+import (
+	"fmt"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/raftgroup"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
+)
+
+func (s *Server) newMachine(group uint32, stored kv.Reader) raftgroup.Machine {
+	if group != roster.RootGroup {
+		return &shardMachine{shard: catalog.NewShard(s.settings(group), stored), watchers: &s.watchers}
+	}
+	m := &rootMachine{server: s, roster: s.loadRoster(stored)}
+	m.Committed()
+	return m
+}
+
+// shardMachine runs a catalog on a Raft group.
+type shardMachine struct {
+	shard    *catalog.Shard
+	watchers *watchers
+	changed  []uint64
+}
+
+func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
+	var batch catalog.Batch
+	if err := batch.UnmarshalVT(command); err != nil {
+		return &Response{}
+	}
+	return &Response{Results: m.shard.Apply(w, index, now, &batch)}
+}
+
+func (m *shardMachine) Flush(w kv.Writer) {
+	m.shard.Flush(w, func(file uint64) { m.changed = append(m.changed, file) })
+}
+
+func (m *shardMachine) Committed() {
+	m.watchers.wake(m.changed)
+	m.changed = m.changed[:0]
+}
+
+var rosterKey = []byte("roster")
+
+// rootMachine runs the roster on a Raft group.
+type rootMachine struct {
+	server *Server
+	roster *roster.Roster
+}
+
+func (m *rootMachine) Apply(_ kv.Writer, _ uint64, _ time.Time, encoded []byte) any {
+	var command roster.Command
+	if err := command.UnmarshalVT(encoded); err == nil {
+		m.roster = m.roster.Apply(&command)
+	}
+	return &Response{Roster: m.roster}
+}
+
+func (m *rootMachine) Flush(w kv.Writer) { w.Set(rosterKey, rpc.Marshal(m.roster)) }
+
+func (m *rootMachine) Committed() {
+	m.server.applied.Store(m.roster)
+	m.server.client.adopt(m.roster)
+}
+
+func (s *Server) loadRoster(stored kv.Reader) *roster.Roster {
+	r := &roster.Roster{}
+	found := stored.Get(rosterKey, func(value []byte) {
+		if err := r.UnmarshalVT(value); err != nil {
+			panic(fmt.Sprintf("meta: the stored roster is damaged: %v", err))
+		}
+	})
+	if !found {
+		return roster.Founding(s.cluster)
+	}
+	return r
+}

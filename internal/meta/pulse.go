@@ -1,0 +1,124 @@
+package meta
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/raftgroup"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	heartbeatPause = time.Second
+	// silentChecks is how many of the leader's checks, a second apart, a node may
+	// miss before it is down. Counting checks forgives a leader's own pauses.
+	silentChecks = 5
+)
+
+// pulses is what the root group's leader has heard lately. Only changes of a
+// node's state are committed.
+type pulses struct {
+	mu     sync.Mutex
+	missed map[uint64]int
+}
+
+func (p *pulses) heard(node uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.missed, node)
+}
+
+// check returns the nodes that have just been silent for too long.
+func (p *pulses) check(nodes []*roster.Node) (silent []*roster.Node) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	missed := map[uint64]int{}
+	for _, node := range nodes {
+		if missed[node.Id] = p.missed[node.Id] + 1; missed[node.Id] > silentChecks && !node.Down {
+			silent = append(silent, node)
+		}
+	}
+	p.missed = missed
+	return silent
+}
+
+func (s *Server) markSilentNodes(ctx context.Context) {
+	var nodes []*roster.Node
+	if _, leading := s.host.Leading(roster.RootGroup); leading {
+		nodes = s.applied.Load().Nodes
+	}
+	ctx, cancel := s.rt.WithTimeout(ctx, heartbeatPause)
+	defer cancel()
+	silent := s.pulses.check(nodes)
+	task.Each(s.rt, len(silent), 64, func(i int) {
+		node := silent[i].CloneVT()
+		node.Down = true
+		if s.record(ctx, node) == nil {
+			s.logger.Warn("node is down", "node", node.Name)
+		}
+	})
+}
+
+func (s *Server) record(ctx context.Context, node *roster.Node) error {
+	_, err := s.host.Propose(ctx, roster.RootGroup, rpc.Marshal(&roster.Command{Kind: &roster.Command_Node{Node: node}}))
+	return err
+}
+
+func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response, error) {
+	var view *raftgroup.View
+	var err error
+	if request.Node == nil {
+		view, err = s.host.Read(ctx, roster.RootGroup)
+	} else {
+		view, err = s.host.Peek(roster.RootGroup)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	current := s.applied.Load()
+	if node := request.Node; node == nil {
+		current = s.loadRoster(view)
+	} else if s.pulses.heard(node.Id); !node.EqualVT(current.Node(node.Name)) {
+		if err := s.record(ctx, node); err != nil {
+			return nil, err
+		}
+		current = s.applied.Load()
+	}
+	if current.Version <= request.Version {
+		return &Response{}, nil
+	}
+	return &Response{Roster: current}, nil
+}
+
+// Heartbeat tells the root group about this node, and keeps the client's roster
+// fresh, until ctx ends.
+func (c *Client) Heartbeat(ctx context.Context, describe func() *roster.Node) {
+	task.Every(ctx, c.rt, heartbeatPause, func() {
+		_ = c.fetchRoster(ctx, describe()) // The next beat is the retry.
+	})
+}
+
+// RefreshRoster returns a roster that has every change made before the call.
+func (c *Client) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
+	err := c.fetchRoster(ctx, nil)
+	return c.Roster(), err
+}
+
+func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
+	request := &RosterRequest{Version: c.Roster().Version, Node: node}
+	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, request, attemptTimeout)
+	c.adopt(response.GetRoster())
+	return err
+}
+
+// ChangeRoster commits a command to the root group, and returns the roster after it.
+func (c *Client) ChangeRoster(ctx context.Context, command *roster.Command) (*roster.Roster, error) {
+	request := &ProposeRequest{Group: roster.RootGroup, Command: rpc.Marshal(command)}
+	response, _, err := c.call(ctx, roster.RootGroup, proposeRoute, request, attemptTimeout)
+	c.adopt(response.GetRoster())
+	return c.Roster(), err
+}

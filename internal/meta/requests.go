@@ -1,0 +1,96 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/task"
+)
+
+// ErrScanLost means that a scan's leader is gone. The layout must be read anew.
+var ErrScanLost = errors.New("the view that a layout was being read from is gone")
+
+// Watch is a look at a file by its id, made once the file has left a version or
+// a little time has passed.
+func (c *Client) Watch(ctx context.Context, look *catalog.Look, version uint64) (*catalog.Answer, error) {
+	shard := entry.ShardOf(look.Target.Pointer.File)
+	response, _, err := c.call(ctx, shard, watchRoute, &WatchRequest{Look: look, Version: version}, watchPatience+attemptTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return response.Answers[0], nil
+}
+
+// Scan visits all pages of a look. They come from one log index.
+func (c *Client) Scan(ctx context.Context, shard uint32, look *catalog.Look, visit func(*catalog.Answer) error) error {
+	request := &ScanRequest{Shard: shard, Look: look.CloneVT()}
+	for {
+		response, _, err := c.call(ctx, shard, scanRoute, request, attemptTimeout)
+		if err != nil {
+			return err
+		}
+		if len(response.Answers) == 0 {
+			return ErrScanLost
+		}
+		page := response.Answers[0]
+		if err := visit(page); err != nil || !page.More {
+			return err
+		}
+		request.Scan, request.Look.From = response.Scan, page.Extents[len(page.Extents)-1].End()
+	}
+}
+
+// Claim returns files whose repack is due, the most wanted first.
+func (c *Client) Claim(ctx context.Context, shard uint32, limit int) ([]uint64, error) {
+	response, _, err := c.call(ctx, shard, claimRoute, &ClaimRequest{Shard: shard, Limit: int32(limit)}, attemptTimeout)
+	return response.GetFiles(), err
+}
+
+// SlabRecords is what the home shards say about some slabs.
+type SlabRecords struct {
+	Found map[uint64]*catalog.Slab
+	// Deleted holds the slabs whose deletion is final.
+	Deleted map[uint64]bool
+}
+
+// Slabs looks slabs up. With an error it still returns what some shards answered.
+func (c *Client) Slabs(ctx context.Context, ids []uint64) (SlabRecords, error) {
+	byHome := map[uint32][]uint64{}
+	for _, id := range ids {
+		if home := entry.ShardOf(id); home >= 1 && int(home) <= c.Shards() {
+			byHome[home] = append(byHome[home], id)
+		}
+	}
+	homes := slices.Sorted(maps.Keys(byHome))
+	answers, errs := make([][]*catalog.Answer, len(homes)), make([]error, len(homes))
+	task.Each(c.rt, len(homes), len(homes), func(i int) {
+		for page := range slices.Chunk(byHome[homes[i]], catalog.MaxPage) {
+			query := &catalog.Query{Kind: &catalog.Query_Slabs{Slabs: &catalog.SlabIDs{Ids: page}}}
+			var answer *catalog.Answer
+			if answer, errs[i] = c.Ask(ctx, homes[i], query); errs[i] != nil {
+				return
+			}
+			answers[i] = append(answers[i], answer)
+		}
+	})
+	records := SlabRecords{Found: map[uint64]*catalog.Slab{}, Deleted: map[uint64]bool{}}
+	for _, answer := range slices.Concat(answers...) {
+		for _, slab := range answer.Slabs {
+			records.Found[slab.Id] = slab
+		}
+		for _, id := range answer.Deleted {
+			records.Deleted[id] = true
+		}
+	}
+	return records, errors.Join(errs...)
+}
+
+// Disowns reports whether a home shard has said that a copy will never be read again.
+func (r SlabRecords) Disowns(slab uint64, copyID uint32) bool {
+	record := r.Found[slab]
+	return r.Deleted[slab] || record != nil && !record.Wants(copyID)
+}

@@ -1,0 +1,15 @@
+// Package meta is the metadata node and its client. The server runs the shards'
+// catalogs and the roster on Raft groups; the client finds their leaders, and
+// batches what it sends them.
+package meta
+
+import "fernhill.example/quarry/internal/rpc"
+
+var (
+	proposeRoute = rpc.Route{Name: "meta.propose"}
+	askRoute     = rpc.Route{Name: "meta.ask"}
+	watchRoute   = rpc.Route{Name: "meta.watch"}
+	scanRoute    = rpc.Route{Name: "meta.scan", Lane: rpc.Bulk}
+	claimRoute   = rpc.Route{Name: "meta.claim"}
+	rosterRoute  = rpc.Route{Name: "meta.roster"}
+)

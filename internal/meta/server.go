@@ -1,0 +1,216 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/raftgroup"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/task"
+)
+
+// serveTimeout bounds the work for a request whose sender has long given up.
+const serveTimeout = 5 * time.Second
+
+// Config is what a meta node runs on.
+type Config struct {
+	Node config.Node
+	// Founding is set at a cluster's first start only. At any other, an empty
+	// disk is one that lost its data.
+	Founding bool
+	Runtime  task.Runtime
+	Network  rpc.Network
+	Log      disk.Dir
+	Store    kv.Store
+	Client   *Client
+	Logger   *slog.Logger
+	// SegmentBytes and RetainBytes size the Raft log; zero is the default.
+	SegmentBytes, RetainBytes int64
+}
+
+// Server is a meta node.
+type Server struct {
+	id      uint64
+	cluster config.Cluster
+	rt      task.Runtime
+	client  *Client
+	logger  *slog.Logger
+	host    *raftgroup.Host
+	// applied is the roster as this node's replica of the root group has it.
+	applied atomic.Pointer[roster.Roster]
+
+	watchers watchers
+	scans    scans
+	claims   claims
+	pulses   pulses
+}
+
+// Open recovers a meta node from its disk.
+func Open(c Config) (*Server, error) {
+	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, rt: c.Runtime, client: c.Client, logger: c.Logger}
+	var founding map[uint32][]uint64
+	if c.Founding {
+		founding = map[uint32][]uint64{}
+		for group, members := range roster.Founding(s.cluster).Groups {
+			if slices.Contains(members.Replicas, s.id) {
+				founding[uint32(group)] = members.Replicas
+			}
+		}
+	}
+	var err error
+	s.host, err = raftgroup.Open(raftgroup.Config{
+		ID: s.id, Runtime: c.Runtime, Network: c.Network, Dir: c.Log, Store: c.Store, Logger: c.Logger,
+		Address: c.Client.address, NewMachine: s.newMachine, Founding: founding,
+		SegmentBytes: c.SegmentBytes, RetainBytes: c.RetainBytes,
+	})
+	return s, err
+}
+
+// Register adds the node's handlers.
+func (s *Server) Register(mux rpc.Mux) {
+	s.host.Register(mux)
+	handle(s, mux, proposeRoute, s.propose)
+	handle(s, mux, askRoute, s.ask)
+	handle(s, mux, watchRoute, s.watch)
+	handle(s, mux, scanRoute, s.scan)
+	handle(s, mux, claimRoute, s.claim)
+	handle(s, mux, rosterRoute, s.roster)
+}
+
+// handle registers a handler whose errors come from the Raft host.
+func handle[R any, Request interface {
+	*R
+	rpc.Message
+}](s *Server, mux rpc.Mux, route rpc.Route, serve func(context.Context, Request) (*Response, error)) {
+	rpc.Handle(mux, route, func(ctx context.Context, request Request) (*Response, error) {
+		ctx, cancel := s.rt.WithTimeout(ctx, serveTimeout)
+		defer cancel()
+		response, err := serve(ctx, request)
+		var elsewhere *raftgroup.NotLeaderError
+		switch {
+		case err == nil:
+			return response, nil
+		case errors.As(err, &elsewhere):
+			return &Response{Status: Status_STATUS_NOT_LEADER, Leader: elsewhere.Leader}, nil
+		case errors.Is(err, raftgroup.ErrOverloaded):
+			return &Response{Status: Status_STATUS_OVERLOADED}, nil
+		default:
+			return &Response{Status: Status_STATUS_UNKNOWN}, nil
+		}
+	})
+}
+
+// Run serves until ctx ends or the disk fails.
+func (s *Server) Run(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	task.All(s.rt, func() {
+		defer cancel()
+		err = s.host.Run(ctx)
+	}, func() {
+		task.Every(ctx, s.rt, time.Second, func() {
+			s.scans.closeIdle(s.rt.Elapsed())
+			s.claims.forgetLapsed(s.rt.Elapsed())
+			s.spreadLeaders()
+			s.markSilentNodes(ctx)
+		})
+	})
+	s.scans.closeAll()
+	return err
+}
+
+// Leading reports whether this node leads a group, and in which term.
+func (s *Server) Leading(group uint32) (term uint64, ok bool) { return s.host.Leading(group) }
+
+// Groups describes this node's replicas.
+func (s *Server) Groups() []raftgroup.GroupStatus { return s.host.Status() }
+
+// spreadLeaders hands each group back to the replica that should lead it.
+func (s *Server) spreadLeaders() {
+	groups := s.client.Roster().Groups
+	for _, status := range s.host.Status() {
+		if status.Leader != s.id || int(status.Group) >= len(groups) {
+			continue
+		}
+		if first := groups[status.Group].Replicas[0]; first != s.id && slices.Contains(status.CaughtUp, first) {
+			s.host.TransferLeadership(status.Group, first)
+		}
+	}
+}
+
+func (s *Server) settings(shard uint32) catalog.Settings {
+	return catalog.Settings{Shard: shard, Shards: s.cluster.Shards, Granularity: s.cluster.ExpiryGranularity}
+}
+
+func (s *Server) propose(ctx context.Context, request *ProposeRequest) (*Response, error) {
+	response, err := s.host.Propose(ctx, request.Group, request.Command)
+	if err != nil {
+		return nil, err
+	}
+	return response.(*Response), nil
+}
+
+func (s *Server) ask(ctx context.Context, request *AskRequest) (*Response, error) {
+	view, answers, err := s.answer(ctx, request.Shard, request.Queries)
+	if err != nil {
+		return nil, err
+	}
+	view.Close()
+	return &Response{Answers: answers}, nil
+}
+
+// shardView is one moment of a shard. It must be closed.
+type shardView struct {
+	*catalog.View
+	snapshot *raftgroup.View
+}
+
+func (v shardView) Close() { v.snapshot.Close() }
+
+func (s *Server) view(shard uint32, snapshot *raftgroup.View) shardView {
+	return shardView{catalog.NewView(s.settings(shard), snapshot, snapshot.Now), snapshot}
+}
+
+// answer answers queries linearizably, and returns the last view that it used. If
+// an answer rests on a file's expiry, it first commits a time that is past it.
+func (s *Server) answer(ctx context.Context, shard uint32, queries []*catalog.Query) (shardView, []*catalog.Answer, error) {
+	answers := make([]*catalog.Answer, len(queries))
+	for ctx.Err() == nil {
+		snapshot, err := s.host.Read(ctx, shard)
+		if err != nil {
+			return shardView{}, nil, err
+		}
+		view, settled := s.view(shard, snapshot), true
+		for i, query := range queries {
+			if answers[i] != nil {
+				continue
+			}
+			if answer := view.Ask(query); answer.Outcome() == catalog.Outcome_OUTCOME_TIME_UNCOMMITTED {
+				settled = false
+			} else {
+				answers[i] = answer
+				s.claims.noteRead(query, answer)
+			}
+		}
+		if settled {
+			return view, answers, nil
+		}
+		view.Close()
+		if _, err := s.host.Propose(ctx, shard, nil); err != nil {
+			return shardView{}, nil, err
+		}
+	}
+	return shardView{}, nil, ctx.Err()
+}
+
+func (s *Server) look(ctx context.Context, shard uint32, look *catalog.Look) (shardView, []*catalog.Answer, error) {
+	return s.answer(ctx, shard, []*catalog.Query{look.Query()})
+}

@@ -1,0 +1,135 @@
+// Package placement chooses the stores for a slab's copies.
+//
+// The stores stand in a few fixed rings, in which neighbours are in different
+// racks, and a slab goes to neighbours in one ring. So a cluster of n stores uses
+// about 4n copy sets instead of n³/6, and three disks that fail together rarely
+// share a slab; yet each store has enough partners to be repaired from.
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// Copies is how many stores hold each slab.
+	Copies = 3
+
+	ringCount = 4
+	// A store that was slow or failed is avoided for a while, and for longer each
+	// time that it happens again soon.
+	shortestAvoidance = time.Second
+	longestAvoidance  = 16 * time.Second
+)
+
+// Picker knows the stores, and how they have lately treated this process.
+type Picker struct {
+	rt     task.Runtime
+	roster func() *roster.Roster
+
+	mu      sync.Mutex
+	ringsOf *roster.Roster
+	rings   [ringCount][]*roster.Node
+	avoided map[string]avoidance
+}
+
+type avoidance struct{ until, length time.Duration }
+
+// NewPicker returns a Picker over whatever roster is current.
+func NewPicker(rt task.Runtime, current func() *roster.Roster) *Picker {
+	return &Picker{rt: rt, roster: current, avoided: map[string]avoidance{}}
+}
+
+// Avoid notes that a store was slow, or failed.
+func (p *Picker) Avoid(store string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now, last := p.rt.Elapsed(), p.avoided[store]
+	if now < last.until {
+		return
+	}
+	length := shortestAvoidance
+	if now < last.until+last.length {
+		length = min(2*last.length, longestAvoidance)
+	}
+	p.avoided[store] = avoidance{until: now + length, length: length}
+}
+
+// Responsive reports whether a store is expected to answer promptly.
+func (p *Picker) Responsive(store string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.responsive(p.roster().Node(store))
+}
+
+func (p *Picker) responsive(n *roster.Node) bool {
+	return n.Serving() && p.rt.Elapsed() >= p.avoided[n.Name].until
+}
+
+// Pick returns count responsive stores with room, to stand beside the kept ones;
+// or nil if there are not that many.
+func (p *Picker) Pick(count int, kept ...string) []string {
+	return p.pick(count, kept, func(n *roster.Node) bool { return p.responsive(n) && n.Disk == roster.Disk_DISK_FINE })
+}
+
+// PickAny is the last resort after Pick: it tries stores that were slow, and then
+// those said to be down. It returns nil only if too few disks have room.
+func (p *Picker) PickAny(count int) []string {
+	hasRoom := func(n *roster.Node) bool { return n.Disk == roster.Disk_DISK_FINE }
+	if stores := p.pick(count, nil, func(n *roster.Node) bool { return hasRoom(n) && n.Serving() }); stores != nil {
+		return stores
+	}
+	return p.pick(count, nil, hasRoom)
+}
+
+func (p *Picker) pick(count int, kept []string, usable func(*roster.Node) bool) []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	ring := p.ring(p.rt.Random() % ringCount)
+	if len(ring) == 0 {
+		return nil
+	}
+	start := int(p.rt.Random() % uint64(len(ring)))
+	chosen, inRack := slices.Clone(kept), map[string]int{}
+	for _, name := range kept {
+		inRack[p.ringsOf.Node(name).GetRack()]++
+		if i := slices.IndexFunc(ring, func(n *roster.Node) bool { return n.Name == name }); i >= 0 {
+			start = i
+		}
+	}
+	// Racks are shared only as far as they must be.
+	for perRack := 1; perRack <= Copies; perRack++ {
+		for i := range ring {
+			n := ring[(start+i)%len(ring)]
+			if inRack[n.Rack] < perRack && !slices.Contains(chosen, n.Name) && usable(n) {
+				inRack[n.Rack]++
+				if chosen = append(chosen, n.Name); len(chosen) == len(kept)+count {
+					return chosen[len(kept):]
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Picker) ring(i uint64) []*roster.Node {
+	if current := p.roster(); current != p.ringsOf {
+		p.ringsOf, p.rings = current, [ringCount][]*roster.Node{}
+	}
+	if p.rings[i] == nil {
+		place := func(n *roster.Node) uint64 { return xxhash.Sum64String(n.Name + "/" + strconv.FormatUint(i, 10)) }
+		stores := p.ringsOf.WithRole(config.Store)
+		slices.SortFunc(stores, func(a, b *roster.Node) int { return cmp.Compare(place(a), place(b)) })
+		p.rings[i] = roster.AlternateRacks(stores)
+	}
+	return p.rings[i]
+}

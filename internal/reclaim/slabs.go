@@ -1,0 +1,106 @@
+package reclaim
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/task"
+)
+
+// close fences slabs in every shard that may name them, and closes those that all
+// have fenced. Only then does it look at what was committed.
+func (s *shardChores) close(ctx context.Context, slabs []*catalog.Slab) error {
+	if len(slabs) == 0 {
+		return nil
+	}
+	shards := s.Meta.Shards()
+	fences, results := make([][]*catalog.Command, shards+1), make([][]*catalog.Result, shards+1)
+	for _, slab := range slabs {
+		fence := &catalog.Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial}
+		for _, shard := range slab.Namers(shards) {
+			fences[shard] = append(fences[shard], &catalog.Command{Kind: &catalog.Command_Fence{Fence: fence}})
+		}
+	}
+	// Half the time, so that a shard that is down leaves some for closing the other slabs.
+	fencing, cancel := s.Runtime.WithTimeout(ctx, passTimeout/2)
+	defer cancel()
+	fenceErr := s.Meta.EachShard(func(shard uint32) (err error) {
+		results[shard], err = s.Meta.DoAll(fencing, shard, fences[shard])
+		return err
+	})
+
+	var commands []*catalog.Command
+	for _, slab := range slabs {
+		closing, fenced := &catalog.CloseSlab{Slab: slab.Id}, true
+		for _, shard := range slab.Namers(shards) {
+			if len(results[shard]) == 0 {
+				fenced = false
+				continue
+			}
+			result := results[shard][0]
+			results[shard] = results[shard][1:]
+			fenced = fenced && result.Outcome == catalog.Outcome_OUTCOME_DONE
+			if hold := result.Hold; hold != nil {
+				closing.Length, closing.Holders = max(closing.Length, hold.End), append(closing.Holders, shard)
+			}
+		}
+		if fenced {
+			commands = append(commands, &catalog.Command{Kind: &catalog.Command_CloseSlab{CloseSlab: closing}})
+		}
+	}
+	_, err := s.Meta.DoAll(ctx, s.shard, commands)
+	return errors.Join(fenceErr, err)
+}
+
+// seal gives the copies of closed slabs their final shape.
+func (s *shardChores) seal(ctx context.Context, slabs []*catalog.Slab) error {
+	nodes, commands := s.Meta.Roster(), make([]*catalog.Command, len(slabs))
+	sealing, cancel := s.Runtime.WithTimeout(ctx, passTimeout/2)
+	defer cancel()
+	task.Each(s.Runtime, len(slabs), 16, func(i int) {
+		slab := slabs[i]
+		if slices.ContainsFunc(slab.Copies, func(c *catalog.Copy) bool { return !nodes.Node(c.Store).Serving() }) {
+			return // It waits for the store, or for repair.
+		}
+		var err error
+		for _, held := range slab.Copies {
+			err = errors.Join(err, s.Stores.Seal(sealing, nodes.Node(held.Store).Address, census.Shape(slab, held)))
+		}
+		if err == nil {
+			commands[i] = &catalog.Command{Kind: &catalog.Command_MarkSealed{MarkSealed: &catalog.MarkSealed{Slab: slab.Id}}}
+		} else if errors.Is(err, store.ErrMissing) {
+			commands[i] = &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: slab.Id}}
+		}
+	})
+	_, err := s.Meta.DoAll(ctx, s.shard, slices.DeleteFunc(commands, func(c *catalog.Command) bool { return c == nil }))
+	return err
+}
+
+// delete removes the copies of condemned slabs, and then their records. A store
+// that misses this finds the verdict in its own sweep.
+func (s *shardChores) delete(ctx context.Context, slabs []*catalog.Slab) error {
+	byStore := map[string][]*store.CopyID{}
+	var commands []*catalog.Command
+	for _, slab := range slabs {
+		for _, held := range slab.Copies {
+			byStore[held.Store] = append(byStore[held.Store], census.CopyID(slab, held))
+		}
+		commands = append(commands, &catalog.Command{Kind: &catalog.Command_ForgetSlab{ForgetSlab: slab.Id}})
+	}
+	deleting, cancel := s.Runtime.WithTimeout(ctx, passTimeout/2)
+	defer cancel()
+	names := slices.Sorted(maps.Keys(byStore))
+	errs := make([]error, len(names))
+	task.Each(s.Runtime, len(names), 32, func(i int) {
+		if node := s.Meta.Roster().Node(names[i]); node.Serving() {
+			errs[i] = s.Stores.Delete(deleting, node.Address, byStore[names[i]])
+		}
+	})
+	_, err := s.Meta.DoAll(ctx, s.shard, commands)
+	return errors.Join(append(errs, err)...)
+}

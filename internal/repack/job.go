@@ -1,0 +1,105 @@
+package repack
+
+import (
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/lease"
+)
+
+// job is one window of one file, from its plan to its review.
+type job struct {
+	entry *entry.Entry
+	plan  Plan
+	swaps []*swap
+	// postponed is set for a file that is about to expire.
+	postponed bool
+}
+
+// swap is one range on its way to being rewritten.
+type swap struct {
+	extents Range
+	request *catalog.Swap
+	// remaining is how long the file has to live.
+	remaining int64
+	data      []byte
+	written   []chunks.Written
+	// result is nil until a shard has refused or made the swap. It stays nil if
+	// nobody knows which; nothing is cleaned up either way.
+	result   *catalog.Result
+	proposed bool
+}
+
+func (s *swap) failed() bool {
+	return s.result == nil || s.result.Outcome != catalog.Outcome_OUTCOME_DONE
+}
+
+// load reads and plans a window for each look whose file still exists.
+func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, looks []*catalog.Look, effort Effort) ([]*job, error) {
+	queries := make([]*catalog.Query, len(looks))
+	for i, look := range looks {
+		look.Reader, look.Limit, look.Detail = r.session.Holder(), catalog.MaxPage, true
+		queries[i] = look.Query()
+	}
+	answers, err := r.meta.AskAll(ctx, shard, queries)
+	leaseless := func(a *catalog.Answer) bool { return a.Outcome() == catalog.Outcome_OUTCOME_NO_LEASE }
+	if slices.ContainsFunc(answers, leaseless) {
+		if err = r.session.Refresh(ctx, shard); err == nil {
+			answers, err = r.meta.AskAll(ctx, shard, queries)
+		}
+	}
+	var jobs []*job
+	var slabs []uint64
+	for _, answer := range answers {
+		if answer.Outcome() == catalog.Outcome_OUTCOME_DONE {
+			jobs = append(jobs, r.newJob(answer, effort))
+			slabs = append(slabs, entry.Slabs(answer.Extents)...)
+		}
+	}
+	cover.Needs(slabs)
+	return jobs, err
+}
+
+func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
+	e := answer.Entry
+	j, remaining := &job{entry: e}, e.ExpiresAt()-answer.Now
+	if j.postponed = effort == Tiered && !e.Expiry.Slides() && remaining < int64(aboutToExpire); j.postponed {
+		return j
+	}
+	window := Window{Entry: e, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}}
+	for _, hold := range answer.Holds {
+		window.Sparse[hold.Slab] = hold.Sparse
+	}
+	j.plan = NewPlan(window, effort)
+	for _, extents := range j.plan.Ranges {
+		j.swaps = append(j.swaps, &swap{extents: extents, remaining: remaining, request: &catalog.Swap{
+			File: e.Id, From: extents.From(), To: extents.To(), Digest: entry.DigestOf(e, extents.To(), extents),
+			Writer: r.session.Holder(), Until: e.Horizon, Requested: effort == Thorough, RewriteVersion: e.RewriteVersion,
+		}})
+	}
+	return j
+}
+
+func (j *job) review() *catalog.Review {
+	e := j.entry
+	review := &catalog.Review{
+		File: e.Id, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion,
+		Cursor: j.plan.Cursor, Tail: j.plan.Tail,
+	}
+	if j.postponed {
+		review.PostponeUntil = e.ExpiresAt()
+	}
+	for _, s := range j.swaps {
+		review.Failed = review.Failed || s.failed()
+		if !s.proposed && s.result.GetOutcome() == catalog.Outcome_OUTCOME_INPUTS_CHANGED {
+			review.Refusals = append(review.Refusals, s.result.ChangedInput)
+		}
+	}
+	if review.Failed && review.Cursor != 0 {
+		review.Cursor = max(review.Cursor, j.swaps[len(j.swaps)-1].request.To)
+	}
+	return review
+}

@@ -1,0 +1,155 @@
+// Package repack rewrites a file's small pieces into large ones while users keep
+// writing. It copies off to the side, and then asks the file's shard to swap the
+// copy in if the digest of all that it consumed still holds. No user waits for it,
+// and whatever it leaves behind when it fails is garbage that others collect.
+package repack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/lease"
+	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	claimFiles = 128
+	idlePause  = time.Second
+	// busyPause lets a few more files come due, so that they share a round.
+	busyPause = 100 * time.Millisecond
+	// roundsAtOnce bounds memory: a round holds about planBytes.
+	roundsAtOnce = 8
+	// A file that will be gone this soon is not worth repacking.
+	aboutToExpire = 30 * time.Second
+)
+
+// ErrInputsChanged means that a user changed something that a repack had consumed.
+var ErrInputsChanged = errors.New("the file changed during the repack")
+
+// Repacker repacks files.
+type Repacker struct {
+	rt      task.Runtime
+	meta    *meta.Client
+	session *lease.Session
+	chunks  *chunks.Client
+	logger  *slog.Logger
+	rounds  task.Slots
+	lanes   lanes
+}
+
+// New returns a Repacker that writes under the session's leases.
+func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, logger *slog.Logger) *Repacker {
+	return &Repacker{
+		rt: rt, meta: metadata, session: session, chunks: data, logger: logger,
+		rounds: task.NewSlots(rt, roundsAtOnce),
+	}
+}
+
+// Run works off the shards' queues until ctx ends.
+func (r *Repacker) Run(ctx context.Context) {
+	_ = r.meta.EachShard(func(shard uint32) error {
+		for ctx.Err() == nil {
+			more, err := r.serve(ctx, shard)
+			if err != nil && ctx.Err() == nil {
+				r.logger.Warn("repack failed, and will be tried again", "shard", shard, "cause", err)
+			}
+			task.Sleep(ctx, r.rt, more)
+		}
+		return nil
+	})
+}
+
+// serve repacks one window each of the files that are due, and returns how long to rest.
+func (r *Repacker) serve(ctx context.Context, shard uint32) (time.Duration, error) {
+	if err := r.session.Ensure(ctx, shard); err != nil {
+		return idlePause, err
+	}
+	files, err := r.meta.Claim(ctx, shard, claimFiles)
+	if err != nil || len(files) == 0 {
+		return idlePause, err
+	}
+	cover := r.session.BeginRead(shard)
+	defer cover.End()
+	looks := make([]*catalog.Look, len(files))
+	for i, file := range files {
+		looks[i] = &catalog.Look{Target: byID(file), Resume: true, To: entry.MaxSize}
+	}
+	jobs, err := r.load(ctx, shard, cover, looks, Tiered)
+	if err != nil {
+		return idlePause, err
+	}
+	err = r.carryOut(ctx, shard, jobs)
+	rest := busyPause
+	reviews := make([]*catalog.Command, len(jobs))
+	for i, j := range jobs {
+		review := j.review()
+		reviews[i] = &catalog.Command{Kind: &catalog.Command_Review{Review: review}}
+		if len(files) == claimFiles || review.Cursor != 0 {
+			rest = 0
+		}
+	}
+	_, reviewErr := r.meta.DoAll(ctx, shard, reviews)
+	if err = errors.Join(err, reviewErr); err != nil {
+		rest = idlePause
+	}
+	return rest, err
+}
+
+// File repacks all that a file holds now, whether or not repacking is paused.
+func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
+	const mostSetbacks = 16
+	shard, setbacks := entry.ShardOf(info.File), 0
+	for from := int64(0); ; {
+		j, err := r.window(ctx, shard, &catalog.Look{Target: byID(info.File), From: from, To: info.Size})
+		if err != nil {
+			return err
+		}
+		switch failed := slices.IndexFunc(j.swaps, (*swap).failed); {
+		case failed < 0 && j.plan.Cursor == 0:
+			return nil
+		case failed < 0:
+			from = j.plan.Cursor
+		case j.swaps[failed].result.GetOutcome() == catalog.Outcome_OUTCOME_INPUTS_CHANGED:
+			// This review has no round, and only counts the refusals.
+			review := &catalog.Review{File: info.File, Refusals: j.review().Refusals}
+			_, _ = r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_Review{Review: review}})
+			return fmt.Errorf("%w: its %v", ErrInputsChanged, entry.Input(j.swaps[failed].result.ChangedInput))
+		case setbacks == mostSetbacks:
+			return fmt.Errorf("%w: the swap ended with %v", meta.ErrUnavailable, j.swaps[failed].result.GetOutcome())
+		default:
+			setbacks++ // Another repack came first, or the lease had lapsed.
+		}
+	}
+}
+
+func (r *Repacker) window(ctx context.Context, shard uint32, look *catalog.Look) (*job, error) {
+	cover := r.session.BeginRead(shard)
+	defer cover.End()
+	jobs, err := r.load(ctx, shard, cover, []*catalog.Look{look}, Thorough)
+	if err != nil {
+		return nil, err
+	}
+	if len(jobs) == 0 {
+		return nil, fmt.Errorf("%w: it is gone", ErrInputsChanged)
+	}
+	return jobs[0], r.carryOut(ctx, shard, jobs)
+}
+
+// SetPaused stops or starts background repacking in all shards. Once it has
+// returned, no background swap commits.
+func (r *Repacker) SetPaused(ctx context.Context, paused bool) error {
+	return r.meta.EachShard(func(shard uint32) error {
+		_, err := r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_PauseRepack{PauseRepack: paused}})
+		return err
+	})
+}
+
+func byID(file uint64) *catalog.Target { return &catalog.Target{Pointer: &catalog.Pointer{File: file}} }

@@ -1,0 +1,116 @@
+package repack
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/task"
+)
+
+// These bound one commit, and with it how long users' commits wait behind it.
+const (
+	roundSwaps   = 128
+	roundExtents = catalog.MaxPage
+)
+
+// carryOut makes the jobs' swaps, in rounds that share their reads, their writes
+// and their commit.
+func (r *Repacker) carryOut(ctx context.Context, shard uint32, jobs []*job) (err error) {
+	var swaps []*swap
+	for _, j := range jobs {
+		swaps = append(swaps, j.swaps...)
+	}
+	for len(swaps) > 0 && r.rounds.Acquire(ctx, task.Forever) {
+		count, bytes, extents := 0, int64(0), 0
+		for ; count < min(len(swaps), roundSwaps) && bytes < planBytes/2 && extents < roundExtents; count++ {
+			bytes, extents = bytes+swaps[count].extents.Length(), extents+len(swaps[count].extents)
+		}
+		err = errors.Join(err, r.round(ctx, shard, slices.Clone(swaps[:count])))
+		r.rounds.Release()
+		swaps = swaps[count:]
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (r *Repacker) round(ctx context.Context, shard uint32, swaps []*swap) error {
+	all := slices.Clone(swaps)
+	defer func() {
+		for _, s := range all {
+			for _, w := range s.written {
+				w.Release()
+			}
+			s.data, s.written = nil, nil
+		}
+	}()
+	swaps, readErr := r.read(ctx, swaps)
+	swaps, err := r.check(ctx, shard, swaps)
+	if err == nil {
+		err = r.write(ctx, shard, swaps)
+	}
+	if err == nil {
+		err = r.propose(ctx, shard, swaps)
+	}
+	return errors.Join(readErr, err)
+}
+
+// read fetches the swaps' bytes, each verified against its source's checksums. It
+// returns the swaps that it could read: one lost chunk holds up no other file.
+func (r *Repacker) read(ctx context.Context, swaps []*swap) ([]*swap, error) {
+	var parts []chunks.Part
+	var owners []*swap
+	for _, s := range swaps {
+		from := s.extents.From()
+		s.data = make([]byte, s.extents.Length())
+		for _, x := range s.extents {
+			parts, owners = append(parts, chunks.Part{Extent: x, Into: s.data[x.Offset-from : x.End()-from]}), append(owners, s)
+		}
+	}
+	err := r.chunks.Read(ctx, slices.Clone(parts))
+	var unread *chunks.ReadError
+	if !errors.As(err, &unread) {
+		return swaps, nil
+	}
+	for i, part := range parts {
+		if slices.Contains(unread.Slabs, part.Chunk.Slab) {
+			owners[i].data = nil
+		}
+	}
+	return slices.DeleteFunc(swaps, func(s *swap) bool { return s.data == nil }), err
+}
+
+// check asks the shard whether the digests still hold, which costs no commit, and
+// returns the swaps that are worth writing.
+func (r *Repacker) check(ctx context.Context, shard uint32, swaps []*swap) ([]*swap, error) {
+	queries := make([]*catalog.Query, len(swaps))
+	for i, s := range swaps {
+		queries[i] = &catalog.Query{Kind: &catalog.Query_Check{Check: s.request}}
+	}
+	answers, err := r.meta.AskAll(ctx, shard, queries)
+	for i, answer := range answers {
+		swaps[i].result = answer.Result
+	}
+	return slices.DeleteFunc(swaps, func(s *swap) bool { return s.result != nil }), err
+}
+
+func (r *Repacker) propose(ctx context.Context, shard uint32, swaps []*swap) error {
+	commands := make([]*catalog.Command, len(swaps))
+	for i, s := range swaps {
+		for _, w := range s.written {
+			s.request.Chunks = append(s.request.Chunks, w.NewChunk)
+		}
+		commands[i], s.proposed = &catalog.Command{Kind: &catalog.Command_Swap{Swap: s.request}}, true
+	}
+	results, err := r.meta.DoAll(ctx, shard, commands)
+	fenced := false
+	for i, result := range results {
+		swaps[i].result = result
+		fenced = fenced || result.Outcome == catalog.Outcome_OUTCOME_FENCED
+	}
+	if fenced {
+		return r.session.Refresh(ctx, shard)
+	}
+	return err
+}

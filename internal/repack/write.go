@@ -1,0 +1,96 @@
+package repack
+
+import (
+	"context"
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/task"
+)
+
+// class groups output that is likely to die at about the same time, so that
+// slabs empty by themselves.
+type class struct {
+	shard uint32
+	// small pieces are merged again if their file grows.
+	small bool
+	// lifetime is the order of magnitude of what the file has left.
+	lifetime int
+}
+
+func classOf(shard uint32, s *swap) class {
+	return class{shard, len(s.data) < catalog.LargePiece, bits.Len64(uint64(max(s.remaining, 0)/int64(time.Minute))) / 2}
+}
+
+// lanes holds one lane for each class.
+type lanes struct {
+	mu      sync.Mutex
+	byClass map[class]*chunks.Lane
+}
+
+func (r *Repacker) sharedLane(c class) *chunks.Lane {
+	r.lanes.mu.Lock()
+	defer r.lanes.mu.Unlock()
+	if r.lanes.byClass == nil {
+		r.lanes.byClass = map[class]*chunks.Lane{}
+	}
+	if r.lanes.byClass[c] == nil {
+		r.lanes.byClass[c] = r.chunks.NewLane(catalog.SlabKind_SLAB_KIND_PACK, c.shard)
+	}
+	return r.lanes.byClass[c]
+}
+
+// write makes the swaps' new chunks. Large output gets a slab of its own.
+func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error {
+	var used []*chunks.Lane
+	byLane := map[*chunks.Lane][]*swap{}
+	for _, s := range swaps {
+		var lane *chunks.Lane
+		if len(s.data) < chunks.MaxLength {
+			lane = r.sharedLane(classOf(shard, s))
+		} else {
+			lane = r.chunks.NewLane(catalog.SlabKind_SLAB_KIND_PACK, shard)
+			defer lane.Close()
+		}
+		if !slices.Contains(used, lane) {
+			used = append(used, lane)
+		}
+		byLane[lane] = append(byLane[lane], s)
+	}
+	errs := make([]error, len(used))
+	task.Each(r.rt, len(used), len(used), func(i int) { errs[i] = writeLane(ctx, used[i], byLane[used[i]]) })
+	return errors.Join(errs...)
+}
+
+// writeLane writes in batches of about one full chunk.
+func writeLane(ctx context.Context, lane *chunks.Lane, swaps []*swap) error {
+	var payloads [][]byte
+	var owners []*swap
+	for _, s := range swaps {
+		// Equal parts, so that a long range leaves no small piece.
+		count := (len(s.data) + chunks.MaxLength - 1) / chunks.MaxLength
+		for payload := range slices.Chunk(s.data, (len(s.data)+count-1)/count) {
+			payloads, owners = append(payloads, payload), append(owners, s)
+		}
+	}
+	for len(payloads) > 0 {
+		count, bytes := 0, 0
+		for ; count < len(payloads) && bytes+len(payloads[count]) <= chunks.MaxLength; count++ {
+			bytes += len(payloads[count])
+		}
+		written, err := lane.Write(ctx, payloads[:count])
+		if err != nil {
+			return err
+		}
+		for i, w := range written {
+			owners[i].written = append(owners[i].written, w)
+		}
+		payloads, owners = payloads[count:], owners[count:]
+	}
+	return nil
+}

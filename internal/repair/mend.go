@@ -1,0 +1,119 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	sealTimeout = 10 * time.Second
+	// copyTimeout bounds the copying or the verifying of one slab. Stores pace both.
+	copyTimeout = 90 * time.Second
+)
+
+var errNoRoom = errors.New("no store can take another copy")
+
+// mendAll returns how many slabs it mended. The more stores there are, the more
+// it mends at once.
+func (r *Repairer) mendAll(ctx context.Context, patients []patient) int64 {
+	var mended atomic.Int64
+	atOnce := 1 + len(r.Meta.Roster().Nodes)/r.Meta.Shards()
+	task.Each(r.Runtime, len(patients), atOnce, func(i int) {
+		if r.mend(ctx, patients[i]) {
+			mended.Add(1)
+		}
+	})
+	return mended.Load()
+}
+
+func (r *Repairer) mend(ctx context.Context, p patient) bool {
+	if _, leading := r.leading(entry.ShardOf(p.slab.Id)); !leading {
+		return false
+	}
+	slab := p.slab
+	for _, bad := range p.bad {
+		var err error
+		if slab, err = r.replace(ctx, slab, bad); errors.Is(err, errNoRoom) {
+			return false
+		} else if err != nil {
+			r.logger.Warn("a copy could not be replaced", "slab", p.slab.Id, "store", bad.Store, "cause", err)
+			return false
+		} else if slab == nil {
+			break // It has been condemned meanwhile.
+		}
+		r.logger.Info("replaced a copy", "slab", slab.Id, "store", bad.Store)
+	}
+	return true
+}
+
+// replace makes a new copy under a new id, puts it in the old one's place once it
+// is fsynced and verified, and only then deletes the old one.
+func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog.Copy) (*catalog.Slab, error) {
+	target := r.target(slab, old)
+	if target == "" {
+		return nil, errNoRoom
+	}
+	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	reserve := &catalog.ReserveCopy{Slab: slab.Id, Store: target}
+	slab, err := r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReserveCopy{ReserveCopy: reserve}})
+	if slab == nil {
+		return nil, err
+	}
+	shape := census.Shape(slab, slab.Pending)
+	fetch := &store.FetchRequest{Id: shape.Id, Shape: shape.Shape}
+	for _, held := range slab.Copies {
+		// Even a damaged copy may have the frames that the others lack.
+		if r.Meta.Roster().Node(held.Store).Serving() && r.seal(ctx, slab, held) == nil {
+			fetch.Sources = append(fetch.Sources, &store.Source{Address: r.address(held), Copy: held.Id})
+		}
+	}
+	if err := r.Stores.Fetch(ctx, r.address(slab.Pending), fetch); err != nil {
+		if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrMissing) {
+			r.picker.Avoid(target)
+		}
+		return nil, err
+	}
+	swap := &catalog.ReplaceCopy{Slab: slab.Id, Old: old.Id, New: slab.Pending.Id}
+	slab, err = r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReplaceCopy{ReplaceCopy: swap}})
+	if slab != nil && r.Meta.Roster().Node(old.Store).Serving() {
+		_ = r.Stores.Delete(ctx, r.address(old), []*store.CopyID{census.CopyID(slab, old)}) // Or the store's sweep does.
+	}
+	return slab, err
+}
+
+// target prefers the old copy's own store, which keeps the copy set as it was.
+func (r *Repairer) target(slab *catalog.Slab, old *catalog.Copy) string {
+	if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).Disk == roster.Disk_DISK_FINE {
+		return old.Store
+	}
+	var kept []string
+	for _, held := range slab.Copies {
+		if held.Id != old.Id {
+			kept = append(kept, held.Store)
+		}
+	}
+	if stores := r.picker.Pick(1, kept...); stores != nil {
+		return stores[0]
+	}
+	return ""
+}
+
+// change returns a slab's record after a command, or nil if the slab is gone.
+func (r *Repairer) change(ctx context.Context, slab uint64, command *catalog.Command) (*catalog.Slab, error) {
+	result, err := r.Meta.Do(ctx, entry.ShardOf(slab), command)
+	if err == nil && result.Slab == nil && result.Outcome != catalog.Outcome_OUTCOME_NOT_FOUND {
+		err = fmt.Errorf("the slab's record changed meanwhile: %v", result.Outcome)
+	}
+	return result.GetSlab(), err
+}

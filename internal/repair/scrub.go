@@ -1,0 +1,115 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// scrubBytesPerSecond is each store's share. It reads 10 TB in a month.
+	scrubBytesPerSecond = 4 << 20
+	leastScrubPause     = 50 * time.Millisecond
+	scrubRoundPause     = 30 * time.Second
+)
+
+// scrub reads every copy of every slab of a shard, slowly and for ever. The shard
+// remembers how far it has come, so that a change of leader starves no slab.
+func (r *Repairer) scrub(ctx context.Context, shard uint32) {
+	task.Every(ctx, r.Runtime, scrubRoundPause, func() {
+		for more := true; more; {
+			more = r.scrubPage(ctx, shard)
+		}
+	})
+}
+
+func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
+	if _, leading := r.leading(shard); !leading {
+		return false
+	}
+	answer, err := r.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Unscrubbed{Unscrubbed: &catalog.Page{}}})
+	if err != nil || len(answer.Slabs) == 0 && answer.Summary.ScrubbedTo == 0 {
+		return false
+	}
+	perSecond := scrubBytesPerSecond * len(r.Meta.Roster().WithRole(config.Store)) / r.Meta.Shards()
+	var commands []*catalog.Command
+	var reached uint64
+	began := r.Runtime.Elapsed()
+	for _, slab := range answer.Slabs {
+		if reached = slab.Id; slab.State != catalog.SlabState_SLAB_STATE_SEALED {
+			continue
+		}
+		if p := r.verify(ctx, slab); len(p.bad) > 0 {
+			commands = append(commands, &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: slab.Id}})
+			break
+		}
+		pause := time.Duration(float64(slab.Length) * float64(len(slab.Copies)) / float64(perSecond) * float64(time.Second))
+		if !task.Sleep(ctx, r.Runtime, max(pause, leastScrubPause)) || r.Runtime.Elapsed()-began > scrubRoundPause {
+			break
+		}
+	}
+	_, err = r.Meta.DoAll(ctx, shard, append(commands, &catalog.Command{Kind: &catalog.Command_ScrubbedTo{ScrubbedTo: reached}}))
+	return err == nil && reached != 0
+}
+
+// verify has each store check all frames of its copy.
+func (r *Repairer) verify(ctx context.Context, slab *catalog.Slab) patient {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	p := patient{slab: slab}
+	for _, held := range slab.Copies {
+		if !r.Meta.Roster().Node(held.Store).Serving() {
+			continue
+		}
+		switch err := r.Stores.Verify(ctx, r.address(held), census.Shape(slab, held)); {
+		case errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing):
+			p.bad = append(p.bad, held)
+		case err == nil:
+			p.good++
+			if len(slab.Gaps) > 0 {
+				_ = r.seal(ctx, slab, held) // In case an old disk brought back what was punched out.
+			}
+		}
+	}
+	return p
+}
+
+// suspectQueue is one leader's way through the slabs that a reader, a seal or the
+// scrub has complained about.
+type suspectQueue struct {
+	after    uint64
+	unmended int64
+}
+
+// examineSuspects verifies and mends a page of suspects. It reports whether the
+// shard's health has changed.
+func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *suspectQueue) bool {
+	answer, err := r.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Suspects{Suspects: &catalog.Page{After: queue.after}}})
+	if err != nil {
+		return false
+	}
+	before := queue.unmended
+	if *queue = (suspectQueue{}); answer.More {
+		queue.after = answer.LastId
+	}
+	for _, slab := range answer.Slabs {
+		if !slab.Final() {
+			queue.unmended++
+			continue
+		}
+		p := r.verify(ctx, slab)
+		if mended := r.mend(ctx, p); !mended || p.good+len(p.bad) < len(slab.Copies) {
+			queue.unmended++
+			continue
+		}
+		// If this is lost, the slab is examined again.
+		_, _ = r.Meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_ClearSuspect{ClearSuspect: slab.Id}})
+	}
+	return queue.unmended != before
+}

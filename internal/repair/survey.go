@@ -1,0 +1,86 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/store"
+)
+
+// mostPatients bounds the repairs that one survey leads to.
+const mostPatients = 1024
+
+// patient is a slab with copies to replace.
+type patient struct {
+	slab *catalog.Slab
+	bad  []*catalog.Copy
+	good int
+}
+
+type findings struct {
+	Health
+	// patients holds the most endangered slabs first.
+	patients []patient
+}
+
+// survey compares all of a shard's slab records with the stores.
+func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, err error) {
+	err = r.EachPage(ctx, shard, func(slabs []*catalog.Slab) error {
+		slabs = slices.DeleteFunc(slabs, func(s *catalog.Slab) bool { return s.State == catalog.SlabState_SLAB_STATE_CONDEMNED })
+		// An open slab has no length yet. What the shards have committed stands in for it.
+		holdings, err := r.Holdings(ctx, slices.DeleteFunc(slices.Clone(slabs), (*catalog.Slab).Final))
+		if err != nil {
+			return err
+		}
+		for i, infos := range r.Copies(ctx, slabs) {
+			length := max(slabs[i].Length, holdings[slabs[i].Id].End)
+			if length == 0 {
+				continue
+			}
+			p := r.diagnose(ctx, slabs[i], length, infos)
+			if p.good < len(infos) {
+				found.Endangered++
+			}
+			if p.good == 0 {
+				found.Unreadable++
+			} else if len(p.bad) > 0 && p.slab.Final() {
+				found.patients = append(found.patients, p)
+			}
+		}
+		slices.SortStableFunc(found.patients, func(a, b patient) int { return cmp.Compare(a.good, b.good) })
+		found.patients = found.patients[:min(len(found.patients), mostPatients)]
+		return nil
+	})
+	return found, err
+}
+
+func (r *Repairer) diagnose(ctx context.Context, slab *catalog.Slab, length int64, infos []*store.CopyInfo) patient {
+	p := patient{slab: slab}
+	for i, info := range infos {
+		held := slab.Copies[i]
+		switch {
+		case info == nil && !r.lost(held.Store):
+		case info.GetSizeBytes() < length:
+			p.bad = append(p.bad, held)
+		default:
+			p.good++
+			if slab.State == catalog.SlabState_SLAB_STATE_SEALED && info.SizeBytes > length {
+				_ = r.seal(ctx, slab, held) // An old disk undid the seal. The next survey tries again.
+			}
+		}
+	}
+	return p
+}
+
+func (r *Repairer) seal(ctx context.Context, slab *catalog.Slab, held *catalog.Copy) error {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	return r.Stores.Seal(ctx, r.address(held), census.Shape(slab, held))
+}
+
+func (r *Repairer) address(held *catalog.Copy) string {
+	return r.Meta.Roster().Node(held.Store).GetAddress()
+}
