@@ -30,12 +30,14 @@ type Problem struct {
 type NodeStatus struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
+	Rack string `json:"rack"`
 	Up   bool   `json:"up"`
 	// Leads is how many metadata shards the node leads.
 	Leads       int     `json:"leads"`
 	CPUSeconds  float64 `json:"cpu_seconds"`
 	MemoryBytes int64   `json:"memory_bytes"`
 	StoredBytes int64   `json:"stored_bytes"`
+	FreeBytes   int64   `json:"free_bytes"`
 }
 
 // RepackStatus is the state of background repacking.

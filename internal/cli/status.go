@@ -5,10 +5,12 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/config"
 )
 
 func (a *app) statusCommand() *cobra.Command {
@@ -55,14 +57,22 @@ func describeHealth(w io.Writer, status client.Status) {
 }
 
 func describeNodes(w io.Writer, nodes []client.NodeStatus) {
-	fmt.Fprintln(w, "\nNODE\tROLE\tSTATE\tLEADS\tSTORED\tMEMORY\tCPU")
+	fmt.Fprintln(w, "\nNODE\tROLE\tSTATE\tLEADS\tSTORED\tFREE\tMEMORY\tCPU")
 	for _, node := range nodes {
 		if !node.Up {
-			fmt.Fprintf(w, "%s\t%s\tDOWN\t-\t-\t-\t-\n", node.Name, node.Role)
+			fmt.Fprintf(w, "%s\t%s\tDOWN\t-\t-\t-\t-\t-\n", node.Name, node.Role)
 			continue
 		}
-		fmt.Fprintf(w, "%s\t%s\tup\t%d\t%s\t%s\t%s\n", node.Name, node.Role, node.Leads,
-			formatBytes(node.StoredBytes), formatBytes(node.MemoryBytes), formatSeconds(node.CPUSeconds))
+		leads, stored, free := "-", "-", "-"
+		switch config.Role(node.Role) {
+		case config.Meta:
+			leads = strconv.Itoa(node.Leads)
+		case config.Store:
+			stored, free = formatBytes(node.StoredBytes), formatBytes(node.FreeBytes)
+		case config.Gateway, config.Repacker:
+		}
+		fmt.Fprintf(w, "%s\t%s\tup\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Role, leads, stored, free,
+			formatBytes(node.MemoryBytes), formatSeconds(node.CPUSeconds))
 	}
 }
 

@@ -1,0 +1,58 @@
+package cli_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"fernhill.example/quarry/test/testcluster"
+)
+
+var shared = &testcluster.Shared{}
+
+func TestMain(m *testing.M) { testcluster.Main(m, shared) }
+
+// TestScripts runs the real program against a real cluster. Each script has a
+// bucket name of its own in $B, and these commands beside testscript's:
+//
+//	exits CODE ARG...   runs quarry, and requires that exit code
+//	await FILE TEXT     waits until a local file contains the text
+func TestScripts(t *testing.T) {
+	cluster, program := shared.Get(t), testcluster.Binary(t)
+	testscript.Run(t, testscript.Params{
+		Dir:                 "testdata",
+		RequireExplicitExec: true,
+		Setup: func(env *testscript.Env) error {
+			env.Setenv("PATH", filepath.Dir(program)+string(os.PathListSeparator)+env.Getenv("PATH"))
+			env.Setenv("QUARRY_CLUSTER", cluster.Dir)
+			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			env.Setenv("B", "test-"+strings.ToLower(rand.Text()))
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "await": await},
+	})
+}
+
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	err := ts.Exec("quarry", args[1:]...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || strconv.Itoa(exit.ExitCode()) != args[0] {
+		ts.Fatalf("want exit code %s, got %v", args[0], err)
+	}
+}
+
+func await(ts *testscript.TestScript, _ bool, args []string) {
+	for deadline := time.Now().Add(testcluster.Patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if content, _ := os.ReadFile(ts.MkAbs(args[0])); strings.Contains(string(content), args[1]) {
+			return
+		}
+	}
+	ts.Fatalf("%s never held %q", args[0], args[1])
+}
