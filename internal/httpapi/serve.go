@@ -33,7 +33,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	server := &http.Server{
 		Handler: handler, MaxHeaderBytes: maxHeaderBytes, IdleTimeout: readerStall, ReadHeaderTimeout: time.Minute,
 		BaseContext: func(net.Listener) context.Context { return requests },
-		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelWarn), // A handler's panic goes here.
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
