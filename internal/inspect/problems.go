@@ -94,10 +94,21 @@ func (o observation) shardProblems() []Problem {
 
 func (o observation) slabProblems() (problems []Problem) {
 	var endangered, unreadable, unsurveyed int64
-	epoch := o.roster.StoresEpoch()
+	epoch, current := o.roster.StoresEpoch(), map[uint32]*GroupReport{}
+	for _, report := range o.reports {
+		for _, group := range report.GetGroups() {
+			if group.SurveyedEpoch == epoch {
+				current[group.Group] = group
+			}
+		}
+	}
 	for group, leader := range o.leaders() {
-		endangered, unreadable = endangered+leader.EndangeredSlabs, unreadable+leader.UnreadableSlabs
-		if group != roster.RootGroup && leader.SurveyedEpoch != epoch {
+		survey := leader
+		if survey.SurveyedEpoch != epoch && current[group] != nil {
+			survey = current[group] // The last leader's.
+		}
+		endangered, unreadable = endangered+survey.EndangeredSlabs, unreadable+survey.UnreadableSlabs
+		if group != roster.RootGroup && survey.SurveyedEpoch != epoch {
 			unsurveyed++
 		}
 	}

@@ -4,6 +4,7 @@ package inspect
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -14,8 +15,11 @@ import (
 	"fernhill.example/quarry/internal/task"
 )
 
-// statusTimeout keeps the status prompt when it is needed most.
-const statusTimeout = 2 * time.Second
+const (
+	// statusTimeout keeps the status prompt when it is needed most.
+	statusTimeout = 2 * time.Second
+	secondLook    = 250 * time.Millisecond
+)
 
 var reportRoute = rpc.Route{Name: "node.report"}
 
@@ -73,6 +77,10 @@ type observation struct {
 // Status works whatever is down, and says what it could not learn.
 func (in Inspector) Status(ctx context.Context) Status {
 	seen := in.observe(ctx)
+	// A change of leader takes milliseconds, and is no trouble if a second look finds it over.
+	if len(seen.problems()) > 0 && !slices.Contains(seen.reports, nil) && task.Sleep(ctx, in.Runtime, secondLook) {
+		seen = in.observe(ctx)
+	}
 	status := Status{Problems: seen.problems(), Repack: RepackStatus{RefusedByCause: map[string]int64{}}}
 	status.Healthy = len(status.Problems) == 0
 	leaders := seen.leaders()

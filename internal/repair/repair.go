@@ -25,6 +25,8 @@ const (
 	// slabs are endangered, and a hundredth while none is.
 	troubledSurveyPause = 3 * time.Second
 	quietSurveyPause    = 30 * time.Second
+	// handover is how long a former leader's survey stands in for its successor's.
+	handover = 5 * time.Second
 )
 
 // Health is what the last survey found in one shard.
@@ -57,7 +59,7 @@ func New(taker census.Taker, leading func(shard uint32) (term uint64, ok bool), 
 	}
 }
 
-// Health returns what is known about a shard that this node leads.
+// Health returns what is known about a shard that this node leads, or has just led.
 func (r *Repairer) Health(shard uint32) Health {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -79,14 +81,17 @@ func (r *Repairer) Run(ctx context.Context) {
 }
 
 func (r *Repairer) watch(ctx context.Context, shard uint32) {
-	var nextSurvey, nextSuspects time.Duration
+	var nextSurvey, nextSuspects, lastLed time.Duration
 	var suspects suspectQueue
 	task.Every(ctx, r.Runtime, checkPause, func() {
 		epoch, began := r.observeStores(), r.Runtime.Elapsed()
 		if _, leading := r.leading(shard); !leading {
-			r.setHealth(shard, Health{})
+			if nextSurvey = 0; began-lastLed > handover {
+				r.setHealth(shard, Health{})
+			}
 			return
 		}
+		lastLed = began
 		if began >= nextSuspects {
 			nextSuspects = began + troubledSurveyPause
 			if r.examineSuspects(ctx, shard, &suspects) {
