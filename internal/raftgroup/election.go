@@ -33,7 +33,7 @@ func (g *group) postponeElection() {
 }
 
 func (g *group) tickElection() {
-	g.node.TickQuiesced() //nolint:staticcheck // The only way to age the library's lease without its timer.
+	g.node.TickQuiesced() // The only way to age the library's lease without its timer.
 	if g.ticks < g.election.deadline {
 		return
 	}

@@ -1,0 +1,35 @@
+# Everything here needs only Go, except "models", which needs spin and a C compiler.
+
+GOLANGCI_LINT = github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+BUF           = github.com/bufbuild/buf/cmd/buf@v1.75.0
+TOOLS         = $(CURDIR)/bin/tools
+
+.PHONY: build demo test race lint models generate clean
+
+build:
+	go build -o bin/quarry ./cmd/quarry
+
+demo: build
+	sh scripts/demo.sh
+
+test:
+	go test -timeout 60m $(TESTFLAGS) ./...
+
+race:
+	go test -timeout 60m -race -short ./...
+
+lint:
+	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)
+	$(TOOLS)/golangci-lint run
+
+models:
+	sh model/check.sh
+
+generate:
+	GOBIN=$(TOOLS) go install $(BUF)
+	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go
+	GOBIN=$(TOOLS) go install github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@$$(go list -m -f '{{.Version}}' github.com/planetscale/vtprotobuf)
+	PATH=$(TOOLS):$$PATH buf generate
+
+clean:
+	rm -rf bin

@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/kv"
+)
+
+// harness is a cluster of one shard, with stores and writers played by numbers.
+type harness struct {
+	settings Settings
+	store    *kv.Memory
+	shard    *Shard
+	index    uint64
+	now      time.Time
+	// slabEnds is how much has been written to each slab.
+	slabEnds map[uint64]int64
+	keys     uint64
+}
+
+func newHarness(granularity time.Duration) *harness {
+	h := &harness{
+		settings: Settings{Shard: 1, Shards: 1, Granularity: granularity}, store: kv.NewMemory(),
+		now: time.Unix(1_800_000_000, 0), slabEnds: map[uint64]int64{},
+	}
+	h.restart()
+	return h
+}
+
+// restart forgets all that is not stored, as a new leader or a restarted replica has.
+func (h *harness) restart() { h.shard = NewShard(h.settings, h.store) }
+
+func (h *harness) apply(commands ...*Command) []*Result {
+	h.index++
+	batch := h.store.NewBatch()
+	results := h.shard.Apply(batch, h.index, h.now, (&Batch{Commands: commands}).CloneVT())
+	h.shard.Flush(batch, func(uint64) {})
+	batch.Commit()
+	return results
+}
+
+func (h *harness) do(kind isCommand_Kind) *Result { return h.apply(&Command{Kind: kind})[0] }
+
+func (h *harness) view() *View { return NewView(h.settings, h.store, h.now) }
+
+func (h *harness) ask(kind isQuery_Kind) *Answer { return h.view().Ask(&Query{Kind: kind}) }
+
+// file returns a live file and its extents, or nil.
+func (h *harness) file(name string) (*entry.Entry, []*entry.Extent) {
+	v := h.view()
+	e, _, _ := v.locate(&Target{Name: name})
+	if e == nil {
+		return nil, nil
+	}
+	return e, v.extentsIn(e, 0, entry.MaxSize)
+}
+
+func (h *harness) chunk(slab *Slab, length int64) *NewChunk {
+	offset := h.slabEnds[slab.Id]
+	h.slabEnds[slab.Id] += length
+	chunk := &entry.Chunk{Slab: slab.Id, Offset: offset, Length: length, Staged: slab.Kind == SlabKind_SLAB_KIND_STAGING}
+	return &NewChunk{Chunk: chunk, Serial: slab.Serial, End: offset + length}
+}
+
+// key hashes an idempotency key, or makes a new one.
+func (h *harness) key(text string) []byte {
+	if h.keys++; text == "" {
+		text = string(binary.AppendUvarint([]byte{0}, h.keys))
+	}
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, xxhash.Sum64String(text)), xxhash.Sum64String(text+"."))
+}
+
+// prepare is what a repacker has in hand when it has copied some extents into a slab.
+func (h *harness) prepare(e *entry.Entry, extents []*entry.Extent, into *Slab) *Swap {
+	from, to := extents[0].Offset, extents[len(extents)-1].End()
+	return &Swap{
+		File: e.Id, From: from, To: to, Digest: entry.DigestOf(e, to, extents), Writer: into.Writer,
+		Chunks: []*NewChunk{h.chunk(into, to-from)}, Until: e.Horizon, RewriteVersion: e.RewriteVersion,
+	}
+}
+
+// transact takes a link or a rename that has begun through all its steps.
+func (h *harness) transact(t *Transaction) *Result {
+	pointer := h.do(&Command_Lock{&Lock{Transaction: t.Id, Name: t.Destination}}).Pointer
+	decide := &Decide{Transaction: t.Id, MayReplace: !t.KeepsSource}
+	if pointer != nil && h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer}}).Outcome == Outcome_OUTCOME_DONE {
+		decide.Replaced = pointer
+	}
+	result := h.do(&Command_Decide{decide})
+	committed := h.do(&Command_Resolve{&Resolve{Transaction: t.Id, Abandon: true}}).Transaction
+	h.do(&Command_Thaw{&Thaw{Transaction: t.Id, Pointer: pointer, Committed: committed != nil}})
+	h.do(&Command_Unlock{&Unlock{Transaction: t.Id, Name: t.Destination, File: committed.GetSource().GetFile()}})
+	h.do(&Command_ForgetTransaction{t.Id})
+	return result
+}
+
+func (h *harness) change(c *Change) *Result {
+	if c.Key == nil {
+		c.Key = h.key("")
+	}
+	result := h.do(&Command_Change{c})
+	if result.Transaction != nil {
+		return h.transact(result.Transaction)
+	}
+	return result
+}
