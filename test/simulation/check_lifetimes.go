@@ -1,0 +1,24 @@
+package simulation
+
+import (
+	"fmt"
+
+	"fernhill.example/quarry/internal/entry"
+)
+
+// checkLifetimes holds the third promise: every chunk is kept at least as long
+// as its file, in whole units of the granularity, and for ever if the file is.
+func (r *record) checkLifetimes() error {
+	for _, o := range r.operations {
+		for _, piece := range o.pieces {
+			expires := o.info.ExpiresAt
+			if piece.Until != entry.Never && (expires == 0 || piece.Until < expires || piece.Until%int64(r.granularity) != 0) {
+				return fmt.Errorf("a chunk's lifetime, until %d, does not cover its file: %v", piece.Until, o)
+			}
+			if expires != 0 {
+				r.exercised["check: lifetime of a mortal chunk"]++
+			}
+		}
+	}
+	return nil
+}

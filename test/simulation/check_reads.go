@@ -1,0 +1,27 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/chunks"
+)
+
+// checkReadsFinish holds that a version is not reclaimed under its reader,
+// through any change of leader, unless the gateway itself was cut off.
+func (r *record) checkReadsFinish() error {
+	for _, o := range r.operations {
+		if o.kind != kindRead || !errors.Is(o.err, chunks.ErrGone) {
+			continue
+		}
+		excuses := func(d *disturbance) bool {
+			return slices.Contains(d.cutOff, o.gateway) && d.during.overlaps(interval{o.during.from - aftermath, o.during.to})
+		}
+		if !slices.ContainsFunc(r.disturbances, excuses) {
+			return fmt.Errorf("a read lost its data though its gateway was in touch: %v", o)
+		}
+		r.exercised["check: read that lost its lease"]++
+	}
+	return nil
+}

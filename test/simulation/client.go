@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/repack"
+	"fernhill.example/quarry/internal/task"
+)
+
+// perform carries an operation out and records it. A change with a key is
+// repeated, through any gateway, until it has a conclusive answer.
+func (c *cluster) perform(o *operation) {
+	// Until it is answered, it stands in the record as one that never was.
+	o.during, o.sent, o.err = interval{c.world.Elapsed(), never}, c.record.nextEvent(), errNoAnswer
+	c.record.operations = append(c.record.operations, o)
+	for {
+		sent := c.record.nextEvent()
+		o.attempts++
+		if o.answer = c.attempt(o); o.refused() && o.attempts > 1 {
+			// No earlier attempt had taken effect, or this one would have got its
+			// answer. But one of them still may.
+			late := *o
+			late.sent, late.err = sent, errNoAnswer
+			c.record.operations = append(c.record.operations, &late)
+		}
+		if o.conclusive() || o.request.IdempotencyKey == "" {
+			break
+		}
+		c.note("will repeat %v", o)
+		c.sleepBetween(0, 2*time.Second)
+	}
+	o.during.to, o.answered = c.world.Elapsed(), c.record.nextEvent()
+	c.note("%v", o)
+	c.record.count(o)
+}
+
+// repeat sends a change again that has succeeded.
+func (c *cluster) repeat(o *operation) {
+	again := *o
+	again.answer = c.attempt(&again)
+	c.note("repeated %v", &again)
+	o.repeats = append(o.repeats, again.answer)
+}
+
+func (c *cluster) attempt(o *operation) answer {
+	gateway, patience := c.anyGateway(), oneOf(c.world, 3*time.Second, 30*time.Second)
+	if o.gateway = gateway.Name; o.dawdled > 0 {
+		patience += 2 * o.dawdled
+	}
+	a, err := ask(gateway, patience, o.serve)
+	a.err = err
+	return a
+}
+
+// serve does in a gateway what its door would.
+func (o *operation) serve(ctx context.Context, g *node.Gateway) (a answer, err error) {
+	switch o.kind {
+	case kindChange:
+		request := o.request
+		if o.data != nil {
+			request.Body, request.Length = bytes.NewReader(o.data), int64(len(o.data))
+		}
+		a.info, err = g.Files.Change(ctx, &request)
+	case kindRead:
+		return read(ctx, g, o.request.Name, o.dawdled)
+	case kindLayout:
+		_, err = g.Files.Layout(ctx, o.request.Name, func(info *catalog.Info, _ *entry.Entry) { a.info = info },
+			func(piece files.Piece) error {
+				a.pieces = append(a.pieces, piece)
+				return nil
+			})
+	case kindRepack:
+		if a.info, err = g.Files.Stat(ctx, o.request.Name); err == nil {
+			err = g.Repacker.File(ctx, a.info)
+		}
+	}
+	return a, err
+}
+
+func read(ctx context.Context, g *node.Gateway, name string, dawdle time.Duration) (a answer, err error) {
+	reader, err := g.Files.Open(ctx, name, files.Whole)
+	if err != nil {
+		return a, err
+	}
+	defer reader.Close()
+	a.info = reader.Info
+	task.Sleep(ctx, g.Runtime, dawdle)
+	_, err = reader.WriteTo(writerFunc(func(data []byte) {
+		a.read.add(a.read.size, data)
+		a.read.size += int64(len(data))
+	}))
+	return a, err
+}
+
+type writerFunc func([]byte)
+
+func (w writerFunc) Write(data []byte) (int, error) {
+	w(data)
+	return len(data), nil
+}
+
+// count notes what an operation has exercised.
+func (r *record) count(o *operation) {
+	what := string(o.kind)
+	if o.kind == kindChange {
+		what = o.request.Verb.String()
+	}
+	switch {
+	case o.err == nil && o.attempts > 1:
+		what = "change done after a repeat"
+	case o.err == nil && o.dawdled > 0 && o.read.size > farOffset:
+		what = "long, slow read"
+	case errors.Is(o.err, repack.ErrInputsChanged):
+		what = "repack refused"
+	case o.refused():
+		what = "refused"
+	case o.err != nil:
+		what = "failed"
+	}
+	r.exercised["request: "+what]++
+}

@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/task"
+)
+
+// cluster is a run's machines. Clients and faults are tasks of its director.
+type cluster struct {
+	world    *sim.World
+	director *sim.Process
+	network  *sim.Network
+	record   *record
+	log      io.Writer
+	config   config.Cluster
+	machines []*machine
+}
+
+func oneOf[T any](world *sim.World, choices ...T) T { return choices[world.Rand().IntN(len(choices))] }
+
+// newCluster draws a cluster's shape.
+func newCluster(world *sim.World, director *sim.Process, record *record, log io.Writer) *cluster {
+	c := &cluster{world: world, director: director, network: world.NewNetwork(), record: record, log: log}
+	metas := oneOf(world, 3, 3, 3, 3, 3, 3, 4, 5)
+	c.config = config.Cluster{
+		ID: "simulated", Shards: oneOf(world, 1, 2, 2, 3), Replicas: metas - (metas+1)%2,
+		ExpiryGranularity: oneOf(world, time.Second, 10*time.Second, time.Minute),
+	}
+	record.granularity = c.config.ExpiryGranularity
+	c.add(config.Meta, metas)
+	c.add(config.Store, oneOf(world, 3, 4, 4, 5))
+	c.add(config.Gateway, 2)
+	c.add(config.Repacker, oneOf(world, 1, 1, 2))
+	c.note("%d meta nodes, %d stores, %d shards", metas, len(c.with(config.Store)), c.config.Shards)
+	return c
+}
+
+func (c *cluster) add(role config.Role, count int) {
+	for i := range count {
+		name := fmt.Sprintf("%s-%d", role, i+1)
+		founder := config.Founder{ID: uint64(len(c.machines) + 1), Name: name, Role: role, Rack: name, Address: name}
+		c.config.Founders = append(c.config.Founders, founder)
+		c.machines = append(c.machines, &machine{Founder: founder, cluster: c, storage: newStorage(c.world), founding: true})
+	}
+}
+
+func (c *cluster) with(roles ...config.Role) []*machine {
+	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return !slices.Contains(roles, m.Role) })
+}
+
+func (c *cluster) any(roles ...config.Role) *machine { return oneOf(c.world, c.with(roles...)...) }
+
+func (c *cluster) found() error {
+	for _, m := range c.machines {
+		m.start()
+	}
+	return c.await(time.Minute, c.healthy)
+}
+
+func (c *cluster) sleep(pause time.Duration) { task.Sleep(context.Background(), c.director, pause) }
+
+func (c *cluster) sleepBetween(shortest, longest time.Duration) {
+	c.sleep(c.world.Between(shortest, longest))
+}
+
+// await polls until nothing is amiss, or returns what still is at the deadline.
+func (c *cluster) await(deadline time.Duration, amiss func() error) error {
+	for pause := time.Second; ; pause = min(2*pause, 4*time.Second) {
+		c.sleep(min(pause, deadline-c.world.Elapsed()))
+		if err := amiss(); err == nil || c.world.Elapsed() >= deadline {
+			return err
+		}
+	}
+}
+
+var errNoAnswer = errors.New("the gateway did not answer")
+
+// ask runs work in a gateway, as its door would. The work may go on after the
+// client has lost patience, and so must return its findings, not store them.
+func ask[T any](m *machine, patience time.Duration, work func(context.Context, *node.Gateway) (T, error)) (T, error) {
+	var value T
+	process, gateway, err, done := m.process, m.gateway, errNoAnswer, make(chan struct{})
+	if gateway == nil {
+		return value, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	process.Go(func() {
+		defer close(done)
+		defer cancel()
+		value, err = work(ctx, gateway)
+	})
+	if !m.cluster.director.Wait(context.Background(), done, patience) {
+		process.Go(cancel)
+	}
+	return value, err
+}
+
+func (c *cluster) note(format string, values ...any) {
+	if c.log != nil {
+		_, _ = fmt.Fprintf(c.log, "%12.6f %s\n", c.world.Elapsed().Seconds(), fmt.Sprintf(format, values...))
+	}
+}
+
+// Write takes one line of a node's log.
+func (c *cluster) Write(line []byte) (int, error) {
+	c.note("  %s", line[:len(line)-1])
+	return len(line), nil
+}
+
+func (c *cluster) logger(name string) *slog.Logger {
+	if c.log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	withoutTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Attr{}
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(c, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: withoutTime})).With("on", name)
+}

@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+)
+
+func (n *nemesis) crash() bool {
+	defer n.disturb()()
+	m := n.victim()
+	oneOf(n.world, m.kill, m.cutPower)()
+	n.endure()
+	m.start()
+	return true
+}
+
+func (n *nemesis) powerCut() bool {
+	defer n.disturb()()
+	for _, m := range n.machines {
+		m.cutPower()
+	}
+	for _, i := range n.world.Rand().Perm(len(n.machines)) {
+		n.sleepBetween(0, 500*time.Millisecond)
+		n.machines[i].start()
+	}
+	return true
+}
+
+func (n *nemesis) pause() bool {
+	m := n.any(config.Gateway, oneOf(n.world, config.Meta, config.Store))
+	defer n.disturb(m)()
+	defer n.freeze(m)()
+	n.endure()
+	return true
+}
+
+func (n *nemesis) freeze(m *machine) (thaw func()) {
+	process := m.process
+	n.note("%s pauses", m.Name)
+	process.Pause()
+	return func() {
+		n.note("%s resumes", m.Name)
+		process.Resume()
+	}
+}
+
+// troubleRepacker is no disturbance: no user may notice it.
+func (n *nemesis) troubleRepacker() bool {
+	m := n.any(config.Repacker)
+	n.sleepUntilStoresGrow()
+	if n.world.Chance(0.5) {
+		defer n.freeze(m)()
+	} else {
+		m.kill()
+		defer m.start()
+	}
+	n.endure()
+	return true
+}
+
+// sleepUntilStoresGrow waits a little for a write outside the clients' bursts,
+// which is likely a repack that has not had its swap yet.
+func (n *nemesis) sleepUntilStoresGrow() {
+	stores := n.with(config.Store)
+	used := func() (bytes int64) {
+		for _, m := range stores {
+			bytes += m.disk.UsedBytes()
+		}
+		return bytes
+	}
+	for range 1000 {
+		before := used()
+		if n.sleep(3 * time.Millisecond); used() > before && n.world.Elapsed()%burstPause > 10*burstLength {
+			return
+		}
+	}
+}
+
+func (n *nemesis) jumpClock() bool {
+	defer n.disturb()()
+	m := n.wrongClock
+	set := func(skew time.Duration) {
+		n.note("%s's clock is off by %v", m.Name, skew)
+		m.skew = skew
+		m.process.SetSkew(skew)
+	}
+	reach := oneOf(n.world, time.Second, time.Minute, 12*time.Hour)
+	set(n.world.Between(-reach, reach))
+	n.endure()
+	set(0)
+	return true
+}

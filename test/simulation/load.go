@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	familyNames = 3
+	// Clients and faults act in the same short bursts, so that they collide:
+	// a request takes milliseconds, and a lease most of a minute.
+	burstPause  = time.Second
+	burstLength = 15 * time.Millisecond
+)
+
+// load is a run's clients.
+type load struct {
+	*cluster
+	end      time.Duration
+	families int
+	over     bool
+}
+
+func newLoad(c *cluster, end time.Duration) *load {
+	return &load{cluster: c, end: end, families: oneOf(c.world, 1, 2, 3)}
+}
+
+func (c *cluster) sleepIntoBurst() {
+	c.sleep(burstPause - c.world.Elapsed()%burstPause + c.world.Between(0, burstLength))
+}
+
+func (l *load) run() {
+	jobs := []func(){l.tailLog}
+	for family := range l.families {
+		habits := drawHabits(l.world)
+		for range oneOf(l.world, 2, 3, 4) {
+			jobs = append(jobs, func() { l.work(family, habits) })
+		}
+	}
+	task.All(l.director, jobs...)
+	l.over = true
+}
+
+func (l *load) finished() error {
+	if !l.over {
+		return errors.New("some request has still not been answered")
+	}
+	return nil
+}
+
+// work is one client.
+func (l *load) work(family int, habits habits) {
+	var succeeded []*operation
+	for l.sleepIntoBurst(); l.world.Elapsed() < l.end; l.sleepIntoBurst() {
+		for l.world.Chance(habits.activity) {
+			o := habits.draw(l.world, family)
+			switch {
+			case o.kind == kindRead && l.world.Chance(0.3):
+				o.dawdled = l.world.Between(0, oneOf(l.world, 10*time.Second, time.Minute))
+				l.director.Go(func() { l.perform(o) })
+			case len(succeeded) > 0 && l.world.Chance(0.05):
+				l.repeat(oneOf(l.world, succeeded...))
+			default:
+				if l.perform(o); o.request.IdempotencyKey != "" && o.err == nil {
+					succeeded = append(succeeded, o)
+				}
+			}
+		}
+	}
+}
+
+// readAndDeleteAll has the last word on every name, in a settled cluster.
+func (l *load) readAndDeleteAll() error {
+	for _, step := range []kind{kindRead, kindLayout, kindChange} {
+		for i := range l.families * familyNames {
+			o := newOperation(step, i/familyNames, i%familyNames)
+			o.request.Verb = catalog.Verb_VERB_DELETE
+			if l.perform(o); !o.conclusive() {
+				return fmt.Errorf("the cluster has settled, yet: %v", o)
+			}
+			if err := checkSettledLayout(o); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *cluster) anyGateway() *machine { return c.any(config.Gateway) }

@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/sim"
+)
+
+// storage is a node's data directory. Only a meta node uses the state.
+type storage struct {
+	disk  *sim.Disk
+	state *kv.Memory
+}
+
+func newStorage(world *sim.World) storage { return storage{world.NewDisk(), kv.NewMemory()} }
+
+// machine runs one node, boot after boot.
+type machine struct {
+	config.Founder
+	storage
+	cluster  *cluster
+	founding bool
+	skew     time.Duration
+	// ailing counts the faults of its disk that entitle the node to give up.
+	ailing int
+
+	process *sim.Process
+	gateway *node.Gateway
+}
+
+func (m *machine) running() bool { return m.process != nil && m.process.Alive() }
+
+// start boots the node, unless it runs.
+func (m *machine) start() {
+	if m.running() {
+		return
+	}
+	c := m.cluster
+	c.note("%s starts", m.Name)
+	m.process = c.world.NewProcess(m.Name)
+	m.process.SetSkew(m.skew)
+	m.process.Go(func() {
+		n, err := m.assemble()
+		if err == nil {
+			c.network.Serve(m.process, m.Address, n.Mux)
+			err = n.Run(context.Background())
+		}
+		if m.ailing == 0 {
+			c.world.Fail(fmt.Errorf("%s gave up on a sound disk: %w", m.Name, err))
+		}
+		c.note("%s gives up: %v", m.Name, err)
+		m.kill()
+	})
+}
+
+func (m *machine) assemble() (*node.Node, error) {
+	c, dir := m.cluster, m.disk.Mount(m.process)
+	w := node.World{
+		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.Address, Cluster: c.config},
+		Runtime: m.process, Network: c.network.From(m.process, m.Address), Logger: c.logger(m.Name),
+	}
+	switch m.Role {
+	case config.Meta:
+		// Short logs, so that checkpoints and snapshots are everyday events.
+		n, err := node.NewMeta(w, node.MetaDisk{
+			Log: dir, Store: m.state, Founding: m.founding,
+			SegmentBytes: oneOf[int64](c.world, 4<<10, 32<<10, 1<<20), RetainBytes: oneOf[int64](c.world, 1<<10, 64<<10),
+		})
+		m.founding = m.founding && err != nil
+		return n, err
+	case config.Store:
+		return node.NewStore(w, dir)
+	case config.Gateway:
+		gateway, err := node.NewGateway(w, dir)
+		if err != nil {
+			return nil, err
+		}
+		m.gateway = gateway
+		return gateway.Node, nil
+	default:
+		return node.NewRepacker(w), nil
+	}
+}
+
+// kill ends the process. The state has no log of its own, and may have been
+// flushed in the background at any moment, or only when it was told to.
+func (m *machine) kill() {
+	if !m.running() {
+		return
+	}
+	m.cluster.note("%s dies", m.Name)
+	m.process.Kill()
+	m.gateway = nil
+	if m.state = m.state.Clone(); m.cluster.world.Chance(0.25) {
+		m.state.Flush()
+	}
+	m.state = m.state.Crash()
+}
+
+func (m *machine) cutPower() {
+	m.kill()
+	m.disk.Crash()
+}
+
+// replace stops the node, and gives it another data directory.
+func (m *machine) replace(with storage) {
+	m.kill()
+	m.storage = with
+}
+
+// backUp copies the data directory as cp would, one part after the other,
+// while the node runs.
+func (m *machine) backUp() (backup storage) {
+	parts := []func(){func() { backup.disk = m.disk.Clone() }, func() { backup.state = m.state.Crash() }}
+	first := oneOf(m.cluster.world, 0, 1)
+	parts[first]()
+	m.cluster.sleep(oneOf(m.cluster.world, 0, 0, time.Second))
+	parts[1-first]()
+	return backup
+}

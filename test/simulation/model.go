@@ -1,0 +1,191 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
+)
+
+// file is what the contract says a file is. It is never changed.
+type file struct {
+	// creator tells files apart; id is zero until an answer has shown it.
+	creator *operation
+	id      uint64
+	// version is the last one shown, and unseen is set after a change that showed none.
+	version uint64
+	unseen  bool
+	content content
+	expiry  *entry.Expiry
+	// The anchors, as far as they are known.
+	created, modified interval
+}
+
+// family is the file behind each name, or nil.
+type family [familyNames]*file
+
+func (f family) equal(other family) bool {
+	return slices.EqualFunc(f[:], other[:], func(a, b *file) bool {
+		return a == b || a != nil && b != nil && a.creator == b.creator && a.id == b.id && a.version == b.version && a.unseen == b.unseen &&
+			a.content.fingerprint == b.content.fingerprint && a.expiry == b.expiry && a.created == b.created && a.modified == b.modified
+	})
+}
+
+// with replaces a file under all its names.
+func (f family) with(old, replacement *file) family {
+	for i := range f {
+		if f[i] == old {
+			f[i] = replacement
+		}
+	}
+	return f
+}
+
+func (f *file) expires() interval {
+	anchor := f.created
+	switch {
+	case f.expiry == nil:
+		return interval{never + 1, never + 1}
+	case f.expiry.At != 0:
+		return interval{trueTime(f.expiry.At), trueTime(f.expiry.At)}
+	case f.expiry.Anchor == entry.Anchor_ANCHOR_MODIFIED:
+		anchor = f.modified
+	}
+	return interval{anchor.from + time.Duration(f.expiry.Ttl), anchor.to + time.Duration(f.expiry.Ttl)}
+}
+
+// step is an operation, with the times that its shards' clocks may have shown.
+type step struct {
+	*operation
+	clock interval
+}
+
+// outcomes returns each state in which the operation can leave a family while
+// getting the answer that it got. Expiry is the only freedom.
+func (s step) outcomes(before family) (after []family) {
+	for _, f := range s.expire(before, s.name) {
+		for _, f := range s.expire(f, s.destination) {
+			after = append(after, s.outcomesWithoutExpiry(f)...)
+		}
+	}
+	return after
+}
+
+func (s step) expire(f family, name int) []family {
+	switch subject := f[name]; {
+	case subject == nil || subject.expires().from > s.clock.to:
+		return []family{f}
+	case subject.expires().to < s.clock.from:
+		return []family{f.with(subject, nil)}
+	default:
+		return []family{f, f.with(subject, nil)}
+	}
+}
+
+func (s step) outcomesWithoutExpiry(f family) []family {
+	subject, refusals := f[s.name], s.refusals(f)
+	switch {
+	case errors.Is(s.err, files.ErrExpiryInPast) && (subject != nil || s.creates()):
+		return onlyIf(s.changed(subject).expires().from <= s.clock.to, f)
+	case s.refused():
+		return onlyIf(slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(s.err, refusal) }), f)
+	case len(refusals) > 0:
+		return onlyIf(s.info == nil, f)
+	case s.kind != kindChange:
+		seen := *subject
+		complete := s.kind != kindRead || s.err != nil || s.read == seen.content.fingerprint
+		return onlyIf(seen.shows(s.info) && complete, f.with(subject, &seen))
+	}
+	changed := s.changed(subject)
+	if s.info == nil {
+		return []family{f, s.rebind(f, changed)}
+	}
+	landed := s.request.Verb != catalog.Verb_VERB_APPEND || s.info.Offset+int64(len(s.data)) == changed.content.size
+	return onlyIf(landed && s.info.Version > changed.version && changed.shows(s.info), s.rebind(f, changed))
+}
+
+func onlyIf(possible bool, f family) []family {
+	if possible {
+		return []family{f}
+	}
+	return nil
+}
+
+func (s step) creates() bool {
+	return s.kind == kindChange && (s.request.Verb == catalog.Verb_VERB_APPEND || s.request.Verb == catalog.Verb_VERB_PUT)
+}
+
+// refusals lists the reasons for which the operation cannot be done.
+func (s step) refusals(f family) (reasons []error) {
+	r, exists, taken := s.request, f[s.name] != nil, f[s.destination] != nil
+	if !exists && !s.creates() {
+		reasons = append(reasons, files.ErrNotFound)
+	}
+	if exists && r.Conditions.GetNoneMatch() != nil || !exists && r.Conditions.GetMatch() != nil || r.KeepDestination && taken {
+		reasons = append(reasons, files.ErrConditionFailed)
+	}
+	if s.kind == kindChange && r.Verb == catalog.Verb_VERB_LINK && taken {
+		reasons = append(reasons, files.ErrExists)
+	}
+	return reasons
+}
+
+// changed returns a file, or a new one for nil, after the change.
+func (s step) changed(old *file) *file {
+	r := s.request
+	f := file{creator: s.operation, expiry: r.Expiry, created: s.clock}
+	if old != nil {
+		f = *old
+	}
+	f.unseen = true
+	switch r.Verb {
+	case catalog.Verb_VERB_APPEND:
+		f.content, f.modified = f.content.overwritten(f.content.size, s.data), s.clock
+	case catalog.Verb_VERB_PUT:
+		f.content, f.modified, f.created, f.expiry = content{}.overwritten(0, s.data), s.clock, s.clock, r.Expiry
+	case catalog.Verb_VERB_OVERWRITE:
+		f.content, f.modified = f.content.overwritten(r.Offset, s.data), s.clock
+	case catalog.Verb_VERB_TRUNCATE:
+		f.content, f.modified = f.content.truncated(r.Offset), s.clock
+	case catalog.Verb_VERB_SET_EXPIRY:
+		f.expiry = r.Expiry
+	default:
+	}
+	return &f
+}
+
+// rebind puts the changed file under the names that it has after the change.
+func (s step) rebind(f family, changed *file) family {
+	if old := f[s.name]; old != nil {
+		f = f.with(old, changed)
+	}
+	if replaced := f[s.destination]; replaced != nil && replaced != changed {
+		lostName := *replaced
+		lostName.unseen = true
+		f = f.with(replaced, &lostName)
+	}
+	f[s.destination] = changed
+	if verb := s.request.Verb; verb == catalog.Verb_VERB_DELETE || verb == catalog.Verb_VERB_RENAME {
+		f[s.name] = nil
+	}
+	return f
+}
+
+// shows reports whether an answer describes the file, and learns from it.
+func (f *file) shows(info *catalog.Info) bool {
+	modified, expires := trueTime(info.ModifiedAt), never+1
+	if info.ExpiresAt != 0 {
+		expires = trueTime(info.ExpiresAt)
+	}
+	fits := (f.id == 0 || f.id == info.File) && info.Size == f.content.size &&
+		(info.Version == f.version && !f.unseen || info.Version > f.version && f.unseen) &&
+		f.modified.overlaps(interval{modified, modified}) && f.expires().overlaps(interval{expires, expires})
+	if f.created == f.modified {
+		f.created = interval{modified, modified}
+	}
+	f.id, f.version, f.unseen, f.modified = info.File, info.Version, false, interval{modified, modified}
+	return fits
+}

@@ -1,0 +1,113 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/sim"
+)
+
+const never = time.Duration(math.MaxInt64 / 2)
+
+// interval is a span of true time, both ends included.
+type interval struct{ from, to time.Duration }
+
+func (i interval) overlaps(other interval) bool { return i.from <= other.to && other.from <= i.to }
+
+// trueTime converts a time that a shard has named.
+func trueTime(unixNanos int64) time.Duration { return time.Unix(0, unixNanos).Sub(sim.Epoch()) }
+
+// kind is what an operation asks for.
+type kind string
+
+const (
+	kindChange kind = "change"
+	kindRead   kind = "read"
+	kindLayout kind = "layout"
+	kindRepack kind = "repack"
+)
+
+// operation is one request as its client saw it, over all its attempts.
+type operation struct {
+	kind kind
+	// Links and renames stay within a family of names.
+	family, name, destination int
+	request                   files.Request
+	data                      []byte
+
+	gateway string
+	during  interval
+	// sent and answered order events, also those of one instant.
+	sent, answered int64
+	// dawdled is how much of its time the client took itself.
+	dawdled  time.Duration
+	attempts int
+	answer
+	// repeats are the answers that the same key got after the first success.
+	repeats []answer
+}
+
+// answer is what came back. A read that broke has both an info and an error.
+type answer struct {
+	info   *catalog.Info
+	read   fingerprint
+	pieces []files.Piece
+	err    error
+}
+
+// refused reports whether the answer promises that nothing changed, and would
+// be the same if asked again at once.
+func (a answer) refused() bool {
+	return slices.ContainsFunc([]error{files.ErrNotFound, files.ErrExists, files.ErrConditionFailed, files.ErrExpiryInPast},
+		func(refusal error) bool { return errors.Is(a.err, refusal) })
+}
+
+func (a answer) conclusive() bool { return a.err == nil || a.refused() }
+
+func (o *operation) String() string {
+	what := fmt.Sprintf("%s %s", o.kind, o.request.Name)
+	if r := o.request; o.kind == kindChange {
+		what = fmt.Sprintf("%v %s %s offset=%d length=%d key=%s expiry={%v} if={%v}",
+			r.Verb, r.Name, r.Destination, r.Offset, len(o.data), r.IdempotencyKey, r.Expiry, r.Conditions)
+	}
+	return fmt.Sprintf("%s, %v to %v, %d attempts, last at %s: {%v} read=%x error=%v",
+		what, o.during.from, o.during.to, o.attempts, o.gateway, o.info, o.read, o.err)
+}
+
+// disturbance is a time in which a fault excuses slow and failed requests.
+type disturbance struct {
+	during interval
+	// cutOff names the nodes that it may have kept from renewing their leases.
+	cutOff []string
+}
+
+// record is all that the checkers know. None of it comes from inside a node.
+type record struct {
+	granularity  time.Duration
+	operations   []*operation
+	disturbances []*disturbance
+	events       int64
+	exercised    map[string]int
+}
+
+func (r *record) nextEvent() int64 {
+	r.events++
+	return r.events
+}
+
+// aftermath is how long a cluster may take to get over a fault.
+const aftermath = 30 * time.Second
+
+func (r *record) disturbed(during interval) bool {
+	during.from -= aftermath
+	return slices.ContainsFunc(r.disturbances, func(d *disturbance) bool { return d.during.overlaps(during) })
+}
+
+func (r *record) check() error {
+	return errors.Join(r.checkLinearizable(), r.checkRepeats(), r.checkReadsFinish(), r.checkLifetimes(), r.checkPrompt())
+}

@@ -1,0 +1,69 @@
+// Package simulation runs whole clusters of Quarry's real nodes in the seeded
+// world of internal/sim, under load and faults, heals them, and checks every
+// promise. The seed decides everything, so a failure replays:
+//
+//	go test ./test/simulation -run 'TestSeeds$' -seed 1234 -log
+package simulation
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"fernhill.example/quarry/internal/sim"
+)
+
+// Result is what became of one seed.
+type Result struct {
+	// Err joins the promises that were broken.
+	Err error
+	// Trace is the same for every run of a seed.
+	Trace uint64
+	// Simulated is how long the run took in its own world.
+	Simulated time.Duration
+	// Exercised counts what really happened, by kind.
+	Exercised map[string]int
+}
+
+// Run simulates one seed. Unless log is nil, it gets every node's log, every
+// fault and every request.
+func Run(seed uint64, log io.Writer) Result {
+	world := sim.NewWorld(seed)
+	record := &record{exercised: map[string]int{}}
+	err := world.Run(func(director *sim.Process) {
+		if err := direct(newCluster(world, director, record, log)); err != nil {
+			world.Fail(err)
+		}
+	})
+	return Result{
+		Err:   errors.Join(err, record.check()),
+		Trace: world.Trace(), Simulated: world.Elapsed(), Exercised: record.exercised,
+	}
+}
+
+// direct is the plot of every run.
+func direct(c *cluster) error {
+	if err := c.found(); err != nil {
+		return err
+	}
+	end := c.world.Elapsed() + c.world.Between(30*time.Second, 120*time.Second)
+	load := newLoad(c, end)
+	c.director.Go(load.run)
+	newNemesis(c, end).run()
+	c.note("healed")
+
+	deadline := c.world.Elapsed() + reclaimedWithin
+	if err := c.await(deadline, load.finished); err != nil {
+		return err
+	}
+	if err := c.await(deadline, c.settled); err != nil {
+		return err
+	}
+	if err := load.readAndDeleteAll(); err != nil {
+		return err
+	}
+	if err := c.await(c.world.Elapsed()+reclaimedWithin, c.storesEmpty); err != nil {
+		return err
+	}
+	return c.replicasAgree()
+}

@@ -1,0 +1,110 @@
+package simulation
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/task"
+)
+
+var (
+	firstSeed    = flag.Uint64("seed", 0, "the first seed to run; alone, the only one")
+	seedCount    = flag.Int("seeds", 0, "how many seeds to run")
+	showLog      = flag.Bool("log", false, "print what happens in the one seed")
+	mostFailures = flag.Int("failures", 10, "stop after this many seeds have failed")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // A world is small, and makes much garbage.
+	os.Exit(m.Run())
+}
+
+// seedsToRun is what the flags say, or else as many as a test run can afford.
+func seedsToRun() int {
+	build, _ := debug.ReadBuildInfo()
+	switch {
+	case *seedCount > 0:
+		return *seedCount
+	case *firstSeed > 0:
+		return 1
+	case slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}):
+		return 8
+	case testing.Short():
+		return 20
+	default:
+		return 200
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	var log io.Writer
+	count := seedsToRun()
+	if *showLog && count == 1 {
+		log = os.Stdout
+	}
+	var mu sync.Mutex
+	var ran, failed int
+	var simulated time.Duration
+	exercised := map[string]int{}
+	task.Each(task.System(), count, runtime.GOMAXPROCS(0), func(i int) {
+		mu.Lock()
+		defer mu.Unlock()
+		if failed >= *mostFailures {
+			return
+		}
+		mu.Unlock()
+		seed := max(*firstSeed, 1) + uint64(i)
+		result := Run(seed, log)
+		mu.Lock()
+		ran, simulated = ran+1, simulated+result.Simulated
+		for what, times := range result.Exercised {
+			exercised[what] += times
+		}
+		if result.Err != nil {
+			failed++
+			t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run 'TestSeeds$' -seed %d -log", seed, result.Err, seed)
+		}
+	})
+	t.Logf("%d seeds, %d failed, %.1f simulated hours", ran, failed, simulated.Hours())
+	for _, what := range slices.Sorted(maps.Keys(exercised)) {
+		t.Logf("%10d  %s", exercised[what], what)
+	}
+	if ran >= 200 {
+		requireExercised(t, exercised)
+	}
+}
+
+// requireExercised fails a simulation that has stopped reaching something.
+func requireExercised(t *testing.T, exercised map[string]int) {
+	wanted := []string{
+		"request: VERB_APPEND", "request: VERB_OVERWRITE", "request: VERB_RENAME", "request: VERB_LINK", "request: followed append",
+		"request: change done after a repeat", "request: long, slow read", "request: repack refused", "repack: swap",
+		"check: lifetime of a mortal chunk", "check: repeat of a success", "check: prompt answer", "check: replicas compared",
+	}
+	for _, kind := range faults() {
+		wanted = append(wanted, "fault: "+kind.name)
+	}
+	for _, what := range wanted {
+		if exercised[what] == 0 {
+			t.Errorf("never exercised: %s", what)
+		}
+	}
+}
+
+func TestASeedGivesTheSameTraceTwice(t *testing.T) {
+	task.Each(task.System(), max(seedsToRun()/10, 1), runtime.GOMAXPROCS(0), func(i int) {
+		seed := max(*firstSeed, 1) + uint64(i)
+		// The second run logs, as a replay would.
+		if first, second := Run(seed, nil), Run(seed, io.Discard); first.Trace != second.Trace {
+			t.Errorf("seed %d gave the traces %x and %x", seed, first.Trace, second.Trace)
+		}
+	})
+}
