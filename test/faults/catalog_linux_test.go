@@ -31,6 +31,7 @@ func (n *nemesis) faults() []fault {
 		{"roll back a meta disk", func() func() { return n.rollBack(n.leader()) }},
 		{"old disk meets restarted peer", n.oldDiskMeetsRestartedPeer},
 		{"old disk meets paused leader", n.oldDiskMeetsPausedLeader},
+		{"a storm of overlapping faults", func() func() { return n.storm }},
 		{"pause one of each beyond leases", func() func() {
 			return n.pause(beyondLeases, n.any("gateway"), n.any("repacker"), n.any("store"), n.leader())
 		}},
