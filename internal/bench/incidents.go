@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"context"
 	"errors"
 	"sync"
 
@@ -48,10 +47,9 @@ func (s *session) conclude(outcome error) {
 		s.report.note("%v", err)
 	}
 	s.report.WrongAnswers = s.wrong.count
-	switch {
-	case outcome == nil:
+	if outcome == nil {
 		s.report.require("every answer is right", s.wrong.count == 0, "%d wrong", s.wrong.count)
-	case !errors.Is(outcome, context.Canceled):
+	} else {
 		s.report.require("every answer is right", false, "%d wrong, and the run did not finish", s.wrong.count)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"strconv"
 	"time"
 )
@@ -102,8 +101,9 @@ func (r *Report) writeOverview(out io.Writer) {
 	fmt.Fprintln(out, "\nsecond  requests  failed   p50 ms   p99 ms   max ms  backlog  overdue s  memory MB  stored MB")
 	for _, row := range r.Overview {
 		fmt.Fprintf(out, "%6d %9d %7d %8.1f %8.1f %8.1f", row.Second, row.Requests, row.Failed, row.P50, row.P99, row.Max)
-		if i := slices.IndexFunc(r.Samples, func(s Sample) bool { return s.Second >= float64(row.Second) }); i >= 0 {
-			at := r.Samples[i]
+		from := time.Duration(row.Second) * time.Second
+		if samples := between(r.Samples, from, from+10*time.Second); len(samples) > 0 {
+			at := samples[len(samples)-1]
 			fmt.Fprintf(out, " %8d %10.0f %10.0f %10.0f", at.BacklogFiles, at.OverdueSeconds, megabytes(at.MemoryBytes), megabytes(at.StoredBytes))
 		}
 		fmt.Fprintln(out)

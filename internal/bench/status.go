@@ -16,9 +16,14 @@ const (
 	statusPatience  = 10 * time.Second
 )
 
+// status asks the gateways in turn until one answers.
 func (s *session) status() (now client.Status, err error) {
 	request := wire.Request{Method: http.MethodGet, Path: "/v1/status", Token: s.Cluster.AdminToken, Patience: statusPatience}
-	_, err = s.gateway.Do(&request, decodeInto(&now))
+	for range s.Cluster.Gateways {
+		if _, err = s.gateway.Do(&request, decodeInto(&now)); err == nil {
+			break
+		}
+	}
 	return now, err
 }
 
