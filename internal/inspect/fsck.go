@@ -145,6 +145,10 @@ func (c *check) tally(ctx context.Context, slabs []*catalog.Slab, lacking func(i
 				c.result.PinnedBytes += info.SizeBytes
 			case held.LiveBytes == 0:
 				orphan = c.countOrphan(info, info.SizeBytes)
+			case slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING:
+				// No hold remembers refused writes, or the bytes of a shard that has let go.
+				framing := held.StoredBytes - held.WrittenBytes
+				c.result.DeadBytes += info.SizeBytes - held.LiveBytes - framing
 			case aborted > 0:
 				orphan = c.countOrphan(info, aborted)
 				fallthrough
