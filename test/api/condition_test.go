@@ -69,3 +69,22 @@ func TestFileIdConditionNoticesARotation(t *testing.T) {
 	file.Do("POST", "?append", tenBytes, sameFile).WantError(t, 412, "precondition_failed")
 	wantHeader(t, file.Beside(".1").Append(tenBytes, sameFile), "Quarry-Offset", "10")
 }
+
+func TestMissingFileHasSizeZero(t *testing.T) {
+	file, _ := begin(t)
+	file.Append(tenBytes, "Quarry-If-Size: 0")
+}
+
+func TestConditionsOnReads(t *testing.T) {
+	file, _ := begin(t)
+	stale := file.Put(nil).Header.Get("ETag")
+	current := file.Put(tenBytes).Header.Get("ETag")
+	for _, method := range []string{"GET", "HEAD"} {
+		file.Do(method, "", nil, "If-Match: "+stale).Want(t, 412)
+		file.Do(method, "", nil, "If-Match: "+stale+", "+current).Want(t, 200)
+		file.Do(method, "", nil, "If-None-Match: "+current).Want(t, 304)
+		file.Do(method, "", nil, "If-None-Match: "+stale).Want(t, 200)
+		file.Do(method, "", nil, "Range: bytes=5-", "If-Range: "+current).Want(t, 206)
+		file.Do(method, "", nil, "Range: bytes=5-", "If-Range: "+stale).Want(t, 200)
+	}
+}

@@ -26,7 +26,7 @@ func follow(t *testing.T, file testcluster.File, from int) follower {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = response.Body.Close() })
-	if response.StatusCode != 200 || response.Header.Get("Quarry-File-Id") == "" {
+	if response.StatusCode != http.StatusOK || response.Header.Get("Quarry-File-Id") == "" {
 		t.Fatalf("follow: %s with %v", response.Status, response.Header)
 	}
 	return follower{t, response}
@@ -113,4 +113,25 @@ func TestFollowEndsWithItsReason(t *testing.T) {
 			f.wantEnd(c.reason)
 		})
 	}
+}
+
+func TestFollowFromBeyondTheEndWaitsForThatByte(t *testing.T) {
+	file, other := begin(t)
+	file.Put(tenBytes)
+	f := follow(t, other, 25)
+	file.Append(tenBytes)
+	file.Append([]byte("abcdefghij"))
+	f.want([]byte("fghij"))
+}
+
+func TestFollowStaysWithARenamedFile(t *testing.T) {
+	file, other := begin(t)
+	file.Put(nil)
+	f := follow(t, other, 0)
+	file.Post("?rename=" + file.Beside(".1").Argument())
+	file.Append([]byte("successor"))
+	file.Beside(".1").Append(tenBytes)
+	f.want(tenBytes)
+	file.Beside(".1").Delete()
+	f.wantEnd("deleted")
 }

@@ -59,11 +59,11 @@ func isControl(r rune) bool { return r < ' ' || r == 0x7f }
 func wantWellFormedRefusal(t *testing.T, response *http.Response) {
 	t.Helper()
 	body, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode >= 500 && response.StatusCode != 501 {
+	if err != nil || response.StatusCode >= 500 && response.StatusCode != http.StatusNotImplemented {
 		t.Fatalf("%s %s (%v)", response.Status, body, err)
 	}
 	var failure struct{ Code, Message string }
-	if response.Request.Method != "HEAD" && (json.Unmarshal(body, &failure) != nil || failure.Code == "" || failure.Message == "") {
+	if response.Request.Method != http.MethodHead && (json.Unmarshal(body, &failure) != nil || failure.Code == "" || failure.Message == "") {
 		t.Fatalf("%s with the body %q", response.Status, body)
 	}
 }

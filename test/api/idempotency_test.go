@@ -148,3 +148,22 @@ func TestSimultaneousRepeatsApplyOnce(t *testing.T) {
 		}
 	})
 }
+
+// The receipt lies in the file's shard, to which the name no longer leads.
+func TestRepeatToAFormerNameOfAFileBornElsewhere(t *testing.T) {
+	forEachWrite(t, func(t *testing.T, w write) {
+		base, other := begin(t)
+		for name := range spread {
+			file := base.Beside(name)
+			file.Beside("-born").Put(tenBytes)
+			file.Beside("-born").Post("?rename=" + file.Argument())
+			first := w.send(file, keyHeader).Want(t, w.status)
+			file.Do("DELETE", "", nil)
+			file.Beside("-other").Do("DELETE", "", nil)
+			wantReplay(t, w.send(file.Via(other.Gateway), keyHeader), first)
+			successor := file.Put(tenBytes, "If-None-Match: *")
+			wantReplay(t, w.send(file, keyHeader), first)
+			wantUntouched(file, successor)
+		}
+	})
+}

@@ -38,7 +38,7 @@ var (
 	program  = sync.OnceValues(build)
 	// slots bounds the clusters that run at once. They mostly wait, so even a
 	// small machine gets a few.
-	slots = make(chan struct{}, max(3, runtime.NumCPU()/2))
+	slots = make(chan struct{}, max(6, runtime.NumCPU()/2))
 )
 
 // Main runs a package's tests, then stops the shared clusters and removes the
