@@ -83,6 +83,7 @@ func (n *nemesis) snapshot(victim *node) string {
 func (n *nemesis) restartFrom(victim *node, backup string) {
 	victim.Kill(n.t)
 	victim.Restore(n.t, backup)
+	must(n.t, os.RemoveAll(backup))
 	victim.Restart(n.t)
 }
 

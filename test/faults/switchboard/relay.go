@@ -7,8 +7,8 @@ import (
 
 func (s *Switchboard) putThrough(caller net.Conn, to, address string) {
 	defer caller.Close()
-	from, alive := s.identify(caller)
-	if !alive || !s.passes(direction{from, to}) {
+	from := s.identify(caller)
+	if from == "" || !s.passes(direction{from, to}) {
 		return
 	}
 	callee, err := new(net.Dialer).DialContext(s.ctx, "tcp4", address)
