@@ -48,6 +48,9 @@ func (s *Shard) change(c *Change) *Result {
 		s.markRewritten(e, min(c.Offset, e.Size))
 		s.write(e, c.Offset, c)
 	case Verb_VERB_TRUNCATE:
+		if c.Offset == 0 {
+			s.dropLayout(e)
+		}
 		s.cut(e, c.Offset, e.Size)
 		s.markRewritten(e, min(c.Offset, e.Size))
 		s.resize(e, c.Offset)

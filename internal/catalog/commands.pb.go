@@ -1076,8 +1076,10 @@ type Decide struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The live link that the destination leads to, now frozen.
-	Replaced      *Pointer `protobuf:"bytes,2,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	MayReplace    bool     `protobuf:"varint,3,opt,name=may_replace,json=mayReplace,proto3" json:"may_replace,omitempty"`
+	Replaced   *Pointer `protobuf:"bytes,2,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	MayReplace bool     `protobuf:"varint,3,opt,name=may_replace,json=mayReplace,proto3" json:"may_replace,omitempty"`
+	// The generation that the destination was bound to when it was locked, live or not.
+	Displaced     uint64 `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1133,13 @@ func (x *Decide) GetMayReplace() bool {
 		return x.MayReplace
 	}
 	return false
+}
+
+func (x *Decide) GetDisplaced() uint64 {
+	if x != nil {
+		return x.Displaced
+	}
+	return 0
 }
 
 // Resolve returns a transaction that committed, and aborts one that has stalled.
@@ -1252,7 +1261,9 @@ type Unlock struct {
 	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The file that the name leads to from now on, or zero after an abort.
-	File          uint64 `protobuf:"varint,3,opt,name=file,proto3" json:"file,omitempty"`
+	File uint64 `protobuf:"varint,3,opt,name=file,proto3" json:"file,omitempty"`
+	// The only generation that the file may take the place of.
+	Displaced     uint64 `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1304,6 +1315,13 @@ func (x *Unlock) GetName() string {
 func (x *Unlock) GetFile() uint64 {
 	if x != nil {
 		return x.File
+	}
+	return 0
+}
+
+func (x *Unlock) GetDisplaced() uint64 {
+	if x != nil {
+		return x.Displaced
 	}
 	return 0
 }
@@ -1491,6 +1509,8 @@ type Review struct {
 	Refusals []uint32 `protobuf:"varint,8,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`
 	// Come back at this time instead.
 	PostponeUntil int64 `protobuf:"varint,9,opt,name=postpone_until,json=postponeUntil,proto3" json:"postpone_until,omitempty"`
+	// Something was left on purpose, so the pass must be made again.
+	Incomplete    bool `protobuf:"varint,10,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1586,6 +1606,13 @@ func (x *Review) GetPostponeUntil() int64 {
 		return x.PostponeUntil
 	}
 	return 0
+}
+
+func (x *Review) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 type Renew struct {
@@ -2425,23 +2452,25 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"]\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
-	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x80\x01\n" +
+	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x9e\x01\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
 	"\vmay_replace\x18\x03 \x01(\bR\n" +
-	"mayReplace\"E\n" +
+	"mayReplace\x12\x1c\n" +
+	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\"E\n" +
 	"\aResolve\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x18\n" +
 	"\aabandon\x18\x02 \x01(\bR\aabandon\"y\n" +
 	"\x04Thaw\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\bR\tcommitted\"R\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted\"p\n" +
 	"\x06Unlock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04file\x18\x03 \x01(\x04R\x04file\"<\n" +
+	"\x04file\x18\x03 \x01(\x04R\x04file\x12\x1c\n" +
+	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\"<\n" +
 	"\x06Unbind\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -2456,7 +2485,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.quarry.catalog.NewChunkR\x06chunks\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1c\n" +
 	"\trequested\x18\b \x01(\bR\trequested\x12'\n" +
-	"\x0frewrite_version\x18\t \x01(\x04R\x0erewriteVersion\"\xf8\x01\n" +
+	"\x0frewrite_version\x18\t \x01(\x04R\x0erewriteVersion\"\x98\x02\n" +
 	"\x06Review\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
@@ -2466,7 +2495,11 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x04tail\x18\x06 \x01(\x03R\x04tail\x12\x16\n" +
 	"\x06failed\x18\a \x01(\bR\x06failed\x12\x1a\n" +
 	"\brefusals\x18\b \x03(\rR\brefusals\x12%\n" +
-	"\x0epostpone_until\x18\t \x01(\x03R\rpostponeUntil\"\\\n" +
+	"\x0epostpone_until\x18\t \x01(\x03R\rpostponeUntil\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\n" +
+	" \x01(\bR\n" +
+	"incomplete\"\\\n" +
 	"\x05Renew\x12+\n" +
 	"\x05lease\x18\x01 \x01(\v2\x15.quarry.catalog.LeaseR\x05lease\x12\x1b\n" +
 	"\x06ticket\x18\x02 \x01(\x04H\x00R\x06ticket\x88\x01\x01B\t\n" +

@@ -424,6 +424,7 @@ func (m *Decide) CloneVT() *Decide {
 	r.Transaction = m.Transaction
 	r.Replaced = m.Replaced.CloneVT()
 	r.MayReplace = m.MayReplace
+	r.Displaced = m.Displaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -480,6 +481,7 @@ func (m *Unlock) CloneVT() *Unlock {
 	r.Transaction = m.Transaction
 	r.Name = m.Name
 	r.File = m.File
+	r.Displaced = m.Displaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -557,6 +559,7 @@ func (m *Review) CloneVT() *Review {
 	r.Tail = m.Tail
 	r.Failed = m.Failed
 	r.PostponeUntil = m.PostponeUntil
+	r.Incomplete = m.Incomplete
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1682,6 +1685,9 @@ func (this *Decide) EqualVT(that *Decide) bool {
 	if this.MayReplace != that.MayReplace {
 		return false
 	}
+	if this.Displaced != that.Displaced {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1752,6 +1758,9 @@ func (this *Unlock) EqualVT(that *Unlock) bool {
 		return false
 	}
 	if this.File != that.File {
+		return false
+	}
+	if this.Displaced != that.Displaced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1880,6 +1889,9 @@ func (this *Review) EqualVT(that *Review) bool {
 		}
 	}
 	if this.PostponeUntil != that.PostponeUntil {
+		return false
+	}
+	if this.Incomplete != that.Incomplete {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3231,6 +3243,11 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Displaced != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Displaced))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MayReplace {
 		i--
 		if m.MayReplace {
@@ -3394,6 +3411,11 @@ func (m *Unlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Displaced != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Displaced))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.File != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.File))
@@ -3581,6 +3603,16 @@ func (m *Review) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Incomplete {
+		i--
+		if m.Incomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.PostponeUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PostponeUntil))
@@ -4850,6 +4882,9 @@ func (m *Decide) SizeVT() (n int) {
 	if m.MayReplace {
 		n += 2
 	}
+	if m.Displaced != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Displaced))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4905,6 +4940,9 @@ func (m *Unlock) SizeVT() (n int) {
 	}
 	if m.File != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.File))
+	}
+	if m.Displaced != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Displaced))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5004,6 +5042,9 @@ func (m *Review) SizeVT() (n int) {
 	}
 	if m.PostponeUntil != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PostponeUntil))
+	}
+	if m.Incomplete {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7224,6 +7265,25 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayReplace = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			m.Displaced = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Displaced |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7557,6 +7617,25 @@ func (m *Unlock) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.File |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			m.Displaced = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Displaced |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8196,6 +8275,26 @@ func (m *Review) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Incomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11801,6 +11900,25 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayReplace = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			m.Displaced = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Displaced |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12138,6 +12256,25 @@ func (m *Unlock) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.File |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			m.Displaced = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Displaced |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12778,6 +12915,26 @@ func (m *Review) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Incomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

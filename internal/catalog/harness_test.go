@@ -86,14 +86,14 @@ func (h *harness) prepare(e *entry.Entry, extents []*entry.Extent, into *Slab) *
 // transact takes a link or a rename that has begun through all its steps.
 func (h *harness) transact(t *Transaction) *Result {
 	pointer := h.do(&Command_Lock{&Lock{Transaction: t.Id, Name: t.Destination}}).Pointer
-	decide := &Decide{Transaction: t.Id, MayReplace: !t.KeepsSource}
+	decide := &Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: pointer.GetGeneration()}
 	if pointer != nil && h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer}}).Outcome == Outcome_OUTCOME_DONE {
 		decide.Replaced = pointer
 	}
 	result := h.do(&Command_Decide{decide})
 	committed := h.do(&Command_Resolve{&Resolve{Transaction: t.Id, Abandon: true}}).Transaction
 	h.do(&Command_Thaw{&Thaw{Transaction: t.Id, Pointer: pointer, Committed: committed != nil}})
-	h.do(&Command_Unlock{&Unlock{Transaction: t.Id, Name: t.Destination, File: committed.GetSource().GetFile()}})
+	h.do(&Command_Unlock{&Unlock{Transaction: t.Id, Name: t.Destination, File: committed.GetSource().GetFile(), Displaced: committed.GetDisplaced()}})
 	h.do(&Command_ForgetTransaction{t.Id})
 	return result
 }

@@ -8,7 +8,9 @@ import "slices"
 
 func (s *state) isOpen(writer, serial uint64) bool {
 	lease := s.leases.get(s.r, writer)
-	return lease != nil && (serial >= lease.NextSerial || slices.Contains(lease.OpenSerials, serial))
+	// A long upload keeps thousands of slabs open.
+	_, excepted := slices.BinarySearch(lease.GetOpenSerials(), serial)
+	return lease != nil && (serial >= lease.NextSerial || excepted)
 }
 
 func (s *state) admits(writer uint64, chunks []*NewChunk) bool {
@@ -37,6 +39,7 @@ func (s *Shard) renew(c *Renew) *Result {
 		})
 	}
 	lease.RenewedAt = s.index
+	slices.Sort(lease.OpenSerials)
 	slices.Sort(lease.Pins)
 	s.leases.put(lease.Holder, lease)
 	s.w.Set(leaseSpace.key(lease.Holder), nil) // Lets allLeases see a new holder before the flush.

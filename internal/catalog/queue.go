@@ -71,6 +71,9 @@ func (s *Shard) review(c *Review) {
 	if p.Cursor == 0 {
 		p.PassMarks = c.Marks
 	}
+	if c.Incomplete {
+		p.PassMarks = 0
+	}
 	p.Cursor = max(c.Cursor, 0)
 	if c.Failed {
 		// The pass goes on past the trouble, so that one contested range starves no other.

@@ -703,6 +703,7 @@ type Transaction struct {
 	// The link that the destination led to before.
 	Replaced      *Pointer `protobuf:"bytes,9,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	Fingerprint   uint64   `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Displaced     uint64   `protobuf:"varint,11,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +804,13 @@ func (x *Transaction) GetReplaced() *Pointer {
 func (x *Transaction) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Transaction) GetDisplaced() uint64 {
+	if x != nil {
+		return x.Displaced
 	}
 	return 0
 }
@@ -1465,7 +1473,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x03H\x00R\x04size\x88\x01\x01\x12\x17\n" +
 	"\x04file\x18\x04 \x01(\x04H\x01R\x04file\x88\x01\x01B\a\n" +
 	"\x05_sizeB\a\n" +
-	"\x05_file\"\xf1\x02\n" +
+	"\x05_file\"\x8f\x03\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06source\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\x06source\x12 \n" +
@@ -1479,7 +1487,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\tcommitted\x18\b \x01(\bR\tcommitted\x123\n" +
 	"\breplaced\x18\t \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12 \n" +
 	"\vfingerprint\x18\n" +
-	" \x01(\x06R\vfingerprint\"\xd0\x01\n" +
+	" \x01(\x06R\vfingerprint\x12\x1c\n" +
+	"\tdisplaced\x18\v \x01(\x04R\tdisplaced\"\xd0\x01\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +

@@ -98,7 +98,7 @@ func (s *Shard) apply(command *Command) *Result {
 	case *Command_Unlock:
 		s.unlock(c.Unlock)
 	case *Command_ForgetTransaction:
-		s.w.Delete(txnSpace.key(c.ForgetTransaction))
+		s.forgetTransaction(c.ForgetTransaction)
 	case *Command_Unbind:
 		s.unbind(c.Unbind.Name, c.Unbind.Generation)
 	case *Command_Swap:

@@ -96,7 +96,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	case t.KeepsSource && len(e.Links) >= entry.MaxLinks:
 		return ended(Outcome_OUTCOME_TOO_MANY_LINKS)
 	}
-	t.Committed, t.Replaced = true, c.Replaced
+	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
 	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id}
 	e.Links = append(e.Links, link)
 	e.Version++
@@ -152,7 +152,21 @@ func (s *Shard) unlock(c *Unlock) {
 	}
 	binding.LockedBy = 0
 	s.saveBinding(c.Name, binding)
-	if c.File != 0 {
+	// The lock may be a late copy of one that is long over, and the name another file's by now.
+	if c.File != 0 && (binding.Pointer == nil || binding.Pointer.Generation == c.Displaced) {
 		s.bind(c.Name, &Pointer{File: c.File, Generation: c.Transaction})
+	}
+}
+
+// forgetTransaction also unbinds a link that ended before its name was bound, as
+// the notice of that end came too early.
+func (s *Shard) forgetTransaction(id uint64) {
+	t := load[Transaction](s.r, txnSpace.key(id))
+	s.w.Delete(txnSpace.key(id))
+	if !t.GetCommitted() {
+		return
+	}
+	if e := s.entries.get(s.r, t.Source.File); e == nil || e.Link(id) == nil {
+		s.notify(entry.ShardOfName(t.Destination, s.Shards), &Command{Kind: &Command_Unbind{&Unbind{Name: t.Destination, Generation: id}}})
 	}
 }

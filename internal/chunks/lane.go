@@ -23,6 +23,9 @@ const (
 	// fullSlabChunks bounds the work of closing or releasing a slab whose chunks are indexed.
 	fullSlabChunks = 4096
 	maxFlights     = 3
+	// After this many stores have had no room for a batch, none will. A store does
+	// not call itself full while smaller batches still fit.
+	mostFullRefusals = 16
 )
 
 // Lane writes one slab after another, one batch of chunks at a time. So the
@@ -143,6 +146,7 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte) (landed *flight, err
 		flights = append(flights, c.launch(ctx, l.current, payloads, changed))
 	}
 	backoff := task.Backoff{First: time.Millisecond, Longest: 250 * time.Millisecond}
+	fullRefusals := 0
 	for slow := slowAfter(int(storedLength(payloads))); ctx.Err() == nil; {
 		if len(flights) > 0 && !c.rt.Wait(ctx, changed, slow) {
 			l.blame(flights[len(flights)-1])
@@ -154,9 +158,15 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte) (landed *flight, err
 				discard(flights[i])
 				flights, err = slices.Delete(flights, i, i+1), failure
 				i--
+				if errors.Is(failure, store.ErrFull) {
+					fullRefusals++
+				}
 			case len(waiting) == 0:
 				return flights[i], nil
 			}
+		}
+		if fullRefusals >= mostFullRefusals && len(flights) == 0 {
+			return nil, ErrNoSpace
 		}
 		stores := c.picker.Pick(placement.Copies)
 		if stores == nil && len(flights) == 0 {

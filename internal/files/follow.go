@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/task"
 )
+
+const followerPatience = 10 * time.Minute
 
 // FollowEnd is why following a file ended.
 type FollowEnd string
@@ -39,7 +43,7 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 		if err != nil {
 			return "", err
 		}
-		r, err = s.open(ctx, target, Range{r.Range.To, entry.MaxSize}, watch)
+		r, err = s.openPatiently(ctx, target, Range{r.Range.To, entry.MaxSize}, watch)
 		switch {
 		case errors.Is(err, ErrNotFound):
 			return s.whyGone(ctx, last), nil
@@ -50,6 +54,18 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 			return Changed, nil
 		}
 		last = r.Info
+	}
+}
+
+// openPatiently outwaits an overload. One large append makes all of a file's
+// followers want memory at once, and it is too late to tell them to come back.
+func (s *Service) openPatiently(ctx context.Context, target *catalog.Target, part Range, ask asker) (*Reader, error) {
+	backoff := task.Backoff{First: 10 * time.Millisecond, Longest: time.Second}
+	for deadline := s.rt.Elapsed() + followerPatience; ; {
+		r, err := s.open(ctx, target, part, ask)
+		if !errors.Is(err, ErrOverloaded) || s.rt.Elapsed() > deadline || !backoff.Sleep(ctx, s.rt) {
+			return r, err
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 	if err != nil || locked.Outcome != catalog.Outcome_OUTCOME_DONE {
 		return locked, err
 	}
-	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource && !w.request.KeepDestination}
+	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource && !w.request.KeepDestination, Displaced: locked.Pointer.GetGeneration()}
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer}
 		frozen, err := s.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})

@@ -30,7 +30,7 @@ func (c *Client) finish(ctx context.Context, held *catalog.Blocker, resolve *cat
 	committed := result.Transaction
 	if committed != nil {
 		thaw.Pointer, thaw.Committed = committed.Replaced, true
-		unlock.Name, unlock.File = committed.Destination, committed.Source.File
+		unlock.Name, unlock.File, unlock.Displaced = committed.Destination, committed.Source.File, committed.Displaced
 	}
 	// The replaced link is retired before its name is bound again.
 	if thaw.Pointer != nil {

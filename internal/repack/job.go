@@ -15,6 +15,8 @@ type job struct {
 	entry *entry.Entry
 	plan  Plan
 	swaps []*swap
+	// extents is how many the window had.
+	extents int
 	// postponed is set for a file that is about to expire.
 	postponed bool
 }
@@ -65,11 +67,11 @@ func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, lo
 
 func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 	e := answer.Entry
-	j, remaining := &job{entry: e}, e.ExpiresAt()-answer.Now
+	j, remaining := &job{entry: e, extents: len(answer.Extents)}, e.ExpiresAt()-answer.Now
 	if j.postponed = effort == Tiered && !e.Expiry.Slides() && remaining < int64(aboutToExpire); j.postponed {
 		return j
 	}
-	window := Window{Entry: e, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}}
+	window := Window{Entry: e, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}, Now: answer.Now}
 	for _, hold := range answer.Holds {
 		window.Sparse[hold.Slab] = hold.Sparse
 	}
@@ -87,7 +89,7 @@ func (j *job) review() *catalog.Review {
 	e := j.entry
 	review := &catalog.Review{
 		File: e.Id, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion,
-		Cursor: j.plan.Cursor, Tail: j.plan.Tail,
+		Cursor: j.plan.Cursor, Tail: j.plan.Tail, Incomplete: j.plan.Incomplete,
 	}
 	if j.postponed {
 		review.PostponeUntil = e.ExpiresAt()

@@ -1,6 +1,9 @@
 package repack
 
 import (
+	"slices"
+	"time"
+
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
 )
@@ -16,6 +19,9 @@ const (
 	largeHole = 1 << 20
 	// tailPieces is how many small pieces may gather at a file's end.
 	tailPieces = 20
+
+	hotSpotAge   = time.Second
+	mostHotSpots = 8
 )
 
 // Window is a bounded run of a file's extents, at one moment.
@@ -27,6 +33,8 @@ type Window struct {
 	More bool
 	// Sparse holds the slabs that are being emptied.
 	Sparse map[uint64]bool
+	// Now is the shard's time.
+	Now int64
 }
 
 // Range is consecutive extents, to be rewritten by one swap.
@@ -48,6 +56,8 @@ type Plan struct {
 	Cursor int64
 	// Tail is where the small pieces at the file's end will begin.
 	Tail int64
+	// Incomplete is set if a hot spot was left for another pass.
+	Incomplete bool
 }
 
 // Effort says how far a plan goes with the small pieces at a file's end.
@@ -64,14 +74,22 @@ const (
 // piece is staged or in a sparse slab, no two small pieces are neighbours except
 // at the end, and there are at most tailPieces of those.
 func NewPlan(w Window, effort Effort) Plan {
-	refusals := w.Entry.GetProgress().GetRefusals()
+	var refusals uint32
+	if effort == Tiered {
+		refusals = w.Entry.GetProgress().GetRefusals()
+	}
 	budget := max(int64(planBytes)>>refusals, leastPlanBytes)
 	if most := max(catalog.MaxPage>>(2*refusals), leastExtents); len(w.Extents) > most {
 		w.Extents, w.More = w.Extents[:most], true
 	}
 	plan, planned := Plan{Tail: w.From}, int64(0)
+	hot := w.hotSpots(effort)
 	for rest := w.Extents; len(rest) > 0; {
-		run := nextRun(rest, budget)
+		if slices.Contains(hot, rest[0]) {
+			rest, plan.Incomplete = rest[1:], true
+			continue
+		}
+		run := nextRun(rest, budget, hot)
 		rest = rest[len(run):]
 		last, grows := len(rest) == 0, run.Length() < catalog.LargePiece
 		plan.Tail = run.To()
@@ -94,16 +112,31 @@ func NewPlan(w Window, effort Effort) Plan {
 	return plan
 }
 
+// hotSpots returns the extents that were overwritten a moment ago, such as a log's
+// header. They would refuse every swap of the pieces beside them. Where there are
+// many, no place is safer than another, and narrowing has to do.
+func (w Window) hotSpots(effort Effort) (hot []*entry.Extent) {
+	for i := 1; i < len(w.Extents); i++ {
+		if x := w.Extents[i-1]; x.Chunk.Staged && x.WrittenAt > w.Extents[i].WrittenAt && w.Now-x.WrittenAt < int64(hotSpotAge) {
+			hot = append(hot, x)
+		}
+	}
+	if effort == Thorough || len(hot) > mostHotSpots {
+		return nil
+	}
+	return hot
+}
+
 func large(x *entry.Extent) bool { return x.Length >= catalog.LargePiece }
 
 func (w Window) mustMove(x *entry.Extent) bool { return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] }
 
 // nextRun returns one large extent, or small ones up to the next large extent, the
-// next large hole, or the limit.
-func nextRun(extents []*entry.Extent, limit int64) Range {
+// next large hole, the next hot spot, or the limit.
+func nextRun(extents []*entry.Extent, limit int64, hot []*entry.Extent) Range {
 	run := Range(extents[:1])
 	for !large(run[0]) && len(run) < len(extents) && run.Length() < limit {
-		if next := extents[len(run)]; large(next) || next.Offset-run.To() >= largeHole {
+		if next := extents[len(run)]; large(next) || next.Offset-run.To() >= largeHole || slices.Contains(hot, next) {
 			break
 		}
 		run = extents[:len(run)+1]

@@ -33,7 +33,7 @@ func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, er
 		// An open slab has no length yet. What the shards have committed stands in for it.
 		holdings, err := r.Holdings(ctx, slices.DeleteFunc(slices.Clone(slabs), (*catalog.Slab).Final))
 		if err != nil {
-			return err
+			found.Endangered++ // Nobody can vouch for them, but the others need not wait for a shard that is down.
 		}
 		for i, infos := range r.Copies(ctx, slabs) {
 			length := max(slabs[i].Length, holdings[slabs[i].Id].End)

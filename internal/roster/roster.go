@@ -108,7 +108,8 @@ func (r *Roster) Shards() int { return len(r.Groups) - 1 }
 func (n *Node) Serving() bool { return n != nil && !n.Down && n.Disk != Disk_DISK_FAILED }
 
 // AlternateRacks reorders nodes so that neighbours are in different racks as far
-// as possible: the first of each rack, then the second of each, and so on.
+// as possible. It spreads each rack evenly over the whole order, so that a large
+// rack leaves no long run at the end.
 func AlternateRacks(nodes []*Node) []*Node {
 	inRack, rackOrder, round := map[string]int{}, map[string]int{}, map[*Node]int{}
 	for _, n := range nodes {
@@ -118,9 +119,12 @@ func AlternateRacks(nodes []*Node) []*Node {
 		round[n] = inRack[n.Rack]
 		inRack[n.Rack]++
 	}
-	return slices.SortedFunc(slices.Values(nodes), func(a, b *Node) int {
-		return cmp.Or(cmp.Compare(round[a], round[b]), cmp.Compare(rackOrder[a.Rack], rackOrder[b.Rack]))
-	})
+	// Each rack begins at a phase of its own, from 0 to 1 of its step.
+	place := func(n *Node) float64 {
+		phase := float64(rackOrder[n.Rack]) / float64(len(rackOrder))
+		return (float64(round[n]) + phase) / float64(inRack[n.Rack])
+	}
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b *Node) int { return cmp.Compare(place(a), place(b)) })
 }
 
 // StoresEpoch changes whenever a store starts, stops or loses its disk: whenever

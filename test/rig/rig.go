@@ -1,0 +1,114 @@
+// Package rig is a small simulated cluster of real nodes, for a test that plays
+// one scripted story. Random faults are the business of test/simulation.
+package rig
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/task"
+)
+
+// Shape says how many there are of each. A shard has one replica, so that the
+// loss of a meta node stops some shards and leaves the others.
+type Shape struct{ Metas, Shards, Stores int }
+
+// Cluster has one gateway, in which the test's script runs, and one repacker.
+type Cluster struct {
+	*node.Gateway
+	// Processes and Disks are by node name, such as "store-1".
+	Processes map[string]*sim.Process
+	Disks     map[string]*sim.Disk
+	// Overhear, if set, sees each call that got an answer.
+	Overhear func(from string, request, response rpc.Message)
+
+	world   *sim.World
+	network *sim.Network
+}
+
+// Play starts a cluster, and runs a script once it is healthy.
+func Play(t *testing.T, shape Shape, script func(*Cluster)) {
+	t.Helper()
+	world := sim.NewWorld(1)
+	if err := world.Run(func(director *sim.Process) {
+		c := &Cluster{world: world, network: world.NewNetwork(), Processes: map[string]*sim.Process{}, Disks: map[string]*sim.Disk{}}
+		cluster := shape.found()
+		for _, f := range cluster.Founders {
+			c.start(config.Node{ID: f.ID, Name: f.Name, Role: f.Role, Rack: f.Rack, Address: f.Address, Cluster: cluster})
+		}
+		task.Sleep(context.Background(), director, time.Second)
+		done := make(chan struct{})
+		c.Runtime.Go(func() {
+			c.Until("health", time.Minute, func() bool { return c.Inspector.Status(context.Background()).Healthy })
+			script(c)
+			close(done)
+		})
+		c.Check(director.Wait(context.Background(), done, time.Hour), "the script did not end")
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (s Shape) found() config.Cluster {
+	cluster := config.Cluster{ID: "rig", Shards: max(s.Shards, 1), Replicas: 1, ExpiryGranularity: time.Minute}
+	add := func(role config.Role, count int) {
+		for i := range count {
+			name := fmt.Sprintf("%s-%d", role, i+1)
+			id := uint64(len(cluster.Founders) + 1)
+			cluster.Founders = append(cluster.Founders, config.Founder{ID: id, Name: name, Role: role, Rack: name, Address: name})
+		}
+	}
+	add(config.Meta, max(s.Metas, 1))
+	add(config.Store, max(s.Stores, 3))
+	add(config.Gateway, 1)
+	add(config.Repacker, 1)
+	return cluster
+}
+
+func (c *Cluster) start(identity config.Node) {
+	name := identity.Name
+	process, disk := c.world.NewProcess(name), c.world.NewDisk()
+	c.Processes[name], c.Disks[name] = process, disk
+	process.Go(func() {
+		network := overheard{c.network.From(process, name), c, name}
+		w, dir := node.World{Config: identity, Runtime: process, Network: network, Logger: slog.New(slog.DiscardHandler)}, disk.Mount(process)
+		var n *node.Node
+		var err error
+		switch identity.Role {
+		case config.Meta:
+			n, err = node.NewMeta(w, node.MetaDisk{Log: dir, Store: kv.NewMemory(), Founding: true})
+		case config.Store:
+			n, err = node.NewStore(w, dir)
+		case config.Gateway:
+			c.Gateway, err = node.NewGateway(w, dir)
+			n = c.Node
+		default:
+			n = node.NewRepacker(w)
+		}
+		c.Must(err)
+		c.network.Serve(process, name, n.Mux)
+		c.Must(n.Run(context.Background()))
+	})
+}
+
+type overheard struct {
+	rpc.Network
+	cluster *Cluster
+	from    string
+}
+
+func (o overheard) Call(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
+	err := o.Network.Call(ctx, address, route, request, response)
+	if err == nil && o.cluster.Overhear != nil {
+		o.cluster.Overhear(o.from, request, response)
+	}
+	return err
+}
