@@ -18,7 +18,7 @@ import (
 // gateway must answer, a refusal must leave the file as it was, and the file
 // must stay readable. Each fuzzing worker runs a cluster, so use few:
 //
-//	go test ./test/api -run '^$' -fuzz FuzzFileRequest -parallel 2
+//	go test ./test/api -run '^$' -fuzz FuzzFileRequest -parallel 2 -fuzzminimizetime 0
 func FuzzFileRequest(f *testing.F) {
 	methods := []string{"GET", "HEAD", "PUT", "POST", "PATCH", "DELETE", "OPTIONS"}
 	headers := []string{
