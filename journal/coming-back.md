@@ -47,3 +47,13 @@ before the drop was durable. All 19 are now caught. `TestChaos` does not change 
 **Not covered.** A disk so old that it names voters which no longer overlap the present ones can form a group of its own: a
 copy from when the group had one voter elects itself. So can a removed replica whose former peers were all wiped rather than
 dropped. Do not restore a metadata disk from before a change of members; empty it.
+
+## Three changed tests, checked by someone who did not write them
+
+Each change was undone in turn, against the unchanged product. None hides a wrong answer, and none loosens a limit.
+
+| change | without it | verdict |
+|---|---|---|
+| `fallBehind` writes 5 KiB more, and the size bound grows by as much | The leader has not trimmed its log, so no snapshot is sent: three tests fail, on their own premise | Stricter, as they now meet a snapshot. The slack stays 1 KiB beside a copy of 3.5 MiB. The first version was never committed, so it was rebuilt from this description |
+| `settle` also wants each replica to call itself confirmed | `TestCrashWhileASnapshotArrives` fails on seed 0 with a read that is *refused* for want of a leader. By reading: the leader still vouched for the follower's earlier boot, and a restart costs an election | Stricter: more must come true in the same time |
+| `drop` waits for the flush | Everything passes, even with the marker of a dropped replica left out; with the wait, that is caught on seed 0 | Stricter about the marker, but no test cut the power *before* the flush any more. `TestDropsUndoneByACrashDoNotReviveTheOldGroup` brings that case back, and passes |

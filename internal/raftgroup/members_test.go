@@ -82,7 +82,16 @@ func TestDroppedReplicaCanBeAddedAgain(t *testing.T) {
 
 // A replica that never heard of its removal still knows the first three voters.
 // The other two have been dropped, and would otherwise vote as blank ones.
-func TestDroppedReplicasDoNotReviveTheOldGroup(t *testing.T) {
+func TestDroppedReplicasDoNotReviveTheOldGroup(t *testing.T) { playOldGroup(t, (*cluster).drop) }
+
+func TestDropsUndoneByACrashDoNotReviveTheOldGroup(t *testing.T) {
+	playOldGroup(t, func(c *cluster, n *node) {
+		c.on(n, func(context.Context) { n.host.Drop(theGroup) })
+		c.until("the deletion of the replica", func() bool { return storedBytes(n.store) < 100 })
+	})
+}
+
+func playOldGroup(t *testing.T, drop func(*cluster, *node)) {
 	play(t, 3, func(c *cluster) {
 		founders := slices.Clone(c.nodes)
 		forgotten := c.without(c.settle(founders...))[0]
@@ -93,7 +102,7 @@ func TestDroppedReplicasDoNotReviveTheOldGroup(t *testing.T) {
 		members = c.join(members, heir)
 		for _, n := range c.without(forgotten, heir) {
 			members = c.leave(members, n)
-			c.drop(n)
+			drop(c, n)
 			c.crash(n)
 			c.start(n)
 		}

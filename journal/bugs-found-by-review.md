@@ -1,0 +1,31 @@
+# Bugs found by review
+
+Someone who had written none of it read everything from `entry` to `httpapi` against the rules. The tests on real
+clusters had shown none of these. Unless a row says otherwise, its test was seen to fail before the fix. Most run on
+`test/rig`, a simulated cluster that plays one scripted story.
+
+| what went wrong | fix | test |
+|---|---|---|
+| **A file could be lost.** Late copies of a rename's lock and unlock bound the destination to the renamed file again, though the name had been deleted and written anew meanwhile. The new file lost its only name, and kept its space | An unlock replaces only the generation that the first lock saw | `TestLateCopiesOfARenamesCommandsChangeNothing` |
+| A log whose header is rewritten all the time kept 4,098 of its 6,000 pieces, and their staging slabs, for as long as that went on. Each pass was refused on the first window and stepped over it; the next window's success undid the narrowing | A plan goes around up to eight extents that were overwritten in the last second, and asks for another pass | `TestAHeaderThatNeverRestsStarvesNoOtherPiece` |
+| While one shard was down, a shard with an open staging slab repaired nothing: its survey asks every shard about such slabs, and gave up | The survey counts them as endangered, and goes on | `TestAShardThatIsDownHoldsUpNoOtherShardsRepairs` |
+| A follower that found no memory for two seconds was cut off. One large append makes all followers ask at once, and there is room for 204 | It waits, up to ten minutes | `TestAFollowerOutwaitsAShortageOfMemory` |
+| With racks of 200, 100 and 100 stores the busiest got ten times its share. The large rack's surplus stood at the end of each ring, and all of it took the ring's first stores as partners | Each rack is spread evenly over the ring | `TestFourHundredStoresShareTheLoadInFewCopySets` |
+| A write too large for stores that were nearly full opened slab after slab for 20 s, and ended as 503, not 507. Found by the test, not by reading | Sixteen refusals for lack of room end it | `TestDeletesMakeRoomInAFullCluster` |
+| A repacker asked for 128 layouts of up to 4,096 extents in one answer: by estimate 26 MB, with 1.5 s to arrive, for each shard at once | Sixteen at a time, and it repacks before it holds much more than 32,768 extents | `TestABacklogOfLongLayoutsIsReadInBoundedAnswers` |
+| A file that expired in the middle of its rename left its new name's record for ever | Forgetting the transaction unbinds it | `TestAFileThatExpiresDuringItsRenameLeavesNoName`, written after the fix |
+| Truncating to zero walked all extents in one commit | It leaves them to sweeps, as a delete does | `TestEmptyingALongFileLeavesItsExtentsToSweeps`, written after the fix |
+| A renewal took time quadratic in the holder's open slabs, of which a long upload has thousands | Binary search | none |
+| `?repack` inherited the background's narrowing, down to four extents a swap, and could not undo it | It ignores earlier refusals | none |
+
+## Seen, and left
+
+All by reading; none was measured.
+
+- A truncation to more than zero, an overwrite and a move of the horizon walk every extent that they touch in one
+  commit. A million extents, which takes a paused repacker or terabytes, stall the shard meanwhile.
+- A gateway's memory is reserved for as long as the client takes. 204 stalled readers of large files, 256 stalled
+  bodies of unknown length, or 16 long uploads make further requests of that kind get 429.
+- A file whose fixed expiry is always less than 30 s away, because its owner keeps moving it, is never repacked.
+- A staging or upload slab cannot close while any shard is down, and so cannot be repaired until that is back.
+- A full cluster cannot repack, so a slab's space returns only once all its files are gone.
