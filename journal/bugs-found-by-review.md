@@ -1,7 +1,7 @@
 # Bugs found by review
 
 Someone who had written none of it read everything from `entry` to `httpapi` against the rules. The tests on real
-clusters had shown none of these. Unless a row says otherwise, its test was seen to fail before the fix. Most run on
+clusters had shown none of these. Unless a row says otherwise, its test was seen to fail without the fix. Most run on
 `test/rig`, a simulated cluster that plays one scripted story.
 
 | what went wrong | fix | test |
@@ -13,8 +13,8 @@ clusters had shown none of these. Unless a row says otherwise, its test was seen
 | With racks of 200, 100 and 100 stores the busiest got ten times its share. The large rack's surplus stood at the end of each ring, and all of it took the ring's first stores as partners | Each rack is spread evenly over the ring | `TestFourHundredStoresShareTheLoadInFewCopySets` |
 | A write too large for stores that were nearly full opened slab after slab for 20 s, and ended as 503, not 507. Found by the test, not by reading | Sixteen refusals for lack of room end it | `TestDeletesMakeRoomInAFullCluster` |
 | A repacker asked for 128 layouts of up to 4,096 extents in one answer: by estimate 26 MB, with 1.5 s to arrive, for each shard at once | Sixteen at a time, and it repacks before it holds much more than 32,768 extents | `TestABacklogOfLongLayoutsIsReadInBoundedAnswers` |
-| A file that expired in the middle of its rename left its new name's record for ever | Forgetting the transaction unbinds it | `TestAFileThatExpiresDuringItsRenameLeavesNoName`, written after the fix |
-| Truncating to zero walked all extents in one commit | It leaves them to sweeps, as a delete does | `TestEmptyingALongFileLeavesItsExtentsToSweeps`, written after the fix |
+| A file that expired in the middle of its rename left its new name's record for ever | Forgetting the transaction unbinds it | `TestAFileThatExpiresDuringItsRenameLeavesNoName` |
+| Truncating to zero walked all extents in one commit | It leaves them to sweeps, as a delete does | `TestEmptyingALongFileLeavesItsExtentsToSweeps` |
 | A renewal took time quadratic in the holder's open slabs, of which a long upload has thousands | Binary search | none |
 | `?repack` inherited the background's narrowing, down to four extents a swap, and could not undo it | It ignores earlier refusals | none |
 
