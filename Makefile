@@ -23,7 +23,7 @@ lint:
 	$(TOOLS)/golangci-lint run
 
 models:
-	sh model/check.sh
+	model/check.sh
 
 generate:
 	GOBIN=$(TOOLS) go install $(BUF)

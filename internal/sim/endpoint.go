@@ -60,6 +60,9 @@ func (e *endpoint) Call(ctx context.Context, address string, route rpc.Route, re
 	if err != nil {
 		return err
 	}
+	if n.Called != nil {
+		n.Called(e.host.address, address, route)
+	}
 	c := &call{network: n, caller: n.world.current, client: n.world.current.process, server: peer.process, back: peer.linkTo(e.host)}
 	handler := peer.handler(route)
 	if !n.carry(e.host.linkTo(peer), func() { c.serve(handler, buffer) }) {

@@ -35,6 +35,8 @@ func Calm() Conditions {
 type Network struct {
 	// Conditions may be changed at any time.
 	Conditions Conditions
+	// Called, if set, hears of each call as it leaves. It must not wait.
+	Called func(from, to string, route rpc.Route)
 
 	world *World
 	hosts map[string]*host
@@ -42,6 +44,7 @@ type Network struct {
 
 // host is an address, which outlives the processes that serve it.
 type host struct {
+	address string
 	process *Process
 	mux     rpc.Mux
 	links   map[*host]*link
@@ -87,7 +90,7 @@ func (n *Network) Heal() {
 func (n *Network) host(address string) *host {
 	h := n.hosts[address]
 	if h == nil {
-		h = &host{links: map[*host]*link{}}
+		h = &host{address: address, links: map[*host]*link{}}
 		n.hosts[address] = h
 	}
 	return h

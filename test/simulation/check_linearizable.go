@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -22,54 +24,81 @@ const (
 // request takes effect once, at one instant, and each read gets the bytes of
 // one version. No file goes before its expiry, and none comes back.
 func (r *record) checkLinearizable() error {
-	var histories [][]porcupine.Operation
-	for _, o := range r.operations {
-		if o.kind != kindChange && o.info == nil && !o.refused() {
-			continue
-		}
-		s, answered := step{o, interval{o.during.from - clockError, o.during.to + clockError}}, o.answered
-		if o.info == nil && !o.refused() {
-			s.clock.to, answered = never, math.MaxInt64
-		}
-		if r.disturbed(o.during) {
-			s.clock.from -= clockLag
-		}
-		for len(histories) <= o.family {
-			histories = append(histories, nil)
-		}
-		histories[o.family] = append(histories[o.family], porcupine.Operation{Input: s, Call: o.sent, Return: answered})
-	}
-	model := (&porcupine.NondeterministicModel{
-		Init: func() []any { return []any{family{}} },
-		Step: func(state, input, _ any) (states []any) {
-			for _, f := range input.(step).outcomes(state.(family)) {
-				states = append(states, f)
-			}
-			return states
-		},
-		Equal: func(a, b any) bool { return a.(family).equal(b.(family)) },
-	}).ToModel()
-	for _, history := range histories {
-		if verdict, found := porcupine.CheckOperationsVerbose(model, history, 2*time.Minute); verdict != porcupine.Ok {
-			return fmt.Errorf("not linearizable (%s): nothing explains %v", verdict, firstUnexplained(history, found))
+	for _, history := range r.histories() {
+		verdict, found := porcupine.CheckOperationsVerbose(familyModel(), history, 5*time.Minute)
+		switch verdict {
+		case porcupine.Ok:
+		case porcupine.Illegal:
+			return fmt.Errorf("not linearizable: nothing explains %v", firstUnexplained(history, found))
+		case porcupine.Unknown:
+			return errors.New("the history is too tangled to check")
 		}
 	}
 	return nil
 }
 
+// theEnd is the last operation of each history, and the state after it. A
+// change that never took effect is ordered behind it, and nowhere else, which
+// spares the search from trying each such change at every place.
+type theEnd struct{}
+
+func familyModel() porcupine.Model {
+	return (&porcupine.NondeterministicModel{
+		Init: func() []any { return []any{family{}} },
+		Step: func(state, input, _ any) (states []any) {
+			before, ongoing := state.(family)
+			s, isStep := input.(step)
+			if !ongoing || !isStep {
+				return []any{theEnd{}}
+			}
+			for _, after := range s.outcomes(before) {
+				states = append(states, after)
+			}
+			return states
+		},
+		Equal: func(a, b any) bool {
+			first, firstOngoing := a.(family)
+			second, secondOngoing := b.(family)
+			return firstOngoing == secondOngoing && first.equal(second)
+		},
+	}).ToModel()
+}
+
+// histories returns one for each family.
+func (r *record) histories() (histories [][]porcupine.Operation) {
+	for _, o := range r.operations {
+		s := step{o, interval{o.during.from - clockError, o.during.to + clockError}}
+		answered := cmp.Or(o.opened, o.answered)
+		switch {
+		case o.kind == kindChange && o.unsure():
+			s.clock.to, answered = never, math.MaxInt64
+		case o.info == nil && !o.refused():
+			continue
+		}
+		if r.disturbed(o.during) {
+			s.clock.from -= clockLag
+		}
+		for len(histories) <= o.family {
+			histories = append(histories, []porcupine.Operation{{Input: theEnd{}, Call: r.events + 1, Return: r.events + 2}})
+		}
+		histories[o.family] = append(histories[o.family], porcupine.Operation{Input: s, Call: o.sent, Return: answered})
+	}
+	return histories
+}
+
 // firstUnexplained returns the earliest answer that the longest order lacks.
-func firstUnexplained(history []porcupine.Operation, found porcupine.LinearizationInfo) *operation {
+func firstUnexplained(history []porcupine.Operation, found porcupine.LinearizationInfo) any {
 	var longest []int
 	for _, order := range slices.Concat(found.PartialLinearizations()...) {
 		if len(order) > len(longest) {
 			longest = order
 		}
 	}
-	first := porcupine.Operation{Input: history[0].Input, Return: math.MaxInt64}
+	first := history[0]
 	for i, o := range history {
 		if o.Return < first.Return && !slices.Contains(longest, i) {
 			first = o
 		}
 	}
-	return first.Input.(step).operation
+	return first.Input
 }

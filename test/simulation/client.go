@@ -20,10 +20,10 @@ func (c *cluster) perform(o *operation) {
 	// Until it is answered, it stands in the record as one that never was.
 	o.during, o.sent, o.err = interval{c.world.Elapsed(), never}, c.record.nextEvent(), errNoAnswer
 	c.record.operations = append(c.record.operations, o)
-	for {
+	for unsure := false; ; unsure = unsure || o.unsure() {
 		sent := c.record.nextEvent()
 		o.attempts++
-		if o.answer = c.attempt(o); o.refused() && o.attempts > 1 {
+		if o.answer = c.attempt(o); o.refused() && unsure {
 			// No earlier attempt had taken effect, or this one would have got its
 			// answer. But one of them still may.
 			late := *o
@@ -54,13 +54,13 @@ func (c *cluster) attempt(o *operation) answer {
 	if o.gateway = gateway.Name; o.dawdled > 0 {
 		patience += 2 * o.dawdled
 	}
-	a, err := ask(gateway, patience, o.serve)
+	a, err := ask(gateway, patience, func(ctx context.Context, g *node.Gateway) (answer, error) { return c.serve(ctx, g, o) })
 	a.err = err
 	return a
 }
 
 // serve does in a gateway what its door would.
-func (o *operation) serve(ctx context.Context, g *node.Gateway) (a answer, err error) {
+func (c *cluster) serve(ctx context.Context, g *node.Gateway, o *operation) (a answer, err error) {
 	switch o.kind {
 	case kindChange:
 		request := o.request
@@ -69,7 +69,7 @@ func (o *operation) serve(ctx context.Context, g *node.Gateway) (a answer, err e
 		}
 		a.info, err = g.Files.Change(ctx, &request)
 	case kindRead:
-		return read(ctx, g, o.request.Name, o.dawdled)
+		return c.read(ctx, g, o.request.Name, o.dawdled)
 	case kindLayout:
 		_, err = g.Files.Layout(ctx, o.request.Name, func(info *catalog.Info, _ *entry.Entry) { a.info = info },
 			func(piece files.Piece) error {
@@ -84,13 +84,13 @@ func (o *operation) serve(ctx context.Context, g *node.Gateway) (a answer, err e
 	return a, err
 }
 
-func read(ctx context.Context, g *node.Gateway, name string, dawdle time.Duration) (a answer, err error) {
+func (c *cluster) read(ctx context.Context, g *node.Gateway, name string, dawdle time.Duration) (a answer, err error) {
 	reader, err := g.Files.Open(ctx, name, files.Whole)
 	if err != nil {
 		return a, err
 	}
 	defer reader.Close()
-	a.info = reader.Info
+	a.info, a.opened = reader.Info, c.record.nextEvent()
 	task.Sleep(ctx, g.Runtime, dawdle)
 	_, err = reader.WriteTo(writerFunc(func(data []byte) {
 		a.read.add(a.read.size, data)

@@ -83,7 +83,10 @@ func (c *cluster) await(deadline time.Duration, amiss func() error) error {
 	}
 }
 
-var errNoAnswer = errors.New("the gateway did not answer")
+var (
+	errGatewayDown = errors.New("the gateway is down, and got nothing")
+	errNoAnswer    = errors.New("the gateway did not answer")
+)
 
 // ask runs work in a gateway, as its door would. The work may go on after the
 // client has lost patience, and so must return its findings, not store them.
@@ -91,7 +94,7 @@ func ask[T any](m *machine, patience time.Duration, work func(context.Context, *
 	var value T
 	process, gateway, err, done := m.process, m.gateway, errNoAnswer, make(chan struct{})
 	if gateway == nil {
-		return value, err
+		return value, errGatewayDown
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	process.Go(func() {
@@ -99,8 +102,8 @@ func ask[T any](m *machine, patience time.Duration, work func(context.Context, *
 		defer cancel()
 		value, err = work(ctx, gateway)
 	})
-	if !m.cluster.director.Wait(context.Background(), done, patience) {
-		process.Go(cancel)
+	if !m.cluster.director.Wait(context.Background(), done, patience) && m.cluster.world.Chance(0.5) {
+		process.Go(cancel) // The gateway notices that its client has gone.
 	}
 	return value, err
 }

@@ -47,8 +47,10 @@ func (n *nemesis) freeze(m *machine) (thaw func()) {
 
 // troubleRepacker is no disturbance: no user may notice it.
 func (n *nemesis) troubleRepacker() bool {
-	m := n.any(config.Repacker)
-	n.sleepUntilStoresGrow()
+	m, _ := n.lieInWait("store.Append", config.Repacker)
+	if m == nil {
+		return false
+	}
 	if n.world.Chance(0.5) {
 		defer n.freeze(m)()
 	} else {
@@ -57,24 +59,6 @@ func (n *nemesis) troubleRepacker() bool {
 	}
 	n.endure()
 	return true
-}
-
-// sleepUntilStoresGrow waits a little for a write outside the clients' bursts,
-// which is likely a repack that has not had its swap yet.
-func (n *nemesis) sleepUntilStoresGrow() {
-	stores := n.with(config.Store)
-	used := func() (bytes int64) {
-		for _, m := range stores {
-			bytes += m.disk.UsedBytes()
-		}
-		return bytes
-	}
-	for range 1000 {
-		before := used()
-		if n.sleep(3 * time.Millisecond); used() > before && n.world.Elapsed()%burstPause > 10*burstLength {
-			return
-		}
-	}
 }
 
 func (n *nemesis) jumpClock() bool {

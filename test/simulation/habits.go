@@ -3,6 +3,7 @@ package simulation
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -29,7 +30,7 @@ func drawHabits(world *sim.World) habits {
 	h := habits{
 		activity: oneOf(world, 0.15, 0.3, 0.5),
 		kinds:    []kind{kindChange, kindChange, kindChange, kindChange, kindChange, kindRead, kindRead, kindRead, kindLayout},
-		verbs:    []catalog.Verb{catalog.Verb_VERB_APPEND, catalog.Verb_VERB_APPEND},
+		verbs:    slices.Repeat([]catalog.Verb{catalog.Verb_VERB_APPEND}, 4),
 		far:      oneOf(world, 0, 0, 0.5), large: oneOf(world, 0, 0, 0, 0, 0.01), mortal: oneOf(world, 0, 0.3, 0.9),
 	}
 	for range oneOf(world, 0, 1, 3) {

@@ -64,7 +64,8 @@ type step struct {
 }
 
 // outcomes returns each state in which the operation can leave a family while
-// getting the answer that it got. Expiry is the only freedom.
+// getting the answer that it got, or for a change without one, while taking
+// effect. Expiry is the only freedom.
 func (s step) outcomes(before family) (after []family) {
 	for _, f := range s.expire(before, s.name) {
 		for _, f := range s.expire(f, s.destination) {
@@ -93,7 +94,7 @@ func (s step) outcomesWithoutExpiry(f family) []family {
 	case s.refused():
 		return onlyIf(slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(s.err, refusal) }), f)
 	case len(refusals) > 0:
-		return onlyIf(s.info == nil, f)
+		return nil
 	case s.kind != kindChange:
 		seen := *subject
 		complete := s.kind != kindRead || s.err != nil || s.read == seen.content.fingerprint
@@ -101,7 +102,7 @@ func (s step) outcomesWithoutExpiry(f family) []family {
 	}
 	changed := s.changed(subject)
 	if s.info == nil {
-		return []family{f, s.rebind(f, changed)}
+		return []family{s.rebind(f, changed)}
 	}
 	landed := s.request.Verb != catalog.Verb_VERB_APPEND || s.info.Offset+int64(len(s.data)) == changed.content.size
 	return onlyIf(landed && s.info.Version > changed.version && changed.shows(s.info), s.rebind(f, changed))

@@ -20,6 +20,7 @@ type nemesis struct {
 	staleMeta *machine
 	// storeLosses counts the times that a store has lost data.
 	storeLosses int
+	traps       []*trap
 }
 
 // fault inflicts something, and undoes it before it returns. It reports false
@@ -35,6 +36,8 @@ func faults() []fault {
 		{"power cut", (*nemesis).powerCut},
 		{"pause", (*nemesis).pause},
 		{"repacker in trouble", (*nemesis).troubleRepacker},
+		{"ambush", (*nemesis).ambush},
+		{"late writer", (*nemesis).delayWriter},
 		{"clock jump", (*nemesis).jumpClock},
 		{"isolation", (*nemesis).isolate},
 		{"one-way cuts", (*nemesis).cutAtRandom},
@@ -49,7 +52,9 @@ func faults() []fault {
 }
 
 func newNemesis(c *cluster, end time.Duration) *nemesis {
-	return &nemesis{cluster: c, end: end, wrongClock: c.any(config.Meta, oneOf(c.world, config.Meta, config.Store, config.Gateway))}
+	n := &nemesis{cluster: c, end: end, wrongClock: c.any(config.Meta, oneOf(c.world, config.Meta, config.Store, config.Gateway))}
+	c.network.Called = n.spring
+	return n
 }
 
 // run returns when all is healed. Each seed has only some kinds of fault, and

@@ -54,7 +54,9 @@ type operation struct {
 
 // answer is what came back. A read that broke has both an info and an error.
 type answer struct {
-	info   *catalog.Info
+	info *catalog.Info
+	// opened is the event at which a read had its version.
+	opened int64
 	read   fingerprint
 	pieces []files.Piece
 	err    error
@@ -68,6 +70,11 @@ func (a answer) refused() bool {
 }
 
 func (a answer) conclusive() bool { return a.err == nil || a.refused() }
+
+// unsure reports whether a change with this answer may take effect, now or later.
+func (a answer) unsure() bool {
+	return !a.conclusive() && !errors.Is(a.err, errGatewayDown) && !errors.Is(a.err, files.ErrOverloaded)
+}
 
 func (o *operation) String() string {
 	what := fmt.Sprintf("%s %s", o.kind, o.request.Name)

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/lease"
+	"fernhill.example/quarry/internal/rpc"
+)
+
+// trap waits for one call. A fault at a random time would hardly ever fall
+// between two steps of a repack, a repair or a deletion.
+type trap struct {
+	route    string
+	callers  []*machine
+	from, to *machine
+	sprung   chan struct{}
+}
+
+func (n *nemesis) spring(from, to string, route rpc.Route) {
+	for _, t := range n.traps {
+		caller := slices.IndexFunc(t.callers, func(m *machine) bool { return m.Address == from })
+		if t.from == nil && t.route == route.Name && caller >= 0 {
+			t.from = t.callers[caller]
+			t.to = n.machines[slices.IndexFunc(n.machines, func(m *machine) bool { return m.Address == to })]
+			close(t.sprung)
+		}
+	}
+}
+
+// lieInWait returns the two ends of the next such call, while it is under way
+// or just over; or nil if none is made soon.
+func (n *nemesis) lieInWait(route string, callers ...config.Role) (from, to *machine) {
+	t := &trap{route: route, callers: n.with(callers...), sprung: make(chan struct{})}
+	n.traps = append(n.traps, t)
+	n.director.Wait(context.Background(), t.sprung, 30*time.Second)
+	n.traps = slices.DeleteFunc(n.traps, func(other *trap) bool { return other == t })
+	n.sleepBetween(0, oneOf(n.world, 0, time.Millisecond, 8*time.Millisecond))
+	return t.from, t.to
+}
+
+func (n *nemesis) ambush() bool {
+	type target struct {
+		route  string
+		caller config.Role
+	}
+	aim := oneOf(n.world,
+		target{"store.Append", config.Gateway}, target{"store.Append", config.Repacker}, target{"store.Read", config.Repacker},
+		target{"meta.propose", config.Gateway}, target{"meta.propose", config.Meta}, target{"raft.page", config.Meta},
+		target{"store.Seal", config.Meta}, target{"store.Delete", config.Meta}, target{"store.Fetch", config.Meta})
+	from, to := n.lieInWait(aim.route, aim.caller)
+	if from == nil {
+		return false
+	}
+	n.note("ambush of %s from %s to %s", aim.route, from.Name, to.Name)
+	if n.world.Chance(0.15) {
+		return n.powerCut()
+	}
+	defer n.disturb(from, to)()
+	if n.world.Chance(0.25) {
+		_, answers := n.around(from)
+		defer n.cut(answers)()
+	} else {
+		defer n.takeAway([]*machine{oneOf(n.world, from, to)})()
+	}
+	n.endure()
+	return true
+}
+
+// delayWriter pauses a writer between its bytes and its commit, until its slab
+// has been fenced and perhaps deleted.
+func (n *nemesis) delayWriter() bool {
+	writer, _ := n.lieInWait("store.Append", oneOf(n.world, config.Gateway, config.Gateway, config.Repacker))
+	if writer == nil {
+		return false
+	}
+	defer n.disturb(writer)()
+	defer n.freeze(writer)()
+	n.sleepBetween(lease.Length, lease.Length+15*time.Second)
+	return true
+}

@@ -1,0 +1,141 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("planted", false, "build the product with each planted bug, and run seeds until one catches it")
+
+// plantedBug is a few edits to the product, which exist only in a build's overlay.
+type plantedBug struct {
+	name string
+	// caughtAs matches what the checker that ought to notice says.
+	caughtAs string
+	edits    []edit
+}
+
+// edit replaces text that stands exactly once in a file below internal.
+type edit struct{ file, old, replacement string }
+
+// The ways in which lost data shows.
+const (
+	wrongAnswer = `not linearizable|another answer|another's place|the follower got`
+	lostBytes   = `fsck still finds \{Files:\d+ MissingChunks:[1-9]|no copy within reach|no fault excuses|still not been answered|lost its data`
+)
+
+func plantedBugs() []plantedBug {
+	return []plantedBug{
+		{"lifetime rounded down", `does not cover its file`, []edit{
+			{"entry/lifetime.go", "later(padded, (unit-padded%unit)%unit)", "max(padded-padded%unit, expiry/Never*Never)"},
+		}},
+		{"holds not raised with the expiry", `does not cover its file`, []edit{
+			{"catalog/expiry.go", "s.extendHold(x.Chunk.Slab, e.Horizon)", ""},
+		}},
+		{"a digest input dropped", wrongAnswer, []edit{
+			{"entry/digest.go", "d.extents.Sum(nil)", "nil"},
+		}},
+		{"deletion without a fence", lostBytes, []edit{
+			{"catalog/lease.go", "return !s.isOpen(writer, c.Serial)", "return false"},
+		}},
+		{"cleanup after an unknown commit", lostBytes, []edit{
+			{"chunks/open.go", "// openSlab is", `func (c *Client) CleanUp(w Written) {
+				for _, held := range w.slab.record.Copies {
+					_ = c.stores.Delete(context.Background(), c.address(held.Store), []*store.CopyID{{Slab: w.Chunk.Slab, Copy: held.Id}})
+				}
+			}
+			// openSlab is`},
+			{"chunks/open.go", "import (", `import ("fernhill.example/quarry/internal/store"`},
+			{"files/change.go", "case err != nil && w.uncertain:", `case err != nil && w.uncertain:
+				for _, chunk := range w.body.written { s.chunks.CleanUp(chunk) }`},
+		}},
+		{"leases forgotten at failover", `lost its data`, []edit{
+			{"reclaim/timers.go", "if silent[key] >= lease.Length {", "if silent[key] >= lease.Length || term != t.term {"},
+		}},
+		{"pins ignored", `lost its data`, []edit{
+			{"catalog/hold.go", " || l.pinned(hold.Slab)", ""},
+		}},
+		{"a store answers before fsync", lostBytes, []edit{
+			{"slab/append.go", "if durability == Deferred {", "if true {"},
+		}},
+		{"the Raft log answers before fsync", wrongAnswer + `|log is damaged`, []edit{
+			{"raftgroup/segment.go", "return s.file.Sync()", "if s.frames > 1 { return nil }; return s.file.Sync()"},
+		}},
+		{"a vote from an old disk", wrongAnswer, []edit{
+			{"raftgroup/election.go", "grant{vote, standing}", "grant{vote, Confirmed}"},
+		}},
+		{"an old disk trusted", wrongAnswer, []edit{
+			{"raftgroup/group.go", "g.standing = Unconfirmed", "g.standing = Confirmed"},
+		}},
+		{"one clock trusted", wrongAnswer, []edit{
+			{"raftgroup/clocks.go", "time.Duration(own-reached).Abs() <= clockTolerance", "true"},
+		}},
+		{"a name forgets its former files", wrongAnswer, []edit{
+			{"catalog/change.go", "len(binding.GetFormers()) == 0 ||", "true ||"},
+		}},
+		{"strays never swept", `fsck still finds|no file is left`, []edit{
+			{"reclaim/strays.go", "if len(strays) == 0 {", "if true {"},
+		}},
+	}
+}
+
+// TestPlantedBugs proves that the simulation can fail. Without the flag it only
+// checks that each bug still fits the code, as building them all takes minutes.
+func TestPlantedBugs(t *testing.T) {
+	for _, bug := range plantedBugs() {
+		t.Run(bug.name, func(t *testing.T) {
+			overlay := bug.overlay(t)
+			if !*plant {
+				return
+			}
+			binary := filepath.Join(t.TempDir(), "planted.test")
+			if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
+				t.Fatalf("the bug does not build: %v\n%s", err, output)
+			}
+			// The exit code says no more than the output.
+			output, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$", "-seeds=3000", "-failures=3").CombinedOutput()
+			if !regexp.MustCompile(bug.caughtAs).Match(output) {
+				t.Fatalf("not caught as %q:\n%s", bug.caughtAs, output)
+			}
+			t.Logf("%s; first %.200s", regexp.MustCompile(`\d+ seeds, \d+ failed`).Find(output), regexp.MustCompile(`seed \d+: .*`).Find(output))
+		})
+	}
+}
+
+// overlay writes the edited files, and returns the path of what -overlay takes.
+func (bug plantedBug) overlay(t *testing.T) string {
+	dir, replaced := t.TempDir(), map[string]string{}
+	for _, e := range bug.edits {
+		original, err := filepath.Abs(filepath.Join("..", "..", "internal", e.file))
+		check(t, err)
+		from, edited := original, filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
+		if replaced[original] != "" {
+			from = edited
+		}
+		source, err := os.ReadFile(from)
+		check(t, err)
+		if count := strings.Count(string(source), e.old); count != 1 {
+			t.Fatalf("%q stands %d times in %s: plant the bug anew", e.old, count, e.file)
+		}
+		check(t, os.WriteFile(edited, []byte(strings.Replace(string(source), e.old, e.replacement, 1)), 0o600))
+		replaced[original] = edited
+	}
+	encoded, err := json.Marshal(map[string]any{"Replace": replaced})
+	check(t, err)
+	path := filepath.Join(dir, "overlay.json")
+	check(t, os.WriteFile(path, encoded, 0o600))
+	return path
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
