@@ -15,3 +15,17 @@ A paused gateway's connection ended without an answer, and its log said nothing.
 reports it to its error log, which stood at the debug level; it is now a warning, and the cluster tests fail on it. The
 guess of a panic was wrong, though: 57 more such pauses showed none. The tests had been left running by a shell that
 then exited, and a stopped process did not survive that; a stopped `sleep` went the same way.
+
+## A version told another story than the names
+
+The check from outside found one history in about 3,000 that was not linearizable, on 14 machines, with no fault
+active. Names `a` and `c` were file X. `rename b -> c` committed, which freed `b`; `link a -> b` then made X's version 9;
+and only after that did the rename's tidying take `c` from X, as version 10. By the names the rename came first, by the
+versions last. No byte was wrong. A rename froze only the link that it replaced, so X could still be seen and changed
+through its other names between the decision and the thaw. A frozen link now holds the whole file still.
+`TestAFileIsStillUnderAllItsNamesWhileOneIsReplaced` fails without the fix. The simulation had not found it.
+
+## Unhealthy for the sake of garbage
+
+After a store was emptied, `healthy` stayed false for up to a minute after `fsck` had found nothing lacking. One cause
+is that the survey counted open slabs whose bytes had all been repacked away; it no longer does.

@@ -45,14 +45,25 @@ func (s *state) follow(pointer *Pointer) (*entry.Entry, *entry.Link, *Result) {
 	if e == nil || pointer.Generation == 0 {
 		return e, nil, nil
 	}
-	switch link := e.Link(pointer.Generation); {
-	case link == nil:
+	link := e.Link(pointer.Generation)
+	if link == nil {
 		return nil, nil, nil
-	case link.FrozenBy != 0:
-		return nil, nil, blocked(&Blocker{Transaction: link.FrozenBy, Pointer: pointer})
-	default:
-		return e, link, nil
 	}
+	if detour := frozen(e, 0); detour != nil {
+		return nil, nil, detour
+	}
+	return e, link, nil
+}
+
+// frozen stops all but one transaction at a file that may have lost a name. That
+// loss is a version of the file, so it holds the file's other names still as well.
+func frozen(e *entry.Entry, except uint64) *Result {
+	for _, link := range e.Links {
+		if link.FrozenBy != 0 && link.FrozenBy != except {
+			return blocked(&Blocker{Transaction: link.FrozenBy, Pointer: &Pointer{File: e.Id, Generation: link.Generation}})
+		}
+	}
+	return nil
 }
 
 func blocked(by *Blocker) *Result { return &Result{Outcome: Outcome_OUTCOME_BLOCKED, Blocker: by} }

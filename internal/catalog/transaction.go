@@ -44,11 +44,10 @@ func (s *Shard) freeze(c *Freeze) *Result {
 	if e == nil || e.Link(c.Pointer.GetGeneration()) == nil {
 		return ended(Outcome_OUTCOME_RETIRED)
 	}
-	link := e.Link(c.Pointer.Generation)
-	if link.FrozenBy != 0 && link.FrozenBy != c.Transaction {
-		return blocked(&Blocker{Transaction: link.FrozenBy, Pointer: c.Pointer})
+	if detour := frozen(e, c.Transaction); detour != nil {
+		return detour
 	}
-	link.FrozenBy = c.Transaction
+	e.Link(c.Pointer.Generation).FrozenBy = c.Transaction
 	s.entries.put(e.Id, e)
 	return &Result{}
 }
@@ -81,12 +80,12 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	if t.Committed || e == nil {
 		return nil
 	}
-	source := e.Link(t.Source.Generation)
+	source, detour := e.Link(t.Source.Generation), frozen(e, t.Id)
 	switch {
 	case source == nil:
 		return nil
-	case source.FrozenBy != 0 && source.FrozenBy != t.Id:
-		return blocked(&Blocker{Transaction: source.FrozenBy, Pointer: t.Source})
+	case detour != nil:
+		return detour
 	case !t.Conditions.Hold(describe(e)):
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	case c.Replaced != nil && !c.MayReplace:

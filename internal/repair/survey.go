@@ -37,7 +37,7 @@ func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, er
 		}
 		for i, infos := range r.Copies(ctx, slabs) {
 			length := max(slabs[i].Length, holdings[slabs[i].Id].End)
-			if length == 0 {
+			if length == 0 || !slabs[i].Final() && holdings[slabs[i].Id].LiveBytes == 0 {
 				continue
 			}
 			p := r.diagnose(ctx, slabs[i], length, infos)
