@@ -180,3 +180,6 @@ func (v *View) summarize() *Answer {
 
 // Query wraps a look.
 func (q *Look) Query() *Query { return &Query{Kind: &Query_Look{q}} }
+
+// SummaryQuery asks for a shard's summary, and how late its repacks are.
+func SummaryQuery() *Query { return &Query{Kind: &Query_Summary{&Page{}}} }

@@ -40,8 +40,7 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, ch
 	}
 	for _, place := range to.record.Copies {
 		c.rt.Go(func() {
-			request := &store.AppendRequest{Id: &store.CopyID{Slab: id, Copy: place.Id}, Offset: offset, Frames: frames}
-			err := c.stores.Append(ctx, c.address(place.Store), request)
+			err := c.append(ctx, to.record, place, offset, frames)
 			if err != nil && ctx.Err() == nil {
 				c.picker.Avoid(place.Store)
 			}
@@ -51,6 +50,27 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, ch
 		})
 	}
 	return f
+}
+
+// append sends frames to one copy in slices, so that network and disk work at the
+// same time. A repacker's are small and synced one by one: users' fsyncs queue behind
+// whatever the disk has been given, and so are never behind much.
+func (c *Client) append(ctx context.Context, record *catalog.Slab, place *catalog.Copy, offset int64, frames []byte) error {
+	sliceBytes, durability := 2<<20, store.Durability_DURABILITY_DEFERRED
+	if record.Kind == catalog.SlabKind_SLAB_KIND_PACK {
+		sliceBytes, durability = 512<<10, store.Durability_DURABILITY_SYNCED
+	}
+	for len(frames) > 0 {
+		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: place.Id}, Offset: offset, Durability: durability}
+		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
+			request.Durability = store.Durability_DURABILITY_SYNCED
+		}
+		if err := c.stores.Append(ctx, c.address(place.Store), request); err != nil {
+			return err
+		}
+		offset += int64(len(request.Frames))
+	}
+	return nil
 }
 
 // answered reports whether the flight is now over.

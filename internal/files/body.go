@@ -3,7 +3,6 @@ package files
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -11,29 +10,16 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
-	"fernhill.example/quarry/internal/task"
 )
 
-const (
-	// A body of up to stagedBytes shares a staging slab with other files' writes.
-	// Those above smallBytes have lanes of their own, and delay no log record.
-	smallBytes  = 64 << 10
-	stagedBytes = 1 << 20
-)
+var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge, MaxAppendBytes)
 
-var (
-	smallLimits  = task.BatchLimits{Workers: 2, BatchWeight: 1 << 20, QueueWeight: 32 << 20}
-	mediumLimits = task.BatchLimits{Workers: 4, BatchWeight: 4 << 20, QueueWeight: 256 << 20}
-
-	errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge, MaxAppendBytes)
-)
-
-// body is a request's bytes, once they are on the stores.
+// body is a request's bytes.
 type body struct {
 	written     []chunks.Written
 	fingerprint uint64
-	// staged keeps a small body, in case its slab is fenced before the commit.
-	staged   []byte
+	// small is a body that is staged on its way to each commit that needs it.
+	small    []byte
 	memory   *budget
 	reserved int64
 }
@@ -64,88 +50,37 @@ func brokenBody(cause error) error {
 	return fmt.Errorf("%w: the body could not be read: %s", ErrInvalid, cause.Error())
 }
 
-// receive reads a request's body, and makes it durable.
+// receive reads a small body into memory, and a large one onto the stores.
 func (s *Service) receive(ctx context.Context, request *Request, b *body) error {
 	if request.Length > stagedBytes {
 		return s.upload(ctx, request, request.Body, b)
 	}
-	reserved := request.Length
-	if reserved < 0 {
-		reserved = stagedBytes
-	}
-	if err := s.stagingMemory.take(ctx, s.rt, reserved); err != nil {
-		return err
-	}
-	b.memory, b.reserved = &s.stagingMemory, reserved
-
+	b.memory = &s.stagingMemory
 	var data []byte
-	var err error
-	if request.Length >= 0 {
-		data = make([]byte, request.Length)
-		_, err = io.ReadFull(request.Body, data)
-	} else {
-		data, err = io.ReadAll(io.LimitReader(request.Body, stagedBytes+1))
+	// A body of unknown length is given room in two steps, as most are small.
+	for _, most := range [...]int64{smallBytes, stagedBytes + 1} {
+		if request.Length >= 0 {
+			most = request.Length
+		}
+		if err := b.memory.take(ctx, s.rt, most-b.reserved); err != nil {
+			return err
+		}
+		b.reserved = most
+		buffer := make([]byte, most)
+		read, err := fill(buffer[copy(buffer, data):], request.Body)
+		if err != nil {
+			return brokenBody(err)
+		}
+		if data = buffer[:len(data)+len(read)]; request.Length >= 0 || len(data) < len(buffer) {
+			break
+		}
 	}
 	switch {
-	case err != nil:
-		return brokenBody(err)
+	case int64(len(data)) < request.Length:
+		return brokenBody(io.ErrUnexpectedEOF)
 	case len(data) > stagedBytes:
 		return s.upload(ctx, request, io.MultiReader(bytes.NewReader(data), request.Body), b)
 	}
-	b.staged, b.fingerprint = data, xxhash.Sum64(data)
-	if len(data) == 0 {
-		return nil
-	}
-	return s.restage(ctx, b)
-}
-
-// stagedWrite is a small body that waits for its batch.
-type stagedWrite struct {
-	data    []byte
-	done    chan struct{}
-	written chunks.Written
-	err     error
-}
-
-// restage writes a small body to the current staging slab.
-func (s *Service) restage(ctx context.Context, b *body) error {
-	if b.staged == nil {
-		return errors.New("the gateway lost its lease during the upload")
-	}
-	b.releaseChunks()
-	stager := s.smallWrites
-	if len(b.staged) > smallBytes {
-		stager = s.mediumWrites
-	}
-	w := &stagedWrite{data: b.staged, done: make(chan struct{})}
-	const bookkeepingBytes = 256
-	if !stager.Add(w, len(w.data)+bookkeepingBytes) {
-		return ErrOverloaded
-	}
-	// The chunk must be released even if the client has gone, so this waits for it.
-	s.rt.Wait(context.Background(), w.done, task.Forever)
-	if w.err == nil {
-		b.written = []chunks.Written{w.written}
-	}
-	return errors.Join(w.err, ctx.Err())
-}
-
-func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*stagedWrite] {
-	lanes := make([]*chunks.Lane, limits.Workers)
-	for i := range lanes {
-		lanes[i] = s.chunks.NewLane(catalog.SlabKind_SLAB_KIND_STAGING, 0)
-	}
-	return task.NewBatcher(s.rt, limits, func(worker int, batch []*stagedWrite) {
-		payloads := make([][]byte, len(batch))
-		for i, w := range batch {
-			payloads[i] = w.data
-		}
-		written, err := lanes[worker].Write(context.Background(), payloads)
-		for i, w := range batch {
-			if w.err = err; err == nil {
-				w.written = written[i]
-			}
-			close(w.done)
-		}
-	})
+	b.small, b.fingerprint = data, xxhash.Sum64(data)
+	return nil
 }

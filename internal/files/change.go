@@ -99,25 +99,36 @@ type write struct {
 	uncertain bool
 }
 
-func (w *write) change(writer uint64) *catalog.Change {
+func (w *write) command(writer uint64) *catalog.Command {
 	r := w.request
-	return &catalog.Change{
+	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
 		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.body.fingerprint, Conditions: r.Conditions,
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
+	}}}
+}
+
+// take returns the result of a command that could have made the change.
+func (w *write) take(reply commitReply) (*catalog.Result, error) {
+	w.uncertain = w.uncertain || reply.Uncertain
+	return reply.One()
+}
+
+func (s *Service) attempt(ctx context.Context, w *write) (*catalog.Result, error) {
+	if len(w.body.small) > 0 && w.body.written == nil {
+		return w.take(s.stageAndCommit(w))
 	}
+	return w.take(s.meta.Commit(ctx, s.shardOf(w.route.target), w.command(s.session.Holder())))
 }
 
 func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 	for {
-		change := w.change(s.session.Holder())
-		result, repeated, err := s.meta.Commit(ctx, s.shardOf(change.Target), &catalog.Command{Kind: &catalog.Command_Change{Change: change}})
-		w.uncertain = w.uncertain || repeated
+		result, err := s.attempt(ctx, w)
 		if err == nil && result.Transaction != nil {
 			result, err = s.transact(ctx, w, result.Transaction)
 		}
 		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_FORMERS {
 			binding := result.Binding
-			if result, err = s.findReceipt(ctx, change, binding.Formers); err == nil && result == nil {
+			if result, err = s.findReceipt(ctx, w, binding.Formers); err == nil && result == nil {
 				w.route.target = &catalog.Target{Name: w.request.Name, CheckedRevision: binding.Revision}
 				continue
 			}
@@ -132,17 +143,18 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 			return nil, err
 		}
 		if result.Outcome == catalog.Outcome_OUTCOME_FENCED {
-			if err := s.restage(ctx, &w.body); err != nil {
-				return nil, err
+			if w.body.small == nil {
+				return nil, errors.New("the gateway lost its lease during the upload")
 			}
+			w.body.releaseChunks()
 		}
 	}
 }
 
 // findReceipt asks the shards that a name has lately led to whether one of them
 // has made this change already. They can no longer make it, so a no is final.
-func (s *Service) findReceipt(ctx context.Context, change *catalog.Change, formers []*catalog.Former) (*catalog.Result, error) {
-	query := &catalog.Query{Kind: &catalog.Query_Receipt{Receipt: &catalog.Change{Key: change.Key, Fingerprint: change.Fingerprint}}}
+func (s *Service) findReceipt(ctx context.Context, w *write, formers []*catalog.Former) (*catalog.Result, error) {
+	query := &catalog.Query{Kind: &catalog.Query_Receipt{Receipt: &catalog.Change{Key: w.key, Fingerprint: w.body.fingerprint}}}
 	for _, former := range formers {
 		answer, err := s.meta.Ask(ctx, former.Shard, query)
 		if err != nil || answer.Outcome() != catalog.Outcome_OUTCOME_NOT_FOUND {

@@ -71,7 +71,7 @@ func (s *Service) openPatiently(ctx context.Context, target *catalog.Target, par
 
 // whyGone goes by the shard's clock, as the gateway's own may be wrong.
 func (s *Service) whyGone(ctx context.Context, last *catalog.Info) FollowEnd {
-	answer, _ := s.meta.Ask(ctx, entry.ShardOf(last.File), &catalog.Query{Kind: &catalog.Query_Summary{Summary: &catalog.Page{}}})
+	answer, _ := s.meta.Ask(ctx, entry.ShardOf(last.File), catalog.SummaryQuery())
 	if last.ExpiresAt != 0 && last.ExpiresAt <= answer.GetSummary().GetNow() {
 		return Expired
 	}

@@ -33,8 +33,7 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 			decide.Replaced = held.Pointer
 		}
 	}
-	result, repeated, err := s.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}})
-	w.uncertain = w.uncertain || repeated
+	result, err := w.take(s.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
 	if result.GetOutcome() == catalog.Outcome_OUTCOME_EXISTS && !t.KeepsSource {
 		return nil, ErrConditionFailed
 	}

@@ -64,7 +64,7 @@ func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
 }
 
 func (c *check) audit(ctx context.Context, shard uint32) error {
-	summary := &catalog.Query{Kind: &catalog.Query_Summary{Summary: &catalog.Page{}}}
+	summary := catalog.SummaryQuery()
 	for cursor := []byte(nil); ; {
 		answers, err := c.Meta.AskAll(ctx, shard, []*catalog.Query{{Kind: &catalog.Query_Audit{Audit: &catalog.Audit{Cursor: cursor}}}, summary})
 		if err != nil {

@@ -137,7 +137,7 @@ func (in Inspector) observe(ctx context.Context) observation {
 		})
 	}, func() {
 		_ = in.Meta.EachShard(func(shard uint32) (err error) {
-			seen.summaries[shard-1], err = in.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Summary{Summary: &catalog.Page{}}})
+			seen.summaries[shard-1], err = in.Meta.Ask(ctx, shard, catalog.SummaryQuery())
 			return err
 		})
 	})

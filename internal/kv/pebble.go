@@ -25,9 +25,9 @@ func OpenPebble(path string, logger *slog.Logger) (Store, error) {
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		CacheSize:                   cacheBytes,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       48,
-		LBaseMaxBytes:               4 * memTableBytes,
+		LBaseMaxBytes:               2 * memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{logger},
 	}

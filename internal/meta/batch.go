@@ -2,9 +2,8 @@ package meta
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/rpc"
@@ -14,19 +13,25 @@ import (
 // Concurrent commands to a shard share one log entry, and concurrent queries one
 // confirmation of its leader. A command weighs its bytes, and a query one.
 var (
-	commandLimits = task.BatchLimits{Workers: 2, BatchWeight: 256 << 10, QueueWeight: 4 << 20}
+	commandLimits = task.BatchLimits{Workers: 3, BatchWeight: 256 << 10, QueueWeight: 4 << 20}
 	queryLimits   = task.BatchLimits{Workers: 4, BatchWeight: 64, QueueWeight: 16 << 10}
 )
 
-// waiter is a caller's share of a batch.
-type waiter[Request, Reply any] struct {
-	ctx      context.Context
-	requests []Request
-	done     chan struct{}
+// Reply is what became of some commands or queries.
+type Reply[T any] struct {
+	Each []T
+	// Uncertain is set if an attempt got no answer and may yet be applied. Neither
+	// an error nor a refusal then proves that nothing changes.
+	Uncertain bool
+	Err       error
+}
 
-	replies  []Reply
-	repeated bool
-	err      error
+// waiter is a caller's share of a batch.
+type waiter[Request, T any] struct {
+	ctx      context.Context
+	queuedAt time.Duration
+	requests []Request
+	done     func(Reply[T])
 }
 
 type (
@@ -34,97 +39,104 @@ type (
 	queryCall   = waiter[*catalog.Query, *catalog.Answer]
 )
 
-func submit[Request, Reply any](ctx context.Context, c *Client, shard uint32, to *task.Batcher[*waiter[Request, Reply]], weight int, requests []Request) (*waiter[Request, Reply], error) {
-	w := &waiter[Request, Reply]{ctx: ctx, requests: requests, done: make(chan struct{})}
-	if !to.Add(w, weight) {
-		return nil, ErrOverloaded
-	}
-	if !c.rt.Wait(ctx, w.done, task.Forever) {
-		return nil, unavailable(shard)
-	}
-	return w, w.err
-}
-
 // exchange sends the requests of all who still wait, and deals out the replies.
-func exchange[Request, Reply any](waiters []*waiter[Request, Reply], send func([]Request) ([]Reply, bool, error)) {
-	waiters = slices.DeleteFunc(waiters, func(w *waiter[Request, Reply]) bool { return w.ctx.Err() != nil })
+func exchange[Request, T any](c *Client, shard uint32, all []*waiter[Request, T], send func([]Request) Reply[T]) {
+	waiters, requests, now := all[:0], []Request(nil), c.rt.Elapsed()
+	for _, w := range all {
+		if w.ctx.Err() != nil || now-w.queuedAt > patience {
+			w.done(Reply[T]{Err: unavailable(shard)})
+		} else {
+			waiters, requests = append(waiters, w), append(requests, w.requests...)
+		}
+	}
 	if len(waiters) == 0 {
 		return
 	}
-	requests := make([]Request, 0, len(waiters))
-	for _, w := range waiters {
-		requests = append(requests, w.requests...)
-	}
-	replies, repeated, err := send(requests)
-	if err == nil && len(replies) != len(requests) {
-		err = fmt.Errorf("%w: %d replies to %d requests", ErrUnavailable, len(replies), len(requests))
+	reply := send(requests)
+	if reply.Err == nil && len(reply.Each) != len(requests) {
+		reply = Reply[T]{Uncertain: true, Err: fmt.Errorf("%w: %d replies to %d requests", ErrUnavailable, len(reply.Each), len(requests))}
 	}
 	for _, w := range waiters {
-		if w.repeated, w.err = repeated, err; err == nil {
-			w.replies, replies = replies[:len(w.requests)], replies[len(w.requests):]
+		share := reply
+		if reply.Err == nil {
+			share.Each, reply.Each = reply.Each[:len(w.requests)], reply.Each[len(w.requests):]
 		}
-		close(w.done)
+		w.done(share)
 	}
 }
 
 func (c *Client) sendCommands(shard uint32, calls []*commandCall) {
-	exchange(calls, func(commands []*catalog.Command) ([]*catalog.Result, bool, error) {
+	exchange(c, shard, calls, func(commands []*catalog.Command) Reply[*catalog.Result] {
 		request := &ProposeRequest{Group: shard, Command: rpc.Marshal(&catalog.Batch{Commands: commands})}
 		response, repeated, err := c.call(context.Background(), shard, proposeRoute, request, attemptTimeout)
-		return response.GetResults(), repeated, err
+		return Reply[*catalog.Result]{response.GetResults(), repeated, err}
 	})
 }
 
 func (c *Client) sendQueries(shard uint32, calls []*queryCall) {
-	exchange(calls, func(queries []*catalog.Query) ([]*catalog.Answer, bool, error) {
+	exchange(c, shard, calls, func(queries []*catalog.Query) Reply[*catalog.Answer] {
 		response, _, err := c.call(context.Background(), shard, askRoute, &AskRequest{Shard: shard, Queries: queries}, attemptTimeout)
-		return response.GetAnswers(), false, err
+		return Reply[*catalog.Answer]{Each: response.GetAnswers(), Err: err}
 	})
 }
 
-func (c *Client) commit(ctx context.Context, shard uint32, commands []*catalog.Command) (*commandCall, error) {
+// Submit applies commands in one log entry, at least once. It does not block, and
+// calls done, which must not either, once and in bounded time.
+func (c *Client) Submit(ctx context.Context, shard uint32, commands []*catalog.Command, done func(Reply[*catalog.Result])) {
 	weight := 0
 	for _, command := range commands {
 		weight += command.SizeVT()
 	}
-	return submit(ctx, c, shard, c.groups[shard].commands, weight, commands)
+	if !c.groups[shard].commands.Add(&commandCall{ctx, c.rt.Elapsed(), commands, done}, weight) {
+		done(Reply[*catalog.Result]{Err: ErrOverloaded})
+	}
 }
 
-// Commit applies a user's change. If repeated is set, an earlier attempt may yet
-// be applied, so a refusal does not prove that nothing changes.
-func (c *Client) Commit(ctx context.Context, shard uint32, command *catalog.Command) (result *catalog.Result, repeated bool, err error) {
-	call, err := c.commit(ctx, shard, []*catalog.Command{command})
-	if err != nil {
-		return nil, !errors.Is(err, ErrOverloaded), err
+// await waits for the reply to whatever submit submits.
+func await[T any](ctx context.Context, c *Client, shard uint32, submit func(done func(Reply[T]))) Reply[T] {
+	var reply Reply[T]
+	replied := make(chan struct{})
+	submit(func(r Reply[T]) {
+		reply = r
+		close(replied)
+	})
+	if !c.rt.Wait(ctx, replied, task.Forever) {
+		return Reply[T]{Uncertain: true, Err: unavailable(shard)}
 	}
-	return call.replies[0], call.repeated, nil
+	return reply
+}
+
+// Commit is Submit that waits.
+func (c *Client) Commit(ctx context.Context, shard uint32, commands ...*catalog.Command) Reply[*catalog.Result] {
+	if len(commands) == 0 {
+		return Reply[*catalog.Result]{}
+	}
+	return await(ctx, c, shard, func(done func(Reply[*catalog.Result])) { c.Submit(ctx, shard, commands, done) })
+}
+
+// One returns the reply to a single request.
+func (r Reply[T]) One() (only T, err error) {
+	if r.Err != nil {
+		return only, r.Err
+	}
+	return r.Each[0], nil
 }
 
 // Do applies a command, at least once.
 func (c *Client) Do(ctx context.Context, shard uint32, command *catalog.Command) (*catalog.Result, error) {
-	result, _, err := c.Commit(ctx, shard, command)
-	return result, err
+	return c.Commit(ctx, shard, command).One()
 }
 
 // DoAll applies commands in one log entry, at least once.
 func (c *Client) DoAll(ctx context.Context, shard uint32, commands []*catalog.Command) ([]*catalog.Result, error) {
-	if len(commands) == 0 {
-		return nil, nil
-	}
-	call, err := c.commit(ctx, shard, commands)
-	if err != nil {
-		return nil, err
-	}
-	return call.replies, nil
+	reply := c.Commit(ctx, shard, commands...)
+	return reply.Each, reply.Err
 }
 
 // Ask answers a query, linearizably.
 func (c *Client) Ask(ctx context.Context, shard uint32, query *catalog.Query) (*catalog.Answer, error) {
 	answers, err := c.AskAll(ctx, shard, []*catalog.Query{query})
-	if err != nil {
-		return nil, err
-	}
-	return answers[0], nil
+	return Reply[*catalog.Answer]{Each: answers, Err: err}.One()
 }
 
 // AskAll answers a few queries in one round.
@@ -132,9 +144,10 @@ func (c *Client) AskAll(ctx context.Context, shard uint32, queries []*catalog.Qu
 	if len(queries) == 0 {
 		return nil, nil
 	}
-	call, err := submit(ctx, c, shard, c.groups[shard].queries, len(queries), queries)
-	if err != nil {
-		return nil, err
-	}
-	return call.replies, nil
+	reply := await(ctx, c, shard, func(done func(Reply[*catalog.Answer])) {
+		if !c.groups[shard].queries.Add(&queryCall{ctx, c.rt.Elapsed(), queries, done}, len(queries)) {
+			done(Reply[*catalog.Answer]{Err: ErrOverloaded})
+		}
+	})
+	return reply.Each, reply.Err
 }

@@ -114,5 +114,6 @@ func (s *Server) claim(_ context.Context, request *ClaimRequest) (*Response, err
 		}
 	}
 	view.Due(offer)
+	response.Answers = []*catalog.Answer{view.Ask(catalog.SummaryQuery())}
 	return response, nil
 }

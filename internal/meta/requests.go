@@ -44,10 +44,13 @@ func (c *Client) Scan(ctx context.Context, shard uint32, look *catalog.Look, vis
 	}
 }
 
-// Claim returns files whose repack is due, the most wanted first.
-func (c *Client) Claim(ctx context.Context, shard uint32, limit int) ([]uint64, error) {
+// Claim returns files whose repack is due, the most wanted first, and the shard's summary.
+func (c *Client) Claim(ctx context.Context, shard uint32, limit int) ([]uint64, *catalog.Answer, error) {
 	response, _, err := c.call(ctx, shard, claimRoute, &ClaimRequest{Shard: shard, Limit: int32(limit)}, attemptTimeout)
-	return response.GetFiles(), err
+	if err != nil {
+		return nil, nil, err
+	}
+	return response.Files, response.Answers[0], nil
 }
 
 // SlabRecords is what the home shards say about some slabs.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"runtime"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,6 +24,7 @@ import (
 // ctx ends. Nothing depends on a clean stop, so it does not attempt much of one.
 func Run(ctx context.Context, identity *config.Identity, path string, logger *slog.Logger) error {
 	c := identity.Node
+	defer runtime.KeepAlive(tuneRuntime(c.Role))
 	dir, err := disk.Open(path)
 	if err != nil {
 		return err

@@ -40,20 +40,21 @@ var ErrInputsChanged = errors.New("the file changed during the repack")
 
 // Repacker repacks files.
 type Repacker struct {
-	rt      task.Runtime
-	meta    *meta.Client
-	session *lease.Session
-	chunks  *chunks.Client
-	logger  *slog.Logger
-	rounds  task.Slots
-	lanes   lanes
+	rt       task.Runtime
+	meta     *meta.Client
+	session  *lease.Session
+	chunks   *chunks.Client
+	logger   *slog.Logger
+	rounds   task.Slots
+	throttle throttle
+	lanes    lanes
 }
 
 // New returns a Repacker that writes under the session's leases.
 func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, logger *slog.Logger) *Repacker {
 	return &Repacker{
 		rt: rt, meta: metadata, session: session, chunks: data, logger: logger,
-		rounds: task.NewSlots(rt, roundsAtOnce),
+		rounds: task.NewSlots(rt, roundsAtOnce), throttle: newThrottle(rt, metadata.Shards()),
 	}
 }
 
@@ -76,9 +77,12 @@ func (r *Repacker) serve(ctx context.Context, shard uint32) (time.Duration, erro
 	if err := r.session.Ensure(ctx, shard); err != nil {
 		return idlePause, err
 	}
-	files, err := r.meta.Claim(ctx, shard, claimFiles)
-	if err != nil || len(files) == 0 {
+	files, state, err := r.meta.Claim(ctx, shard, claimFiles)
+	if err != nil {
 		return idlePause, err
+	}
+	if r.throttle.observe(shard, state); len(files) == 0 {
+		return idlePause, nil
 	}
 	rest := busyPause
 	if len(files) == claimFiles {

@@ -63,12 +63,12 @@ func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error
 		byLane[lane] = append(byLane[lane], s)
 	}
 	errs := make([]error, len(used))
-	task.Each(r.rt, len(used), len(used), func(i int) { errs[i] = writeLane(ctx, used[i], byLane[used[i]]) })
+	task.Each(r.rt, len(used), len(used), func(i int) { errs[i] = r.writeLane(ctx, shard, used[i], byLane[used[i]]) })
 	return errors.Join(errs...)
 }
 
 // writeLane writes in batches of about one full chunk.
-func writeLane(ctx context.Context, lane *chunks.Lane, swaps []*swap) error {
+func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lane, swaps []*swap) error {
 	var payloads [][]byte
 	var owners []*swap
 	for _, s := range swaps {
@@ -83,7 +83,12 @@ func writeLane(ctx context.Context, lane *chunks.Lane, swaps []*swap) error {
 		for ; count < len(payloads) && bytes+len(payloads[count]) <= chunks.MaxLength; count++ {
 			bytes += len(payloads[count])
 		}
+		turn := r.throttle.slots(shard)
+		if !turn.Acquire(ctx, task.Forever) {
+			return ctx.Err()
+		}
 		written, err := lane.Write(ctx, payloads[:count])
+		turn.Release()
 		if err != nil {
 			return err
 		}

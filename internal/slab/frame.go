@@ -141,3 +141,15 @@ func firstPayload(slabID uint64, offset int64, frames []byte) []byte {
 func damagedAt(slabID uint64, offset int64) error {
 	return fmt.Errorf("slab %d, frame at %d: %w", slabID, offset, ErrDamaged)
 }
+
+// CutFrames splits whole frames at the first border that is at least length bytes in.
+func CutFrames(frames []byte, length int) (first, rest []byte) {
+	if len(frames) <= length {
+		return frames, nil
+	}
+	end := 0
+	for end < length {
+		end += FrameHeaderBytes + int(binary.LittleEndian.Uint32(frames[end:]))
+	}
+	return frames[:end], frames[end:]
+}

@@ -1,8 +1,10 @@
 package task
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"time"
 )
 
 // BatchLimits bound a Batcher. Weights are in whatever unit Add is given.
@@ -10,21 +12,27 @@ type BatchLimits struct {
 	Workers     int
 	BatchWeight int
 	QueueWeight int
+	// Pace, if set, is the least time from a batch of so many items to the next,
+	// unless that one is full.
+	Pace func(items int) time.Duration
 }
 
-// Batcher hands items to a few workers. It never waits to fill a batch: what
-// arrives while all workers are busy makes the next one, so batches grow with
-// the load and an idle system adds no delay.
+// Batcher hands items to a few workers. What arrives while they are busy, or
+// before the pace allows, makes the next batch; so batches grow with the load, and
+// an idle system adds no delay.
 type Batcher[T any] struct {
 	rt     Runtime
 	limits BatchLimits
 	run    func(worker int, batch []T)
 
-	mu      sync.Mutex
-	busy    []bool
-	items   []T
-	weights []int
-	queued  int
+	mu   sync.Mutex
+	busy []bool
+	// gathering is set while some worker is about to take a batch.
+	gathering bool
+	notBefore time.Duration
+	items     []T
+	weights   []int
+	queued    int
 }
 
 // NewBatcher returns a Batcher that calls run for each batch, from at most
@@ -36,38 +44,51 @@ func NewBatcher[T any](rt Runtime, limits BatchLimits, run func(worker int, batc
 // Add queues an item, and reports whether there was room.
 func (b *Batcher[T]) Add(item T, weight int) bool {
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	if b.queued >= b.limits.QueueWeight {
-		b.mu.Unlock()
 		return false
 	}
 	b.items, b.weights, b.queued = append(b.items, item), append(b.weights, weight), b.queued+weight
-	worker := slices.Index(b.busy, false)
-	if worker >= 0 {
-		b.busy[worker] = true
-	}
-	b.mu.Unlock()
-	if worker >= 0 {
-		b.rt.Go(func() {
-			for batch := b.take(worker); len(batch) > 0; batch = b.take(worker) {
-				b.run(worker, batch)
-			}
-		})
-	}
+	b.recruit()
 	return true
 }
 
-// take returns the next batch, or lets the worker go.
-func (b *Batcher[T]) take(worker int) []T {
+// recruit starts the lowest idle worker, if items wait and nobody is coming for them.
+func (b *Batcher[T]) recruit() {
+	if b.gathering || len(b.items) == 0 {
+		return
+	}
+	worker := slices.Index(b.busy, false)
+	if worker < 0 {
+		return
+	}
+	b.busy[worker], b.gathering = true, true
+	notBefore := b.notBefore
+	b.rt.Go(func() {
+		if pause := notBefore - b.rt.Elapsed(); pause > 0 {
+			Sleep(context.Background(), b.rt, pause)
+		}
+		b.run(worker, b.take())
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.busy[worker] = false
+		b.recruit()
+	})
+}
+
+func (b *Batcher[T]) take() []T {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	count, weight := 0, 0
-	for count < len(b.items) && (count == 0 || weight+b.weights[count] <= b.limits.BatchWeight) {
+	count, weight := 1, b.weights[0]
+	for ; count < len(b.items) && weight+b.weights[count] <= b.limits.BatchWeight; count++ {
 		weight += b.weights[count]
-		count++
 	}
 	batch := slices.Clone(b.items[:count])
 	b.items, b.weights = slices.Delete(b.items, 0, count), slices.Delete(b.weights, 0, count)
-	b.queued -= weight
-	b.busy[worker] = count > 0
+	b.queued, b.gathering = b.queued-weight, false
+	if b.limits.Pace != nil && len(b.items) == 0 {
+		b.notBefore = b.rt.Elapsed() + b.limits.Pace(count)
+	}
+	b.recruit()
 	return batch
 }

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"os"
+	"runtime"
+
+	"fernhill.example/quarry/internal/config"
+)
+
+// tuneRuntime fits Go's runtime to a role, unless the environment already does.
+// The result must be kept alive.
+func tuneRuntime(role config.Role) (ballast []byte) {
+	// Work comes in bursts, and each burst wakes every idle thread that there is.
+	threads := map[config.Role]int{config.Gateway: 10, config.Meta: 8, config.Store: 4, config.Repacker: 4}[role]
+	if os.Getenv("GOMAXPROCS") == "" && threads < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(threads)
+	}
+	// Little is live and much passes through, so the collector would run all the time.
+	// It counts these bytes as live, though they are never touched and take no memory.
+	if role == config.Store {
+		return make([]byte, 32<<20)
+	}
+	return make([]byte, 192<<20)
+}

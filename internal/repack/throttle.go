@@ -1,0 +1,56 @@
+package repack
+
+import (
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/task"
+)
+
+// urgency says how hard the repacker may press on the disks for a shard.
+type urgency int32
+
+const (
+	// unhindered is for a shard that no user is writing to, or that is far behind:
+	// users come first, but not for ever. It is also where a requested repack starts.
+	unhindered urgency = iota
+	firm
+	gentle
+
+	firmAfter       = 3 * time.Second
+	unhinderedAfter = 15 * time.Second
+)
+
+// throttle bounds the repacker's writes in progress, which users' fsyncs wait behind.
+type throttle struct {
+	writes [gentle + 1]task.Slots
+	shards []shardPressure
+}
+
+type shardPressure struct {
+	urgency      atomic.Int32
+	writtenBytes int64
+}
+
+func newThrottle(rt task.Runtime, shards int) throttle {
+	return throttle{
+		writes: [...]task.Slots{unhindered: task.NewSlots(rt, 12), firm: task.NewSlots(rt, 2), gentle: task.NewSlots(rt, 1)},
+		shards: make([]shardPressure, shards+1),
+	}
+}
+
+// observe takes a shard's summary, from the one goroutine that serves the shard.
+func (t throttle) observe(shard uint32, state *catalog.Answer) {
+	s, level := &t.shards[shard], gentle
+	switch overdue := time.Duration(state.Overdue); {
+	case state.Summary.WrittenBytes == s.writtenBytes || overdue > unhinderedAfter:
+		level = unhindered
+	case overdue > firmAfter:
+		level = firm
+	}
+	s.writtenBytes = state.Summary.WrittenBytes
+	s.urgency.Store(int32(level))
+}
+
+func (t throttle) slots(shard uint32) task.Slots { return t.writes[t.shards[shard].urgency.Load()] }
