@@ -28,3 +28,15 @@ func (r *record) checkPrompt() error {
 	}
 	return nil
 }
+
+// watchForStorms fails a cluster in which nodes answer each other as fast as
+// the network allows, without end. That would burn cores in a real one.
+func (c *cluster) watchForStorms() {
+	const window, mostSteps = 30 * time.Second, 120_000
+	for {
+		before := c.world.Steps()
+		if c.sleep(window); c.world.Steps()-before > mostSteps {
+			c.world.Fail(fmt.Errorf("a storm of messages: %d steps in %v", c.world.Steps()-before, window))
+		}
+	}
+}

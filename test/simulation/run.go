@@ -46,6 +46,7 @@ func direct(c *cluster) error {
 	if err := c.found(); err != nil {
 		return err
 	}
+	c.director.Go(c.watchForStorms)
 	end := c.world.Elapsed() + c.world.Between(30*time.Second, 120*time.Second)
 	load := newLoad(c, end)
 	c.director.Go(load.run)
