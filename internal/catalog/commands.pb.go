@@ -281,6 +281,7 @@ type Command struct {
 	//	*Command_ClearSuspect
 	//	*Command_ReserveCopy
 	//	*Command_ReplaceCopy
+	//	*Command_AbandonCopy
 	//	*Command_Sweep
 	//	*Command_ForgetNotice
 	//	*Command_ScrubbedTo
@@ -551,6 +552,15 @@ func (x *Command) GetReplaceCopy() *ReplaceCopy {
 	return nil
 }
 
+func (x *Command) GetAbandonCopy() *AbandonCopy {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AbandonCopy); ok {
+			return x.AbandonCopy
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSweep() *Sweep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Sweep); ok {
@@ -687,6 +697,10 @@ type Command_ReplaceCopy struct {
 	ReplaceCopy *ReplaceCopy `protobuf:"bytes,25,opt,name=replace_copy,json=replaceCopy,proto3,oneof"`
 }
 
+type Command_AbandonCopy struct {
+	AbandonCopy *AbandonCopy `protobuf:"bytes,29,opt,name=abandon_copy,json=abandonCopy,proto3,oneof"`
+}
+
 type Command_Sweep struct {
 	// Housekeeping.
 	Sweep *Sweep `protobuf:"bytes,26,opt,name=sweep,proto3,oneof"`
@@ -749,6 +763,8 @@ func (*Command_ClearSuspect) isCommand_Kind() {}
 func (*Command_ReserveCopy) isCommand_Kind() {}
 
 func (*Command_ReplaceCopy) isCommand_Kind() {}
+
+func (*Command_AbandonCopy) isCommand_Kind() {}
 
 func (*Command_Sweep) isCommand_Kind() {}
 
@@ -2051,6 +2067,59 @@ func (x *ReplaceCopy) GetNew() uint32 {
 	return 0
 }
 
+// AbandonCopy ends a reservation, so that whatever was made of it is swept.
+type AbandonCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slab          uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
+	Copy          uint32                 `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonCopy) Reset() {
+	*x = AbandonCopy{}
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonCopy) ProtoMessage() {}
+
+func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
+func (*AbandonCopy) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AbandonCopy) GetSlab() uint64 {
+	if x != nil {
+		return x.Slab
+	}
+	return 0
+}
+
+func (x *AbandonCopy) GetCopy() uint32 {
+	if x != nil {
+		return x.Copy
+	}
+	return 0
+}
+
 // Sweep does a bounded amount of whatever has come due.
 type Sweep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2060,7 +2129,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2141,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2154,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 // Notice is a command that this shard owes another.
@@ -2100,7 +2169,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2181,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2194,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Notice) GetId() uint64 {
@@ -2161,7 +2230,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2242,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2255,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -2233,7 +2302,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2314,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2327,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -2347,7 +2416,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2428,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2441,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -2388,8 +2457,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xe9\n" +
-	"\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xab\v\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x12*\n" +
 	"\x04lock\x18\x02 \x01(\v2\x14.quarry.catalog.LockH\x00R\x04lock\x120\n" +
@@ -2420,7 +2488,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\fsuspect_slab\x18\x16 \x01(\x04H\x00R\vsuspectSlab\x12%\n" +
 	"\rclear_suspect\x18\x17 \x01(\x04H\x00R\fclearSuspect\x12@\n" +
 	"\freserve_copy\x18\x18 \x01(\v2\x1b.quarry.catalog.ReserveCopyH\x00R\vreserveCopy\x12@\n" +
-	"\freplace_copy\x18\x19 \x01(\v2\x1b.quarry.catalog.ReplaceCopyH\x00R\vreplaceCopy\x12-\n" +
+	"\freplace_copy\x18\x19 \x01(\v2\x1b.quarry.catalog.ReplaceCopyH\x00R\vreplaceCopy\x12@\n" +
+	"\fabandon_copy\x18\x1d \x01(\v2\x1b.quarry.catalog.AbandonCopyH\x00R\vabandonCopy\x12-\n" +
 	"\x05sweep\x18\x1a \x01(\v2\x15.quarry.catalog.SweepH\x00R\x05sweep\x12%\n" +
 	"\rforget_notice\x18\x1b \x01(\x04H\x00R\fforgetNotice\x12!\n" +
 	"\vscrubbed_to\x18\x1c \x01(\x04H\x00R\n" +
@@ -2528,7 +2597,10 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\vReplaceCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\rR\x03old\x12\x10\n" +
-	"\x03new\x18\x03 \x01(\rR\x03new\"\a\n" +
+	"\x03new\x18\x03 \x01(\rR\x03new\"5\n" +
+	"\vAbandonCopy\x12\x12\n" +
+	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x12\n" +
+	"\x04copy\x18\x02 \x01(\rR\x04copy\"\a\n" +
 	"\x05Sweep\"a\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2601,7 +2673,7 @@ func file_internal_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),            // 0: quarry.catalog.Verb
 	(Outcome)(0),         // 1: quarry.catalog.Outcome
@@ -2626,22 +2698,23 @@ var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Released)(nil),     // 20: quarry.catalog.Released
 	(*ReserveCopy)(nil),  // 21: quarry.catalog.ReserveCopy
 	(*ReplaceCopy)(nil),  // 22: quarry.catalog.ReplaceCopy
-	(*Sweep)(nil),        // 23: quarry.catalog.Sweep
-	(*Notice)(nil),       // 24: quarry.catalog.Notice
-	(*Blocker)(nil),      // 25: quarry.catalog.Blocker
-	(*Result)(nil),       // 26: quarry.catalog.Result
-	(*Results)(nil),      // 27: quarry.catalog.Results
-	(*Slab)(nil),         // 28: quarry.catalog.Slab
-	(*Pointer)(nil),      // 29: quarry.catalog.Pointer
-	(*Conditions)(nil),   // 30: quarry.catalog.Conditions
-	(*NewChunk)(nil),     // 31: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil), // 32: quarry.entry.Expiry
-	(entry.Tier)(0),      // 33: quarry.entry.Tier
-	(*Lease)(nil),        // 34: quarry.catalog.Lease
-	(*Info)(nil),         // 35: quarry.catalog.Info
-	(*Binding)(nil),      // 36: quarry.catalog.Binding
-	(*Transaction)(nil),  // 37: quarry.catalog.Transaction
-	(*Hold)(nil),         // 38: quarry.catalog.Hold
+	(*AbandonCopy)(nil),  // 23: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),        // 24: quarry.catalog.Sweep
+	(*Notice)(nil),       // 25: quarry.catalog.Notice
+	(*Blocker)(nil),      // 26: quarry.catalog.Blocker
+	(*Result)(nil),       // 27: quarry.catalog.Result
+	(*Results)(nil),      // 28: quarry.catalog.Results
+	(*Slab)(nil),         // 29: quarry.catalog.Slab
+	(*Pointer)(nil),      // 30: quarry.catalog.Pointer
+	(*Conditions)(nil),   // 31: quarry.catalog.Conditions
+	(*NewChunk)(nil),     // 32: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil), // 33: quarry.entry.Expiry
+	(entry.Tier)(0),      // 34: quarry.entry.Tier
+	(*Lease)(nil),        // 35: quarry.catalog.Lease
+	(*Info)(nil),         // 36: quarry.catalog.Info
+	(*Binding)(nil),      // 37: quarry.catalog.Binding
+	(*Transaction)(nil),  // 38: quarry.catalog.Transaction
+	(*Hold)(nil),         // 39: quarry.catalog.Hold
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -2658,41 +2731,42 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	15, // 11: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
 	16, // 12: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
 	17, // 13: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	28, // 14: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	29, // 14: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
 	18, // 15: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
 	19, // 16: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
 	20, // 17: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
 	21, // 18: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
 	22, // 19: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	23, // 20: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	29, // 21: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 22: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 23: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	30, // 24: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	31, // 25: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	32, // 26: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	33, // 27: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	29, // 28: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	29, // 29: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	29, // 30: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	31, // 31: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	34, // 32: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 33: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
-	29, // 34: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 35: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	35, // 36: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	29, // 37: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	25, // 38: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	36, // 39: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	37, // 40: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	28, // 41: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	38, // 42: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	26, // 43: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	23, // 20: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	24, // 21: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	30, // 22: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	0,  // 23: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 24: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	31, // 25: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	32, // 26: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	33, // 27: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	34, // 28: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	30, // 29: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	30, // 30: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	30, // 31: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	32, // 32: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	35, // 33: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 34: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
+	30, // 35: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 36: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	36, // 37: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	30, // 38: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	26, // 39: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	37, // 40: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	38, // 41: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	29, // 42: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	39, // 43: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	27, // 44: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -2727,6 +2801,7 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_ClearSuspect)(nil),
 		(*Command_ReserveCopy)(nil),
 		(*Command_ReplaceCopy)(nil),
+		(*Command_AbandonCopy)(nil),
 		(*Command_Sweep)(nil),
 		(*Command_ForgetNotice)(nil),
 		(*Command_ScrubbedTo)(nil),
@@ -2738,7 +2813,7 @@ func file_internal_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_commands_proto_rawDesc), len(file_internal_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -133,6 +133,8 @@ func (s *Shard) apply(command *Command) *Result {
 		return s.reserveCopy(c.ReserveCopy)
 	case *Command_ReplaceCopy:
 		return s.replaceCopy(c.ReplaceCopy)
+	case *Command_AbandonCopy:
+		s.abandonCopy(c.AbandonCopy)
 	case *Command_ScrubbedTo:
 		s.summary.ScrubbedTo = c.ScrubbedTo
 	case *Command_Sweep:

@@ -135,6 +135,13 @@ func (s *Shard) reserveCopy(c *ReserveCopy) *Result {
 	return &Result{Slab: slab}
 }
 
+func (s *Shard) abandonCopy(c *AbandonCopy) {
+	if slab := s.slab(c.Slab); slab.GetPending() != nil && slab.Pending.Id == c.Copy {
+		slab.Pending = nil
+		s.saveSlab(slab)
+	}
+}
+
 func (s *Shard) replaceCopy(c *ReplaceCopy) *Result {
 	slab := s.slab(c.Slab)
 	if !slab.Final() {

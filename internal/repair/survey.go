@@ -30,6 +30,7 @@ type findings struct {
 func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, err error) {
 	err = r.EachPage(ctx, shard, func(slabs []*catalog.Slab) error {
 		slabs = slices.DeleteFunc(slabs, func(s *catalog.Slab) bool { return s.State == catalog.SlabState_SLAB_STATE_CONDEMNED })
+		r.abandonUnfinished(ctx, shard, slabs)
 		// An open slab has no length yet. What the shards have committed stands in for it.
 		holdings, err := r.Holdings(ctx, slices.DeleteFunc(slices.Clone(slabs), (*catalog.Slab).Final))
 		if err != nil {
@@ -55,6 +56,21 @@ func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, er
 		return nil
 	})
 	return found, err
+}
+
+// abandonUnfinished gives up the copies that earlier repairs reserved and never
+// put in place. A store keeps such a copy for as long as it is reserved, and if the
+// slab has become whole in another way, no later repair would end that. This
+// leader mends nothing while it surveys.
+func (r *Repairer) abandonUnfinished(ctx context.Context, shard uint32, slabs []*catalog.Slab) {
+	var commands []*catalog.Command
+	for _, slab := range slabs {
+		if slab.Pending != nil {
+			abandon := &catalog.AbandonCopy{Slab: slab.Id, Copy: slab.Pending.Id}
+			commands = append(commands, &catalog.Command{Kind: &catalog.Command_AbandonCopy{AbandonCopy: abandon}})
+		}
+	}
+	_, _ = r.Meta.DoAll(ctx, shard, commands) // The next survey tries again.
 }
 
 func (r *Repairer) diagnose(ctx context.Context, slab *catalog.Slab, length int64, infos []*store.CopyInfo) patient {
