@@ -47,8 +47,8 @@ func TestACommitKnowsWhetherAnAttemptMayStillTakeEffect(t *testing.T) {
 	} {
 		if err := sim.NewWorld(1).Run(func(p *sim.Process) {
 			client := NewClient(p, &scriptedNetwork{script: c.script}, cluster)
-			if _, repeated, err := client.Commit(context.Background(), 1, &catalog.Command{}); repeated != c.repeated || !errors.Is(err, c.err) {
-				t.Errorf("%s: repeated %v, error %v", name, repeated, err)
+			if reply := client.Commit(context.Background(), 1, &catalog.Command{}); reply.Uncertain != c.repeated || !errors.Is(reply.Err, c.err) {
+				t.Errorf("%s: uncertain %v, error %v", name, reply.Uncertain, reply.Err)
 			}
 		}); err != nil {
 			t.Fatal(err)
