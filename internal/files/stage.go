@@ -25,7 +25,7 @@ var (
 // smallPace spaces batches further apart as they grow. Whatever its size, a batch
 // costs three fsyncs and a round in each of its shards: the CPU of dozens of appends.
 func smallPace(writes int) time.Duration {
-	return min(1500*time.Microsecond+time.Duration(writes)*20*time.Microsecond, 10*time.Millisecond)
+	return min(1500*time.Microsecond+time.Duration(writes)*20*time.Microsecond, 5*time.Millisecond)
 }
 
 type commitReply = meta.Reply[*catalog.Result]

@@ -18,7 +18,7 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 	// Little is live and much passes through, so the collector would run all the time.
 	// It counts these bytes as live, though they are never touched and take no memory.
 	if role == config.Store {
-		return make([]byte, 32<<20)
+		return make([]byte, 16<<20)
 	}
-	return make([]byte, 192<<20)
+	return make([]byte, 64<<20)
 }
