@@ -14,8 +14,8 @@ import (
 const (
 	// recentTail is the age up to which a hot file's pieces may be left alone.
 	recentTail = repackTurn + 10*time.Second
-	// catchUpPatience is how long a repacker is given for what was preloaded.
-	catchUpPatience = 15 * time.Minute
+	// CatchUpPatience is how long a repacker is usually given for what was preloaded.
+	CatchUpPatience = 15 * time.Minute
 	refusalBound    = 0.05
 )
 
@@ -28,6 +28,8 @@ type HotFile struct {
 	Rate     float64
 	Writers  int
 	Duration time.Duration // at the least
+	// Patience is how much longer the repacker is given for what was preloaded.
+	Patience time.Duration
 }
 
 func (h HotFile) run(ctx context.Context, s *session) error {
@@ -58,10 +60,11 @@ func (h HotFile) run(ctx context.Context, s *session) error {
 	}()
 	stopNarrating := s.narrate(ctx, appends)
 	request := func() (time.Time, error) { return log.append(ctx) }
+	longest := 2 * (h.Duration + h.Patience) // The judge ends the load before that.
 	if h.Rate == 0 {
-		appends.saturate(loading, h.Writers, h.Duration+2*catchUpPatience, request)
+		appends.saturate(loading, h.Writers, longest, request)
 	} else {
-		appends.offer(loading, h.Rate, h.Duration+2*catchUpPatience, request)
+		appends.offer(loading, h.Rate, longest, request)
 	}
 	elapsed := time.Since(appends.start)
 	stopNarrating()
@@ -87,7 +90,7 @@ func (h HotFile) run(ctx context.Context, s *session) error {
 	if caughtUp > 0 {
 		r.figure("repacked_after_s", caughtUp.Seconds())
 	}
-	r.require("repacked up to its recent tail", caughtUp > 0, "all but the last %v, given %v", recentTail, catchUpPatience)
+	r.require("repacked up to its recent tail", caughtUp > 0, "all but the last %v, given %v", recentTail, h.Patience)
 	r.require("under 5 % of swaps are refused", float64(refused) < refusalBound*float64(committed+refused), "%d of %d", refused, committed+refused)
 	s.Progress("verifying %.0f MB", megabytes(size))
 	return log.verify(ctx)
@@ -99,7 +102,7 @@ func (h HotFile) awaitCatchUp(ctx context.Context, log *logFile) (time.Duration,
 	type length struct{ records, bytes int64 }
 	var history []length // a second apart, back to the recent tail's beginning
 	var first time.Duration
-	for start := time.Now(); time.Since(start) < h.Duration+catchUpPatience; {
+	for start := time.Now(); time.Since(start) < h.Duration+h.Patience; {
 		records, bytes := log.Length()
 		history = append(history, length{records, bytes})
 		history = history[max(0, len(history)-int(recentTail/time.Second)):]

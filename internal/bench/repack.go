@@ -37,7 +37,7 @@ func (b Repack) run(ctx context.Context, s *session) error {
 	if err := s.switchRepacking(resumeRepacking); err != nil {
 		return err
 	}
-	emptied, err := s.awaitBacklog(ctx, catchUpPatience)
+	emptied, err := s.awaitBacklog(ctx, CatchUpPatience)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ Without a scenario, this is "bench appends".
 	cmd.PersistentFlags().StringVar(&b.limitsDir, "limits", "",
 		"first measure this machine and the disk under this `folder`, and give the figures against that")
 	cmd.AddCommand(b.appendsCommand(), b.hotFileCommand(), b.repackCommand(), b.readCommand(), b.largeCommand(),
-		b.followCommand(), b.mediaCommand(), b.churnCommand(), b.limitsCommand(), nullServerCommand())
+		b.followCommand(), b.mediaCommand(), b.churnCommand(), b.agingCommand(), b.limitsCommand(), nullServerCommand())
 	return cmd
 }
 

@@ -51,7 +51,7 @@ all nodes, until the repacking that the load left behind is done.`
 }
 
 func (b *benchVerbs) hotFileCommand() *cobra.Command {
-	s := &bench.HotFile{Bytes: 4e9, Piece: 4 << 10, Rate: 2000, Writers: 256, Duration: time.Minute}
+	s := &bench.HotFile{Bytes: 4e9, Piece: 4 << 10, Rate: 2000, Writers: 256, Duration: time.Minute, Patience: bench.CatchUpPatience}
 	cmd := b.scenario("hotfile", "One long log of small pieces, repacked while it takes appends", s)
 	cmd.Example = `  quarry bench hotfile --size 4GB --rate 50
   quarry bench hotfile --size 0 --rate 0 --writers 256`
@@ -60,6 +60,7 @@ func (b *benchVerbs) hotFileCommand() *cobra.Command {
 	cmd.Flags().Float64Var(&s.Rate, "rate", s.Rate, "appends a second; 0 for as many as the writers can")
 	cmd.Flags().Var(positive(&s.Writers), "writers", "that preload, and that append at --rate 0")
 	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load, at the least: it goes on until the log is repacked")
+	cmd.Flags().DurationVar(&s.Patience, "patience", s.Patience, "how much longer the load may go on for that")
 	return cmd
 }
 
@@ -116,5 +117,15 @@ func (b *benchVerbs) churnCommand() *cobra.Command {
 	cmd.Flags().Var(positive(&s.Rate), "rate", "files a second")
 	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load")
 	cmd.Flags().Var(positive(&s.Appends), "appends", "to each file")
+	return cmd
+}
+
+func (b *benchVerbs) agingCommand() *cobra.Command {
+	s := &bench.Aging{Rate: 500, Duration: 15 * time.Minute, Files: 1000, Skew: 1.1}
+	cmd := b.scenario("aging", "Logs that grow through many repacks: rewriting, pieces and read time", s)
+	cmd.Flags().Var(positive(&s.Rate), "rate", "appends a second, to all files together")
+	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load")
+	cmd.Flags().Var(positive(&s.Files), "files", "logs being written at once")
+	cmd.Flags().Float64Var(&s.Skew, "skew", s.Skew, "exponent of Zipf's law; 0 is uniform")
 	return cmd
 }
