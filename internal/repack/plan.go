@@ -17,6 +17,8 @@ const (
 
 	// largeHole is a hole that is left open. A smaller one is filled with zeros.
 	largeHole = 1 << 20
+	// tailPieces is how many small pieces may gather at a file's end.
+	tailPieces = 20
 
 	hotSpotAge   = time.Second
 	mostHotSpots = 8
@@ -70,7 +72,7 @@ const (
 
 // NewPlan decides which ranges to rewrite. Once a file has had its plans, no
 // piece is staged or in a sparse slab, no two small pieces are neighbours except
-// at the end, where they gather until they make a large one.
+// at the end, and there are at most tailPieces of those.
 func NewPlan(w Window, effort Effort) Plan {
 	var refusals uint32
 	if effort == Tiered {
@@ -142,7 +144,8 @@ func nextRun(extents []*entry.Extent, limit int64, hot []*entry.Extent) Range {
 	return run
 }
 
-// mergeTail makes one piece of each group of extents that must move.
+// mergeTail makes one piece of each group of extents that must move. If that
+// leaves too many pieces, it also merges the newest.
 func (w Window) mergeTail(run Range) (ranges []Range) {
 	var starts []int
 	for i, x := range run {
@@ -155,10 +158,31 @@ func (w Window) mergeTail(run Range) (ranges []Range) {
 	for i := range pieces {
 		pieces[i] = run[starts[i]:starts[i+1]]
 	}
-	for _, piece := range pieces {
+	merged := len(pieces)
+	if len(pieces) > tailPieces {
+		merged = firstToMerge(pieces)
+	}
+	for _, piece := range pieces[:merged] {
 		if w.mustMove(piece[0]) {
 			ranges = append(ranges, piece)
 		}
 	}
+	if merged < len(pieces) {
+		ranges = append(ranges, run[starts[merged]:])
+	}
 	return ranges
+}
+
+// firstToMerge returns the oldest piece that is small beside all that follows it.
+// Merging from there multiplies its size, so a byte is rewritten only a few times
+// on its way to a large piece.
+func firstToMerge(pieces []Range) int {
+	const growth = 4
+	end := pieces[len(pieces)-1].To()
+	for i, piece := range pieces[:tailPieces-1] {
+		if growth*piece.Length() <= end-piece.To() {
+			return i
+		}
+	}
+	return 0
 }
