@@ -1410,10 +1410,8 @@ type Swap struct {
 	Requested bool `protobuf:"varint,8,opt,name=requested,proto3" json:"requested,omitempty"`
 	// The entry's, as it was read. It only tells a user's change from another repack.
 	RewriteVersion uint64 `protobuf:"varint,9,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
-	// The digest is of the whole file.
-	Whole         bool `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Swap) Reset() {
@@ -1507,13 +1505,6 @@ func (x *Swap) GetRewriteVersion() uint64 {
 		return x.RewriteVersion
 	}
 	return 0
-}
-
-func (x *Swap) GetWhole() bool {
-	if x != nil {
-		return x.Whole
-	}
-	return false
 }
 
 // Review reports on one window of a file, and moves the file in the queue.
@@ -2553,7 +2544,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x93\x02\n" +
+	"generation\"\xfd\x01\n" +
 	"\x04Swap\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
@@ -2563,9 +2554,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.quarry.catalog.NewChunkR\x06chunks\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1c\n" +
 	"\trequested\x18\b \x01(\bR\trequested\x12'\n" +
-	"\x0frewrite_version\x18\t \x01(\x04R\x0erewriteVersion\x12\x14\n" +
-	"\x05whole\x18\n" +
-	" \x01(\bR\x05whole\"\x98\x02\n" +
+	"\x0frewrite_version\x18\t \x01(\x04R\x0erewriteVersion\"\x98\x02\n" +
 	"\x06Review\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +

@@ -532,7 +532,6 @@ func (m *Swap) CloneVT() *Swap {
 	r.Until = m.Until
 	r.Requested = m.Requested
 	r.RewriteVersion = m.RewriteVersion
-	r.Whole = m.Whole
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1893,9 +1892,6 @@ func (this *Swap) EqualVT(that *Swap) bool {
 		return false
 	}
 	if this.RewriteVersion != that.RewriteVersion {
-		return false
-	}
-	if this.Whole != that.Whole {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3617,16 +3613,6 @@ func (m *Swap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Whole {
-		i--
-		if m.Whole {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.RewriteVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewriteVersion))
 		i--
@@ -5173,9 +5159,6 @@ func (m *Swap) SizeVT() (n int) {
 	}
 	if m.RewriteVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RewriteVersion))
-	}
-	if m.Whole {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8227,26 +8210,6 @@ func (m *Swap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Whole", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Whole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13017,26 +12980,6 @@ func (m *Swap) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Whole", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Whole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

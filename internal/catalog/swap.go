@@ -13,17 +13,8 @@ func (s *state) compare(c *Swap) (*entry.Entry, []*entry.Extent, *Result) {
 	if e == nil {
 		return nil, nil, inputsChanged(entry.InputFile)
 	}
-	from, to := max(c.From, 0), c.To
-	if c.Whole {
-		from, to = 0, entry.MaxSize
-		// Most refusals need no walk of the layout.
-		if input, _ := entry.DigestOf(e, to, nil).Changed(c.Digest); input != entry.InputExtents {
-			return e, s.extentsIn(e, max(c.From, 0), c.From+1), inputsChanged(input)
-		}
-	}
-	extents := s.extentsIn(e, from, to)
-	input, changed := entry.DigestOf(e, to, extents).Changed(c.Digest)
-	extents = slices.DeleteFunc(extents, func(x *entry.Extent) bool { return x.End() <= c.From || x.Offset >= c.To })
+	extents := s.extentsIn(e, max(c.From, 0), c.To)
+	input, changed := entry.DigestOf(e, c.To, extents).Changed(c.Digest)
 	switch {
 	case !changed:
 		return e, extents, nil

@@ -25,6 +25,10 @@ const (
 	idlePause  = time.Second
 	// busyPause lets a few more files come due, so that they share a round.
 	busyPause = 100 * time.Millisecond
+	// Each claimed file may have a full window. looksAtOnce keeps an answer to a few
+	// megabytes, and heldExtents bounds what waits in memory for its round.
+	looksAtOnce = 16
+	heldExtents = 8 * catalog.MaxPage
 	// roundsAtOnce bounds memory: a round holds about planBytes.
 	roundsAtOnce = 8
 	// A file that will be gone this soon is not worth repacking.
@@ -84,13 +88,46 @@ func (r *Repacker) serve(ctx context.Context, shard uint32) (time.Duration, erro
 	if len(files) == claimFiles {
 		rest = 0
 	}
-	for _, file := range files {
-		err = errors.Join(err, r.wholeFile(ctx, shard, file))
+	for len(files) > 0 {
+		var jobs []*job
+		var failure error
+		jobs, files, failure = r.serveSome(ctx, shard, files)
+		err = errors.Join(err, failure)
+		if slices.ContainsFunc(jobs, func(j *job) bool { return j.plan.Cursor != 0 }) {
+			rest = 0
+		}
 	}
 	if err != nil {
 		rest = idlePause
 	}
 	return rest, err
+}
+
+// serveSome repacks and reviews as many files as memory allows, and returns the others.
+func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64) (jobs []*job, others []uint64, err error) {
+	for extents := 0; len(files) > 0 && extents < heldExtents; {
+		cover := r.session.BeginRead(shard)
+		defer cover.End()
+		looks := make([]*catalog.Look, min(len(files), looksAtOnce))
+		for i := range looks {
+			looks[i] = &catalog.Look{Target: byID(files[i]), Resume: true, To: entry.MaxSize}
+		}
+		loaded, err := r.load(ctx, shard, cover, looks, Tiered)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, j := range loaded {
+			extents += j.extents
+		}
+		jobs, files = append(jobs, loaded...), files[len(looks):]
+	}
+	err = r.carryOut(ctx, shard, jobs)
+	reviews := make([]*catalog.Command, len(jobs))
+	for i, j := range jobs {
+		reviews[i] = &catalog.Command{Kind: &catalog.Command_Review{Review: j.review()}}
+	}
+	_, reviewErr := r.meta.DoAll(ctx, shard, reviews)
+	return jobs, files, errors.Join(err, reviewErr)
 }
 
 // File repacks all that a file holds now, whether or not repacking is paused.
