@@ -92,9 +92,6 @@ func (v *View) audit(q *Audit) *Answer {
 			return true
 		}
 		x := decode[entry.Extent](key, value)
-		if x.Chunk.IsInline() {
-			return true
-		}
 		use := uses[x.Chunk.Slab]
 		if use == nil {
 			use = &Use{Slab: x.Chunk.Slab}

@@ -6,15 +6,9 @@ import (
 	"fernhill.example/quarry/internal/entry"
 )
 
-// noSlab is the slab of an inline chunk, which needs no hold.
-const noSlab = 0
-
 // takeHold counts a new chunk of a file into the hold on its slab.
 func (s *Shard) takeHold(writer uint64, c *NewChunk, e *entry.Entry, fileOffset int64) {
 	chunk := c.Chunk
-	if chunk.IsInline() {
-		return
-	}
 	hold := s.holds.get(s.r, chunk.Slab)
 	if hold == nil {
 		hold = &Hold{Slab: chunk.Slab, Writer: writer, Serial: c.Serial}
@@ -35,7 +29,7 @@ func (s *Shard) takeHold(writer uint64, c *NewChunk, e *entry.Entry, fileOffset 
 }
 
 func (s *Shard) extendHold(slab uint64, until int64) {
-	if hold := s.holds.get(s.r, slab); slab != noSlab && hold.Until < until {
+	if hold := s.holds.get(s.r, slab); hold.Until < until {
 		hold.Until = until
 		s.holds.put(slab, hold)
 	}
@@ -43,9 +37,6 @@ func (s *Shard) extendHold(slab uint64, until int64) {
 
 // loseBytes records garbage, in the commit that made it.
 func (s *Shard) loseBytes(slab uint64, length int64) {
-	if slab == noSlab {
-		return
-	}
 	hold := s.holds.get(s.r, slab)
 	hold.LiveBytes -= length
 	s.holds.put(slab, hold)

@@ -14,7 +14,7 @@ func (s *state) isOpen(writer, serial uint64) bool {
 }
 
 func (s *state) admits(writer uint64, chunks []*NewChunk) bool {
-	return !slices.ContainsFunc(chunks, func(c *NewChunk) bool { return !c.Chunk.IsInline() && !s.isOpen(writer, c.Serial) })
+	return !slices.ContainsFunc(chunks, func(c *NewChunk) bool { return !s.isOpen(writer, c.Serial) })
 }
 
 func (s *Shard) renew(c *Renew) *Result {

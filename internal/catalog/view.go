@@ -12,9 +12,6 @@ import (
 // MaxPage bounds the extents, names or records in one answer.
 const MaxPage = 4096
 
-// mostInlineBytes bounds the users' bytes in one answer.
-const mostInlineBytes = 4 << 20
-
 // View answers queries about one moment of a shard. It is not safe for
 // concurrent use.
 type View struct {
@@ -103,10 +100,9 @@ func (v *View) look(q *Look) *Answer {
 		a.From = max(e.Size+q.From, 0)
 	}
 	if limit := min(int(q.Limit), MaxPage); limit > 0 {
-		inline := 0
 		v.scanExtents(e.Id, e.Layout, a.From, a.To, func(x *entry.Extent) bool {
-			if a.More = len(a.Extents) == limit || inline >= mostInlineBytes; !a.More {
-				a.Extents, inline = append(a.Extents, x), inline+len(x.Chunk.Inline)
+			if a.More = len(a.Extents) == limit; !a.More {
+				a.Extents = append(a.Extents, x)
 			}
 			return !a.More
 		})

@@ -39,22 +39,11 @@ func (p Part) fill(frames []byte) bool {
 		(!p.Whole() || slab.Checksum(0, p.Into) == p.Chunk.Checksum)
 }
 
-// fillInline fills a part whose bytes came with its layout. A damaged one is left
-// to fail as a slab that does not exist.
-func (p Part) fillInline() bool {
-	if !p.Chunk.IsInline() || slab.Checksum(0, p.Chunk.Inline) != p.Chunk.Checksum {
-		return false
-	}
-	copy(p.Into, p.Chunk.Inline[p.Skip:p.Skip+p.Length])
-	return true
-}
-
 // Read fills the parts with verified bytes. It asks for all that lie in one slab
 // together, and reorders the slice.
 func (c *Client) Read(ctx context.Context, parts []Part) error {
 	ctx, cancel := c.rt.WithTimeout(ctx, patience)
 	defer cancel()
-	parts = slices.DeleteFunc(parts, Part.fillInline)
 	slices.SortFunc(parts, func(a, b Part) int {
 		return cmp.Or(cmp.Compare(a.Chunk.Slab, b.Chunk.Slab), cmp.Compare(a.Chunk.Offset, b.Chunk.Offset), cmp.Compare(a.Skip, b.Skip))
 	})

@@ -122,9 +122,7 @@ type Chunk struct {
 	Length   int64  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	Checksum uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// A staged chunk lies among the small writes of other files, until a repack moves it.
-	Staged bool `protobuf:"varint,5,opt,name=staged,proto3" json:"staged,omitempty"`
-	// The bytes themselves, of a chunk that came through the log and is in no slab.
-	Inline        []byte `protobuf:"bytes,6,opt,name=inline,proto3" json:"inline,omitempty"`
+	Staged        bool `protobuf:"varint,5,opt,name=staged,proto3" json:"staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,13 +190,6 @@ func (x *Chunk) GetStaged() bool {
 		return x.Staged
 	}
 	return false
-}
-
-func (x *Chunk) GetInline() []byte {
-	if x != nil {
-		return x.Inline
-	}
-	return nil
 }
 
 // Extent says that a range of a file is the bytes of a chunk from skip on.
@@ -694,14 +685,13 @@ var File_internal_entry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_entry_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/entry/entry.proto\x12\fquarry.entry\"\x97\x01\n" +
+	"\x1ainternal/entry/entry.proto\x12\fquarry.entry\"\x7f\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12\x16\n" +
-	"\x06staged\x18\x05 \x01(\bR\x06staged\x12\x16\n" +
-	"\x06inline\x18\x06 \x01(\fR\x06inline\"\x96\x01\n" +
+	"\x06staged\x18\x05 \x01(\bR\x06staged\"\x96\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x12\n" +

@@ -21,14 +21,11 @@ func (x *Extent) Clip(from, to int64) *Extent {
 // Whole reports whether the extent is all of its chunk.
 func (x *Extent) Whole() bool { return x.Length == x.Chunk.Length }
 
-// IsInline reports whether the chunk holds its bytes itself.
-func (c *Chunk) IsInline() bool { return len(c.Inline) > 0 }
-
 // Slabs returns the slabs that extents point into, each once, in order of id.
 func Slabs(extents []*Extent) []uint64 {
 	var slabs []uint64
 	for _, x := range extents {
-		if !x.Chunk.IsInline() && (len(slabs) == 0 || slabs[len(slabs)-1] != x.Chunk.Slab) {
+		if len(slabs) == 0 || slabs[len(slabs)-1] != x.Chunk.Slab {
 			slabs = append(slabs, x.Chunk.Slab)
 		}
 	}

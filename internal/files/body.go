@@ -10,8 +10,6 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/slab"
 )
 
 var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge, MaxAppendBytes)
@@ -21,18 +19,12 @@ type body struct {
 	written     []chunks.Written
 	fingerprint uint64
 	// small is a body that is staged on its way to each commit that needs it.
-	small []byte
-	// inline is set if small travels in the commit itself.
-	inline   bool
+	small    []byte
 	memory   *budget
 	reserved int64
 }
 
 func (b *body) chunks() []*catalog.NewChunk {
-	if b.inline {
-		chunk := &entry.Chunk{Length: int64(len(b.small)), Checksum: slab.Checksum(0, b.small), Staged: true, Inline: b.small}
-		return []*catalog.NewChunk{{Chunk: chunk}}
-	}
 	list := make([]*catalog.NewChunk, len(b.written))
 	for i, w := range b.written {
 		list[i] = w.NewChunk
@@ -90,6 +82,5 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 		return s.upload(ctx, request, io.MultiReader(bytes.NewReader(data), request.Body), b)
 	}
 	b.small, b.fingerprint = data, xxhash.Sum64(data)
-	b.inline = request.Verb == catalog.Verb_VERB_APPEND && len(data) > 0 && len(data) <= inlineBytes
 	return nil
 }

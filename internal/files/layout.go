@@ -38,8 +38,7 @@ func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.I
 		if page == v.first {
 			begin(page.Result.Info, page.Entry)
 		}
-		// Inline chunks name slab zero, and live as long as their entry.
-		slabs := map[uint64]Piece{0: {Until: page.Entry.Horizon, Stores: []string{}}}
+		slabs := map[uint64]Piece{}
 		for _, hold := range page.Holds {
 			piece := Piece{Until: hold.Until, Stores: []string{}}
 			for _, place := range records.Found[hold.Slab].GetCopies() {

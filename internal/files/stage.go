@@ -15,8 +15,6 @@ const (
 	// Those above smallBytes have lanes of their own, and delay no log record.
 	smallBytes  = 64 << 10
 	stagedBytes = 1 << 20
-	// An append of up to inlineBytes goes to no store: it is part of its commit.
-	inlineBytes = 8 << 10
 )
 
 var (
@@ -66,27 +64,18 @@ func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*stagedWrite]
 		lanes[i] = s.chunks.NewLane(catalog.SlabKind_SLAB_KIND_STAGING, 0)
 	}
 	return task.NewBatcher(s.rt, limits, func(worker int, batch []*stagedWrite) {
-		var payloads [][]byte
-		for _, w := range batch {
-			if !w.body.inline {
-				payloads = append(payloads, w.body.small)
-			}
+		payloads := make([][]byte, len(batch))
+		for i, w := range batch {
+			payloads[i] = w.body.small
 		}
-		var written []chunks.Written
-		var err error
-		if len(payloads) > 0 {
-			written, err = lanes[worker].Write(context.Background(), payloads)
-		}
+		written, err := lanes[worker].Write(context.Background(), payloads)
 		byShard := make([][]*stagedWrite, s.meta.Shards()+1)
-		for _, w := range batch {
-			switch {
-			case w.body.inline:
-			case err != nil:
+		for i, w := range batch {
+			if err != nil {
 				w.finish(commitReply{Err: err})
 				continue
-			default:
-				w.body.written, written = written[:1:1], written[1:]
 			}
+			w.body.written = written[i : i+1 : i+1]
 			shard := s.shardOf(w.route.target)
 			byShard[shard] = append(byShard[shard], w)
 		}
