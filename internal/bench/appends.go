@@ -19,6 +19,8 @@ type Appends struct {
 	Files    int     // being written at once
 	Skew     float64 // the exponent of Zipf's law
 	Size     ledger.Size
+	// Batch, if set, is how many appends fall due together and share a request.
+	Batch int
 	// ReadShare is the number of reads for each append.
 	ReadShare float64
 	// Rotation is how long a file is written. A disk must hold the traffic of
@@ -32,12 +34,19 @@ type Appends struct {
 func (a Appends) run(ctx context.Context, s *session) error {
 	s.report.Title = fmt.Sprintf("%.0f appends a second of %s for %v, to %d files by Zipf %g",
 		a.Rate, describe(a.Size), a.Duration, a.Files, a.Skew)
-	s.prepareFor(a.Rate)
 	files := newArchive(s, a)
+	perRequest, send := 1, files.append
+	if a.Batch > 0 {
+		s.report.Title += fmt.Sprintf(", in batches of %d", a.Batch)
+		perRequest, send = a.Batch, func(ctx context.Context) (time.Time, error) { return files.appendBatch(ctx, a.Batch) }
+	}
+	requestRate := a.Rate / float64(perRequest)
+	s.prepareFor(requestRate)
 	keeper := &archivist{archive: files, settle: a.Settle}
 	stopMonitor := s.monitor(ctx)
 	defer stopMonitor()
 	appends, reads := newMeter(s.observe), newMeter(s.observe)
+	appends.weight = int64(perRequest)
 
 	group, running := errgroup.WithContext(ctx)
 	drained := make(chan struct{})
@@ -49,7 +58,7 @@ func (a Appends) run(ctx context.Context, s *session) error {
 	group.Go(func() error {
 		defer close(drained)
 		stopNarrating := s.narrate(running, appends)
-		appends.offer(running, a.Rate, a.Duration, func() (time.Time, error) { return files.append(running) })
+		appends.offer(running, requestRate, a.Duration, func() (time.Time, error) { return send(running) })
 		stopNarrating()
 		if a.Settle == 0 {
 			return nil

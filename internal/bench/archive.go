@@ -60,20 +60,27 @@ func (a *archive) skewed() *producer {
 func (a *archive) uniform() *producer { return &a.producers[rand.IntN(len(a.producers))] }
 
 func (a *archive) append(ctx context.Context) (time.Time, error) {
+	log := a.beginWrite()
+	defer log.endWrite()
+	return log.append(ctx)
+}
+
+// beginWrite chooses the log for an append, and keeps it in use until endWrite.
+func (a *archive) beginWrite() *archivedLog {
 	p := a.skewed()
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if p.current == nil {
 		p.current = &archivedLog{logFile: a.session.newLog(int(a.created.Add(1)), a.size)}
 	}
-	log := p.current
-	log.users.Add(1)
-	p.mutex.Unlock()
-	defer log.users.Add(-1)
+	p.current.users.Add(1)
+	p.current.lastWrite.Store(time.Now().UnixNano())
+	return p.current
+}
 
-	log.lastWrite.Store(time.Now().UnixNano())
-	answered, err := log.append(ctx)
-	log.lastWrite.Store(time.Now().UnixNano())
-	return answered, err
+func (l *archivedLog) endWrite() {
+	l.lastWrite.Store(time.Now().UnixNano())
+	l.users.Add(-1)
 }
 
 // read tails a file as likely as it is written, or one time in scanOdds scans any

@@ -30,6 +30,8 @@ func (h histogram) percentile(percent float64) float64 {
 type meter struct {
 	start   time.Time
 	observe func(error)
+	// weight is how many requests each one counts as: a batch, as its appends.
+	weight int64
 
 	mutex    sync.Mutex
 	seconds  []*tally
@@ -53,7 +55,7 @@ type Interval struct {
 }
 
 func newMeter(observe func(error)) *meter {
-	return &meter{start: time.Now(), observe: observe, lateness: newHistogram()}
+	return &meter{start: time.Now(), observe: observe, weight: 1, lateness: newHistogram()}
 }
 
 // record notes a request. One that succeeded on a retry has both a latency and an
@@ -70,9 +72,9 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 		m.seconds = append(m.seconds, &tally{latency: newHistogram()})
 	}
 	at := m.seconds[second]
-	at.requests++
+	at.requests += m.weight
 	if err != nil {
-		at.failed++
+		at.failed += m.weight
 	}
 	if !answered.IsZero() {
 		at.latency.add(answered.Sub(due))

@@ -10,6 +10,7 @@ import (
 
 func (a *app) appendCommand() *cobra.Command {
 	var lifetime expiryFlags
+	var split bool
 	cmd := &cobra.Command{
 		Use:   "append NAME [LOCAL]",
 		Short: "Add to the end of a file, from a local file or a pipe",
@@ -17,8 +18,12 @@ func (a *app) appendCommand() *cobra.Command {
 only then.
 
 A local file of up to 64 MiB is one atomic append. A pipe is appended as it
-flows, in whole lines where it has them, so that several can feed one file.`,
-		Example:           `  journalctl -f | quarry append default/logs/system --ttl 7d --anchor modified`,
+flows, in whole lines where it has them, so that several can feed one file.
+
+With --split, one stream feeds many files, in batch requests. Each line is a key,
+a tab and a text; the text goes to the file NAME followed by that key.`,
+		Example: `  journalctl -f | quarry append default/logs/system --ttl 7d --anchor modified
+  awk '{print $1 "\t" $0}' access.log | quarry append default/visitors/ --split`,
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeEach(a.completeName, nil),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -31,6 +36,11 @@ flows, in whole lines where it has them, so that several can feed one file.`,
 				return err
 			}
 			defer source.Close()
+			if split {
+				return a.withClient(func(c *client.Client) error {
+					return a.appendSplit(cmd, c, args[0], source, client.WithExpiry(expiry))
+				})
+			}
 			return a.withFiles(args[:1], func(file client.File) error {
 				var bar progress
 				if size > 0 && !a.json {
@@ -57,5 +67,6 @@ flows, in whole lines where it has them, so that several can feed one file.`,
 		},
 	}
 	lifetime.register(cmd)
+	cmd.Flags().BoolVar(&split, "split", false, "append each line to the file that the key before its first tab names")
 	return cmd
 }

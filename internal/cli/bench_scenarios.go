@@ -37,6 +37,7 @@ Without --rate, it searches for the highest settled rate, which takes some minut
 Files are rotated, and verified and deleted once settled. Server CPU is that of
 all nodes, until the repacking that the load left behind is done.`
 	cmd.Example = `  quarry bench appends --rate 5000 --size 4KiB
+  quarry bench appends --rate 100000 --batch 256
   quarry bench appends --rate 50000 --duration 15m --limits quarry-data --json`
 	flags := cmd.Flags()
 	flags.Var(positive(&s.Rate), "rate", "appends a second (default: search)")
@@ -44,6 +45,7 @@ all nodes, until the repacking that the load left behind is done.`
 	flags.Var(positive(&s.Files), "files", "logs being written at once")
 	flags.Float64Var(&s.Skew, "skew", s.Skew, "exponent of Zipf's law; 0 is uniform")
 	flags.Var((*recordSize)(&s.Size), "size", "of an append, such as 4KiB; mixed is 200 B to 8 KiB with a mean of 1 KiB")
+	flags.Var(positive(&s.Batch), "batch", "appends in each batch request; latency counts from when it is full (default: single appends)")
 	flags.Float64Var(&s.ReadShare, "reads", s.ReadShare, "reads for each append; a tenth of them are scans")
 	flags.DurationVar(&s.Rotation, "rotate", s.Rotation, "how long each file is written")
 	flags.BoolVar(&quick, "quick", false, "do not wait for repacking: gives latency, but neither full CPU nor a verdict")

@@ -51,13 +51,7 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 	}
 	w.key = s.hashKey(request)
 	info, err := s.commit(ctx, &w)
-	switch {
-	case err != nil && w.uncertain:
-		return nil, fmt.Errorf("%w: %s", ErrUncertain, err.Error())
-	case errors.Is(err, meta.ErrOverloaded):
-		return nil, ErrOverloaded
-	}
-	return info, err
+	return info, w.explain(err)
 }
 
 func (s *Service) check(ctx context.Context, request *Request) error {
@@ -95,6 +89,8 @@ type write struct {
 	key     []byte
 	body    body
 	route   route
+	// reply is to the last attempt that was made along with other writes.
+	reply commitReply
 	// uncertain is set once a command that could make the change got no answer.
 	uncertain bool
 }
@@ -113,9 +109,21 @@ func (w *write) take(reply commitReply) (*catalog.Result, error) {
 	return reply.One()
 }
 
+// explain keeps an error from promising that nothing changed, unless that is known.
+func (w *write) explain(err error) error {
+	switch {
+	case err != nil && w.uncertain:
+		return fmt.Errorf("%w: %s", ErrUncertain, err.Error())
+	case errors.Is(err, meta.ErrOverloaded):
+		return ErrOverloaded
+	}
+	return err
+}
+
 func (s *Service) attempt(ctx context.Context, w *write) (*catalog.Result, error) {
 	if len(w.body.small) > 0 && w.body.written == nil {
-		return w.take(s.stageAndCommit(w))
+		s.stageAndCommit(w)
+		return w.take(w.reply)
 	}
 	return w.take(s.meta.Commit(ctx, s.shardOf(w.route.target), w.command(s.session.Holder())))
 }

@@ -58,9 +58,9 @@ type Service struct {
 	// scratch holds layouts that are too long for memory.
 	scratch disk.Dir
 
-	smallWrites, mediumWrites *task.Batcher[*stagedWrite]
+	smallWrites, mediumWrites *task.Batcher[*parcel]
 	// Each kind of request has memory of its own, so that none can starve another.
-	stagingMemory, uploadMemory, readMemory budget
+	stagingMemory, batchMemory, uploadMemory, readMemory budget
 }
 
 // NewService returns a Service that keeps temporary files in scratch.
@@ -68,6 +68,7 @@ func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, 
 	s := &Service{rt: rt, meta: metadata, session: session, chunks: data, scratch: scratch}
 	s.smallWrites, s.mediumWrites = s.newStager(smallLimits), s.newStager(mediumLimits)
 	s.stagingMemory.limit, s.uploadMemory.limit, s.readMemory.limit = 256<<20, 768<<20, 1<<30
+	s.batchMemory.limit = 256 << 20
 	return s, removeSpools(scratch)
 }
 

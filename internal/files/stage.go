@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -30,46 +31,66 @@ func smallPace(writes int) time.Duration {
 
 type commitReply = meta.Reply[*catalog.Result]
 
-// stagedWrite is a write that travels with its batch, to the stores and on to its shard.
+// parcel is the writes of one request. They travel with a batch, to one slab and on
+// to their shards, and those for one shard share a log entry, in order.
+type parcel struct {
+	writes     []*write
+	unanswered atomic.Int32
+	done       chan struct{}
+}
+
+// stagedWrite is a write in its parcel.
 type stagedWrite struct {
 	*write
-	reply commitReply
-	done  chan struct{}
+	parcel *parcel
 }
 
-func (w *stagedWrite) finish(reply commitReply) {
+func (w stagedWrite) finish(reply commitReply) {
 	w.reply = reply
-	close(w.done)
+	if w.parcel.unanswered.Add(-1) == 0 {
+		close(w.parcel.done)
+	}
 }
 
-// stageAndCommit writes a small body to a staging slab, and makes one attempt to commit it.
-func (s *Service) stageAndCommit(w *write) commitReply {
+// stageAndCommit writes small bodies to a staging slab, and makes one attempt to
+// commit them. It leaves each write its reply.
+func (s *Service) stageAndCommit(writes ...*write) {
+	const bookkeepingBytes = 256
+	bytes, commandBytes := 0, 0
+	for _, w := range writes {
+		bytes += len(w.body.small)
+		commandBytes += bookkeepingBytes + len(w.request.Name) + w.request.Conditions.SizeVT()
+	}
 	stager := s.smallWrites
-	if len(w.body.small) > smallBytes {
+	if bytes > smallBytes {
 		stager = s.mediumWrites
 	}
-	const bookkeepingBytes = 256
-	staged := &stagedWrite{write: w, done: make(chan struct{})}
-	if !stager.Add(staged, len(w.body.small)+bookkeepingBytes) {
-		return commitReply{Err: ErrOverloaded}
+	p := &parcel{writes: writes, done: make(chan struct{})}
+	p.unanswered.Store(int32(len(writes)))
+	if !stager.Add(p, bytes+commandBytes) {
+		for _, w := range writes {
+			w.reply = commitReply{Err: ErrOverloaded}
+		}
+		return
 	}
-	// The chunk must be released even if the client has gone, so this waits for it.
-	s.rt.Wait(context.Background(), staged.done, task.Forever)
-	return staged.reply
+	// The chunks must be released even if the client has gone, so this waits for them.
+	s.rt.Wait(context.Background(), p.done, task.Forever)
 }
 
-func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*stagedWrite] {
+func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*parcel] {
 	lanes := make([]*chunks.Lane, limits.Workers)
 	for i := range lanes {
 		lanes[i] = s.chunks.NewLane(catalog.SlabKind_SLAB_KIND_STAGING, 0)
 	}
-	return task.NewBatcher(s.rt, limits, func(worker int, batch []*stagedWrite) {
-		payloads := make([][]byte, len(batch))
-		for i, w := range batch {
-			payloads[i] = w.body.small
+	return task.NewBatcher(s.rt, limits, func(worker int, parcels []*parcel) {
+		batch, payloads := make([]stagedWrite, 0, len(parcels)), make([][]byte, 0, len(parcels))
+		for _, p := range parcels {
+			for _, w := range p.writes {
+				batch, payloads = append(batch, stagedWrite{w, p}), append(payloads, w.body.small)
+			}
 		}
 		written, err := lanes[worker].Write(context.Background(), payloads)
-		byShard := make([][]*stagedWrite, s.meta.Shards()+1)
+		byShard := make([][]stagedWrite, s.meta.Shards()+1)
 		for i, w := range batch {
 			if err != nil {
 				w.finish(commitReply{Err: err})
@@ -89,18 +110,22 @@ func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*stagedWrite]
 
 // commitTogether keeps a batch whole. Were each request woken to commit for
 // itself, the first would leave alone, and the shard would get many small entries.
-func (s *Service) commitTogether(shard uint32, writes []*stagedWrite) {
+func (s *Service) commitTogether(shard uint32, writes []stagedWrite) {
 	commands := make([]*catalog.Command, len(writes))
 	for i, w := range writes {
 		commands[i] = w.command(s.session.Holder())
 	}
 	s.meta.Submit(context.Background(), shard, commands, func(reply commitReply) {
 		for i, w := range writes {
-			share := reply
-			if reply.Err == nil {
-				share.Each = reply.Each[i : i+1]
-			}
-			w.finish(share)
+			w.finish(shareOf(reply, i))
 		}
 	})
+}
+
+// shareOf returns the part of a reply that is about one of its commands.
+func shareOf(reply commitReply, command int) commitReply {
+	if reply.Err == nil {
+		reply.Each = reply.Each[command : command+1]
+	}
+	return reply
 }

@@ -52,6 +52,7 @@ func New(c Config) http.Handler {
 // exchange is one request and its answer.
 type exchange struct {
 	*door
+	fields
 	w     http.ResponseWriter
 	r     *http.Request
 	query url.Values
@@ -68,7 +69,7 @@ type operation struct {
 }
 
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	began, x := time.Now(), &exchange{door: d, w: w, r: r}
+	began, x := time.Now(), &exchange{door: d, fields: fields(r.Header), w: w, r: r}
 	op, err := x.route()
 	if err == nil {
 		defer d.requests.Add(-1)
@@ -97,6 +98,9 @@ func (x *exchange) route() (op operation, err error) {
 	var isFile bool
 	if x.name, isFile = strings.CutPrefix(x.r.URL.Path, "/v1/files/"); isFile {
 		return x.routeFile()
+	}
+	if x.r.URL.Path == "/v1/appends" {
+		return x.routeBatch()
 	}
 	if op, err = x.routeCluster(); err == nil && !admin {
 		err = &problem{http.StatusForbidden, "forbidden", "this request needs the admin token"}

@@ -33,23 +33,26 @@ func formatTime(nanoseconds int64) string {
 	return time.Unix(0, nanoseconds).UTC().Format("2006-01-02T15:04:05.000000000Z07:00")
 }
 
+// fields are the headers of a request, or of one append in a batch.
+type fields http.Header
+
 // header returns a header whose name is in canonical form, and whether it is there.
-func (x *exchange) header(name string) (string, bool) {
-	values := x.r.Header[name]
+func (f fields) header(name string) (string, bool) {
+	values := f[name]
 	return strings.Join(values, ","), len(values) > 0
 }
 
 // conditions returns nil if the request has none.
-func (x *exchange) conditions() (*catalog.Conditions, error) {
-	c := catalog.Conditions{Match: x.tags("If-Match"), NoneMatch: x.tags("If-None-Match")}
-	if text, ok := x.header("Quarry-If-Size"); ok {
+func (f fields) conditions() (*catalog.Conditions, error) {
+	c := catalog.Conditions{Match: f.tags("If-Match"), NoneMatch: f.tags("If-None-Match")}
+	if text, ok := f.header("Quarry-If-Size"); ok {
 		size, err := wholeNumber("Quarry-If-Size", text)
 		if err != nil {
 			return nil, err
 		}
 		c.Size = &size
 	}
-	if text, ok := x.header("Quarry-If-File-Id"); ok {
+	if text, ok := f.header("Quarry-If-File-Id"); ok {
 		file, _ := strconv.ParseUint(text, 10, 64) // What is not an id names no file.
 		c.File = &file
 	}
@@ -59,8 +62,8 @@ func (x *exchange) conditions() (*catalog.Conditions, error) {
 	return c.CloneVT(), nil
 }
 
-func (x *exchange) tags(name string) (tags []string) {
-	if list, ok := x.header(name); ok {
+func (f fields) tags(name string) (tags []string) {
+	if list, ok := f.header(name); ok {
 		for tag := range strings.SplitSeq(list, ",") {
 			if tag = strings.TrimSpace(tag); tag != "*" && !strings.HasSuffix(tag, `"`) {
 				tag = `"` + tag + `"`
@@ -72,10 +75,10 @@ func (x *exchange) tags(name string) (tags []string) {
 }
 
 // expiry returns nil for a permanent file, and whether the request said anything.
-func (x *exchange) expiry() (expiry *entry.Expiry, given bool, err error) {
-	ttl, hasTTL := x.header("Quarry-Ttl")
-	at, hasAt := x.header("Quarry-Expires-At")
-	anchor, hasAnchor := x.header("Quarry-Ttl-Anchor")
+func (f fields) expiry() (expiry *entry.Expiry, given bool, err error) {
+	ttl, hasTTL := f.header("Quarry-Ttl")
+	at, hasAt := f.header("Quarry-Expires-At")
+	anchor, hasAnchor := f.header("Quarry-Ttl-Anchor")
 	switch {
 	case hasTTL && hasAt:
 		return nil, false, invalid("give Quarry-TTL or Quarry-Expires-At, not both")

@@ -54,6 +54,16 @@ func (x *exchange) asksFor(route fileRoute) bool {
 	return route.parameter == "" || x.query.Has(route.parameter)
 }
 
+func (x *exchange) routeBatch() (operation, error) {
+	switch {
+	case x.r.Method != http.MethodPost:
+		return operation{}, &problem{http.StatusMethodNotAllowed, "bad_request", "a batch is sent with POST"}
+	case len(x.query) > 0:
+		return operation{}, invalid("a batch takes no parameters")
+	}
+	return operation{"batch", (*exchange).batch}, nil
+}
+
 func (x *exchange) routeCluster() (operation, error) {
 	if bucket, ok := strings.CutPrefix(x.r.URL.Path, "/v1/buckets/"); ok && x.r.Method == http.MethodPut {
 		x.name = bucket

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// The bounds of a batch request.
+const (
+	maxBatchAppends   = 1024
+	maxBatchBytes     = 4 << 20
+	maxBatchedBytes   = 1 << 20
+	maxBatchLineBytes = 4<<10 - len(": \n")
+	maxBatchedTags    = 8
+)
+
+// Append is one of the appends of [Client.AppendAll].
+type Append struct {
+	File    File
+	Data    []byte
+	Options []WriteOption
+}
+
+// AppendResult is what [File.Append] would have returned.
+type AppendResult struct {
+	Appended
+	Err error
+}
+
+// AppendAll makes many appends in few requests, and returns the result of each.
+// Those to one name that succeed land in order; but an If option that failed in
+// an attempt with no clear answer is judged anew, after the others. A refusal does
+// not stop the others; if the client's patience ends, those not yet sent stay so.
+func (c *Client) AppendAll(ctx context.Context, appends []Append) []AppendResult {
+	entries := make([]*batchEntry, len(appends))
+	for i, a := range appends {
+		entries[i] = &batchEntry{encoded: a.encode()}
+	}
+	var gaveUp error
+	for next := 0; next < len(entries); {
+		count := fitting(entries[next:])
+		switch a, e := appends[next], entries[next]; {
+		case gaveUp != nil:
+			e.Err, count = fmt.Errorf("not sent, as the cluster is %w: %s", ErrUnavailable, gaveUp.Error()), 1
+		case count == 0:
+			if e.Appended, e.Err = a.File.Append(ctx, a.Data, a.Options...); errors.Is(e.Err, ErrUnavailable) {
+				gaveUp = e.Err
+			}
+			count = 1
+		default:
+			gaveUp = c.sendBatch(ctx, entries[next:next+count])
+		}
+		next += count
+	}
+	results := make([]AppendResult, len(entries))
+	for i, e := range entries {
+		results[i] = e.AppendResult
+	}
+	return results
+}
+
+// batchEntry is an append on its way, and in the end its result.
+type batchEntry struct {
+	encoded []byte
+	// inDoubt is set once the cluster may have acted on an attempt.
+	inDoubt bool
+	// done is closed when a Batcher has the result.
+	done chan struct{}
+	AppendResult
+}
+
+// encode returns an append as a batch holds it, with its key, or nil if it must
+// go in a request of its own.
+func (a Append) encode() []byte {
+	r := a.File.change("", "", a.Options)
+	name := (&url.URL{Path: a.File.String()}).EscapedPath()
+	if len(a.Data) == 0 || len(a.Data) > maxBatchedBytes || len(name)+len(" 1048576") > maxBatchLineBytes || r.progress != nil {
+		return nil
+	}
+	const usualHeaderBytes = 64
+	encoded := append(make([]byte, 0, len(name)+usualHeaderBytes+len(a.Data)), name...)
+	encoded = strconv.AppendInt(append(encoded, ' '), int64(len(a.Data)), 10)
+	for header := range r.header {
+		// One malformed append would have its whole batch refused.
+		value := r.header.Get(header)
+		if len(header)+len(value) > maxBatchLineBytes || strings.ContainsAny(value, "\r\n") || strings.Count(value, ",") >= maxBatchedTags {
+			return nil
+		}
+		encoded = append(append(append(append(encoded, '\n'), header...), ": "...), value...)
+	}
+	return append(append(encoded, "\n\n"...), a.Data...)
+}
+
+// fitting returns how many of the first entries can share a request.
+func fitting(entries []*batchEntry) int {
+	bytes := 0
+	for i, e := range entries {
+		if bytes += len(e.encoded); e.encoded == nil || i == maxBatchAppends || bytes > maxBatchBytes {
+			return i
+		}
+	}
+	return len(entries)
+}

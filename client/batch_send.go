@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// sendBatch gives each entry its result. It repeats those that are undecided,
+// together and in order, and returns the error that it gave up on them with.
+func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp error) {
+	for patience := c.patience(); ; {
+		gateway := c.preferred.Load()
+		var undecided []*batchEntry
+		var failure error
+		for i, attempt := range c.attemptBatch(ctx, c.gateways[gateway], entries) {
+			e := entries[i]
+			if e.inDoubt = e.inDoubt || attempt.inDoubt; attempt.passing {
+				undecided, failure = append(undecided, e), attempt.err
+			}
+			e.fail(attempt.err)
+		}
+		if entries = undecided; len(entries) == 0 {
+			return nil
+		}
+		c.preferred.CompareAndSwap(gateway, (gateway+1)%int64(len(c.gateways)))
+		if err := patience.wait(ctx, failure); err != nil {
+			for _, e := range entries {
+				e.fail(err)
+			}
+			return err
+		}
+	}
+}
+
+func (e *batchEntry) fail(err error) {
+	if e.Err = err; err != nil && e.inDoubt {
+		e.Err = fmt.Errorf("%w (%w)", err, ErrUnknownOutcome)
+	}
+}
+
+// batchResult is what a gateway says of one append.
+type batchResult struct {
+	Status int
+	Appended
+	Code    Code
+	Message string
+}
+
+// attemptBatch returns each entry's outcome, and describes those that succeeded.
+func (c *Client) attemptBatch(ctx context.Context, gateway string, entries []*batchEntry) []outcome {
+	encoded := make([][]byte, len(entries))
+	for i, e := range entries {
+		encoded[i] = e.encoded
+	}
+	whole := c.attempt(ctx, gateway, &request{
+		method: http.MethodPost, path: "/v1/appends", token: c.cluster.Token, header: http.Header{}, body: bytesPayload(slices.Concat(encoded...)),
+	})
+	var results []batchResult
+	if whole.err == nil {
+		if results, whole.err = readResults(whole.response, len(entries)); whole.err != nil {
+			whole.passing, whole.inDoubt = true, true
+		}
+	}
+	outcomes := make([]outcome, len(entries))
+	for i, e := range entries {
+		switch {
+		case whole.err != nil:
+			outcomes[i] = whole
+		case results[i].Status == http.StatusOK:
+			e.Appended = results[i].Appended
+		default:
+			refusal := &Error{Status: results[i].Status, Code: results[i].Code, Message: results[i].Message, retryAfter: time.Second}
+			outcomes[i] = outcome{err: refusal, passing: refusal.passing(), inDoubt: refusal.Status >= http.StatusInternalServerError}
+		}
+	}
+	return outcomes
+}
+
+func readResults(response *http.Response, count int) ([]batchResult, error) {
+	defer response.Body.Close()
+	var answer struct{ Results []batchResult }
+	text, err := io.ReadAll(io.LimitReader(response.Body, int64(count)*maxErrorBytes))
+	if err == nil {
+		err = json.Unmarshal(text, &answer)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the answer to a batch: %w", err)
+	}
+	if len(answer.Results) != count {
+		return nil, fmt.Errorf("a batch of %d appends got %d results", count, len(answer.Results))
+	}
+	return answer.Results, nil
+}

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// batchesInFlight lets the next batches leave while one waits for its disks.
+const batchesInFlight = 4
+
+// Batcher lets concurrent appends share requests. What arrives while earlier
+// batches are under way makes up the next, so a lone append is not delayed. It
+// is safe for concurrent use, and holds nothing that needs closing.
+type Batcher struct {
+	client *Client
+
+	mutex   sync.Mutex
+	senders int
+	// queue has one entry for each caller that waits.
+	queue []*batchEntry
+}
+
+// Batcher returns a new Batcher, for files of this client.
+func (c *Client) Batcher() *Batcher { return &Batcher{client: c} }
+
+// Append is [File.Append], in a batch.
+func (b *Batcher) Append(ctx context.Context, file File, data []byte, options ...WriteOption) (Appended, error) {
+	if err := ctx.Err(); err != nil {
+		return Appended{}, err
+	}
+	e := &batchEntry{encoded: Append{file, data, options}.encode(), done: make(chan struct{})}
+	if e.encoded == nil {
+		return file.Append(ctx, data, options...)
+	}
+	b.enqueue(e)
+	select {
+	case <-e.done:
+		return e.Appended, e.Err
+	case <-ctx.Done():
+	}
+	if b.withdraw(e) {
+		return Appended{}, ctx.Err()
+	}
+	return Appended{}, fmt.Errorf("%w (%w)", ctx.Err(), ErrUnknownOutcome)
+}
+
+func (b *Batcher) enqueue(e *batchEntry) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.queue = append(b.queue, e)
+	if b.senders < batchesInFlight {
+		b.senders++
+		go b.send()
+	}
+}
+
+// withdraw reports whether an entry was still unsent.
+func (b *Batcher) withdraw(e *batchEntry) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	place := slices.Index(b.queue, e)
+	if place >= 0 {
+		b.queue = slices.Delete(b.queue, place, place+1)
+	}
+	return place >= 0
+}
+
+func (b *Batcher) send() {
+	for batch := b.take(); len(batch) > 0; batch = b.take() {
+		// A batch belongs to no one caller, so only the client's patience ends it.
+		_ = b.client.sendBatch(context.Background(), batch) // Each entry has the error.
+		for _, e := range batch {
+			close(e.done)
+		}
+	}
+}
+
+// take returns the next batch. An empty one ends its sender.
+func (b *Batcher) take() []*batchEntry {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	batch := slices.Clone(b.queue[:fitting(b.queue)])
+	if b.queue = slices.Delete(b.queue, 0, len(batch)); len(batch) == 0 {
+		b.senders--
+	}
+	return batch
+}

@@ -1,0 +1,97 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/bench/ledger"
+	"fernhill.example/quarry/internal/bench/wire"
+)
+
+// batchedRecord is a record in a batch, and what is known of its fate.
+type batchedRecord struct {
+	log          *archivedLog
+	sequence     uint32
+	length       int
+	acknowledged bool
+	fate         ledger.Failure
+}
+
+// appendBatch is the operation that adds count records in one request. Like a
+// single append, a batch of unknown fate is repeated, and then counts as failed:
+// all of it, even if only one record was in doubt.
+func (a *archive) appendBatch(ctx context.Context, count int) (time.Time, error) {
+	body, _ := a.session.buffers.Get().(*[]byte)
+	defer a.session.buffers.Put(body)
+	*body = (*body)[:0]
+	records := make([]batchedRecord, count)
+	var text []byte
+	for i := range records {
+		log := a.beginWrite()
+		sequence := log.Issue()
+		text = log.Record(text[:0], sequence)
+		records[i] = batchedRecord{log: log, sequence: sequence, length: len(text), fate: ledger.Refused}
+		*body = fmt.Appendf(*body, "%s %d\nIdempotency-Key: %s\n\n", strings.TrimPrefix(log.path, "/v1/files/"), len(text), idempotencyKey())
+		*body = append(*body, text...)
+	}
+	defer func() {
+		for _, r := range records {
+			if !r.acknowledged {
+				r.log.Fail(r.sequence, r.fate)
+			}
+			r.log.endWrite()
+		}
+	}()
+	failure := a.session.attemptBatch(*body, records)
+	for err, giveUp := failure, time.Now().Add(retryPatience); err != nil; err = a.session.attemptBatch(*body, records) {
+		inDoubt := slices.ContainsFunc(records, func(r batchedRecord) bool { return !r.acknowledged && r.fate == ledger.Unknown })
+		if !inDoubt || errors.Is(err, ledger.ErrWrong) || time.Now().After(giveUp) || sleep(ctx, retryPause) != nil {
+			return time.Time{}, err
+		}
+	}
+	return time.Now(), failure
+}
+
+// attemptBatch sends a batch once, and fails unless all its records are acknowledged.
+func (s *session) attemptBatch(body []byte, records []batchedRecord) error {
+	var answer struct {
+		Results []struct {
+			Status  int
+			Offset  int64
+			Message string
+		}
+	}
+	_, err := s.do(&wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body}, decodeInto(&answer))
+	if err == nil && len(answer.Results) != len(records) {
+		err = fmt.Errorf("%w: %d results for a batch of %d", ledger.ErrWrong, len(answer.Results), len(records))
+	}
+	if err != nil {
+		for i := 0; i < len(records) && !refused(err); i++ {
+			records[i].fate = ledger.Unknown
+		}
+		return err
+	}
+	for i, result := range answer.Results {
+		r := &records[i]
+		switch {
+		case r.acknowledged:
+		case result.Status == http.StatusOK:
+			r.acknowledged = true
+			r.log.Acknowledge(r.sequence, result.Offset, r.length)
+		case result.Status >= http.StatusInternalServerError:
+			r.fate = ledger.Unknown
+			fallthrough
+		case result.Status == http.StatusTooManyRequests:
+			err = cmp.Or(err, error(&wire.StatusError{Request: "batched append to " + r.log.path, Status: result.Status, Message: result.Message}))
+		default:
+			err = fmt.Errorf("%w: batched append to %s: status %d %s", ledger.ErrWrong, r.log.path, result.Status, result.Message)
+		}
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"fernhill.example/quarry/internal/files"
+)
+
+// batchResult is the status and headers, or the error, that a single append would get.
+type batchResult struct {
+	Status int `json:"status"`
+	*landing
+	Code    string `json:"code,omitempty"`
+	Message string `json:"message,omitempty"`
+}
+
+// landing says where an append of a batch landed, and describes the version that it made.
+type landing struct {
+	Offset   int64     `json:"offset"`
+	FileID   string    `json:"file_id"`
+	Version  uint64    `json:"version"`
+	ETag     string    `json:"etag"`
+	Size     int64     `json:"size"`
+	Modified time.Time `json:"modified"`
+	Expires  string    `json:"expires,omitempty"`
+}
+
+func (x *exchange) batch() error {
+	// Ignoring one of these would leave a client relying on it.
+	for _, name := range appendHeaders {
+		if _, given := x.header(name); given {
+			return invalid("%s belongs to each append of a batch, not to the request", name)
+		}
+	}
+	appended, err := x.Files.AppendBatch(x.r.Context(), &patientBody{x: x}, x.r.ContentLength, decodeBatch)
+	if err != nil {
+		return err
+	}
+	results := make([]batchResult, len(appended))
+	for i, a := range appended {
+		results[i] = resultOf(a)
+	}
+	return x.answerJSON(http.StatusOK, map[string][]batchResult{"results": results})
+}
+
+func resultOf(a files.Appended) batchResult {
+	if a.Err != nil {
+		p := problemOf(a.Err)
+		return batchResult{Status: p.status, Code: p.Code, Message: p.Message}
+	}
+	info := a.Info
+	landed := &landing{
+		Offset: info.Offset, FileID: formatFileID(info.File), Version: info.Version, ETag: info.ETag(), Size: info.Size,
+		Modified: time.Unix(0, info.ModifiedAt).UTC().Truncate(time.Second),
+	}
+	if info.ExpiresAt != 0 {
+		landed.Expires = formatTime(info.ExpiresAt)
+	}
+	return batchResult{Status: http.StatusOK, landing: landed}
+}
