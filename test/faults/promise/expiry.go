@@ -35,8 +35,7 @@ func staysExpired(r *record, v *Verdict) {
 		}
 		last, latest := f.writes[len(f.writes)-1], f.ops[len(f.ops)-1]
 		expires, family := last.Answer.Version.Expires, r.families[last.Family]
-		stillborn := latest == last && last.Kind.WritesContent() && last.Expiry.At == expires
-		v.require(expires == 0 || stillborn || latest.Call < expires+history.ClockError, "a file answered after its expiry", last, latest)
+		v.require(expires == 0 || latest.Call < expires+history.ClockError, "a file answered after its expiry", last, latest)
 		if expires == 0 || unbinds(family) {
 			continue
 		}
