@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/internal/bench"
+	"fernhill.example/quarry/internal/task"
 )
 
 // benchVerbs holds what all of bench's scenarios share.
@@ -75,6 +76,7 @@ func (b *benchVerbs) command(use, short string, measure measurement) *cobra.Comm
 // beginBench readies this process to be a driver.
 func beginBench(cmd *cobra.Command) (context.Context, context.CancelFunc) {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.DriverThreads))
+	task.ReserveDescriptors()
 	ctx, stop := untilSignal(cmd.Context())
 	context.AfterFunc(ctx, stop) // a second signal skips the cleaning up
 	return ctx, stop

@@ -5,6 +5,7 @@ import (
 	"runtime"
 
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/task"
 )
 
 // tuneRuntime fits Go's runtime to a role, unless the environment already does.
@@ -15,9 +16,12 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 	if os.Getenv("GOMAXPROCS") == "" && threads < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(threads)
 	}
+	if role == config.Gateway {
+		task.ReserveDescriptors()
+	}
 	// Little is live and much passes through, so the collector would run all the time.
 	// It counts these bytes as live, though they are never touched and take no memory.
-	if role == config.Store {
+	if role == config.Store || role == config.Gateway {
 		return make([]byte, 16<<20)
 	}
 	return make([]byte, 64<<20)
