@@ -4,7 +4,7 @@ GOLANGCI_LINT = github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF           = github.com/bufbuild/buf/cmd/buf@v1.75.0
 TOOLS         = $(CURDIR)/bin/tools
 
-.PHONY: build demo test race lint models generate clean
+.PHONY: build demo test race lint models simulation generate clean
 
 build:
 	go build -o bin/quarry ./cmd/quarry
@@ -24,6 +24,9 @@ lint:
 
 models:
 	model/check.sh
+
+simulation:
+	go test -timeout 120m -v ./test/simulation -seeds 1000 -planted
 
 generate:
 	GOBIN=$(TOOLS) go install $(BUF)

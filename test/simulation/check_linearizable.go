@@ -70,7 +70,7 @@ func (r *record) histories() (histories [][]porcupine.Operation) {
 		s := step{o, interval{o.during.from - clockError, o.during.to + clockError}}
 		answered := cmp.Or(o.opened, o.answered)
 		switch {
-		case o.kind == kindChange && o.unsure():
+		case o.kind == kindChange && (o.unsure() || o.answered == 0):
 			s.clock.to, answered = never, math.MaxInt64
 		case o.info == nil && !o.refused():
 			continue

@@ -11,10 +11,9 @@ import (
 // promptness is generous for a few round trips, and far below every lease.
 const promptness = time.Second
 
-// checkPrompt holds the fourth promise's second half, and keeps a cluster that
-// answers nothing from passing: without a fault, every request is answered at
-// once, whether repackers are busy, paused or dead. (A swap that should have
-// been refused shows as a lost write.)
+// checkPrompt keeps a cluster that answers nothing from passing: without a
+// fault, every request is answered at once, whether repackers are busy, paused
+// or dead.
 func (r *record) checkPrompt() error {
 	for _, o := range r.operations {
 		if o.answered == 0 || r.disturbed(o.during) {
@@ -32,11 +31,13 @@ func (r *record) checkPrompt() error {
 // watchForStorms fails a cluster in which nodes answer each other as fast as
 // the network allows, without end. That would burn cores in a real one.
 func (c *cluster) watchForStorms() {
-	const window, mostSteps = 30 * time.Second, 120_000
+	const window, looks, mostSteps = 30 * time.Second, 300, 120_000
 	for {
 		before := c.world.Steps()
-		if c.sleep(window); c.world.Steps()-before > mostSteps {
-			c.world.Fail(fmt.Errorf("a storm of messages: %d steps in %v", c.world.Steps()-before, window))
+		for range looks { // Often, as time all but stops in a storm that grows.
+			if c.sleep(window / looks); c.world.Steps()-before > mostSteps {
+				c.world.Fail(fmt.Errorf("a storm of messages: %d steps within %v", c.world.Steps()-before, window))
+			}
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -11,16 +13,21 @@ import (
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/store"
 )
 
 // reclaimedWithin is the fifth promise.
 const reclaimedWithin = 10 * time.Minute
 
+// status fails if there is any problem but the machines that are lost for good.
 func (c *cluster) status() (inspect.Status, error) {
 	return ask(c.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) (inspect.Status, error) {
 		status := g.Inspector.Status(ctx)
-		if !status.Healthy {
-			return status, fmt.Errorf("the cluster is not healthy: %+v", status.Problems)
+		problems := slices.DeleteFunc(status.Problems, func(p inspect.Problem) bool {
+			return slices.ContainsFunc(c.machines, func(m *machine) bool { return m.lost && strings.HasPrefix(p.What, m.Name+" ") })
+		})
+		if len(problems) > 0 {
+			return status, fmt.Errorf("the cluster is not healthy: %+v", problems)
 		}
 		return status, nil
 	})
@@ -31,48 +38,70 @@ func (c *cluster) healthy() error {
 	return err
 }
 
-// settled says what is still to do after the faults: catching up, repacking,
-// repair, or reclaiming orphans.
-func (c *cluster) settled() error {
-	status, err := c.status()
-	if err != nil {
+// whole says what is still to do after the faults: catching up, repair, or
+// reclaiming orphans.
+func (c *cluster) whole() error {
+	if err := c.healthy(); err != nil {
 		return err
 	}
-	if status.Repack.BacklogFiles > 0 {
+	return c.tell(func(ctx context.Context, g *node.Gateway) error {
+		found, err := g.Inspector.Fsck(ctx)
+		if err != nil {
+			return err
+		}
+		if found != (inspect.Fsck{Files: found.Files, DeadBytes: found.DeadBytes}) {
+			return fmt.Errorf("fsck still finds %+v", found)
+		}
+		return g.Meta.EachShard(func(shard uint32) error {
+			return g.Inspector.EachPage(ctx, shard, func(slabs []*catalog.Slab) (err error) {
+				for _, slab := range slabs {
+					err = errors.Join(err, c.verify(ctx, g.Inspector.Stores, slab))
+				}
+				return err
+			})
+		})
+	})
+}
+
+// verify finds what fsck does not look for, and tells nobody of it: rot, and
+// the bytes of aborted repacks that were not punched out.
+func (c *cluster) verify(ctx context.Context, stores store.Client, slab *catalog.Slab) error {
+	if slab.State != catalog.SlabState_SLAB_STATE_SEALED {
+		return fmt.Errorf("a slab is not sealed: %v", slab)
+	}
+	for _, held := range slab.Copies {
+		if err := stores.Verify(ctx, held.Store, census.Shape(slab, held)); err != nil {
+			return err
+		}
+		for _, gap := range slab.Gaps {
+			request := &store.ReadRequest{Id: census.CopyID(slab, held), Offsets: []int64{gap.Offset}, Lengths: []int64{gap.Length}}
+			left, err := stores.Read(ctx, held.Store, request)
+			if err != nil || slices.Max(left) != 0 {
+				return errors.Join(fmt.Errorf("%s keeps an aborted repack in %v", held.Store, slab), err)
+			}
+			c.record.exercised["check: gap punched out"]++
+		}
+	}
+	return nil
+}
+
+// repacked resumes repacking, and says what it has still to do or to clear up.
+func (c *cluster) repacked() error {
+	if err := c.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.SetPaused(ctx, false) }); err != nil {
+		return err
+	}
+	status, err := c.status()
+	switch {
+	case err != nil:
+		return err
+	case status.Repack.BacklogFiles > 0:
 		return fmt.Errorf("the repack backlog stays: %+v", status.Repack)
 	}
-	_, err = ask(c.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) (inspect.Fsck, error) {
-		found, err := g.Inspector.Fsck(ctx)
-		if err == nil && found != (inspect.Fsck{Files: found.Files, DeadBytes: found.DeadBytes}) {
-			err = fmt.Errorf("fsck still finds %+v", found)
-		}
-		if err == nil {
-			err = verifyEveryCopy(ctx, g.Inspector.Taker)
-		}
-		return found, err
-	})
-	if err == nil {
+	if err = c.whole(); err == nil {
 		c.record.exercised["repack: swap"] += int(status.Repack.Committed)
 		c.record.exercised["repack: refused swap"] += int(status.Repack.Refused)
 	}
 	return err
-}
-
-// verifyEveryCopy finds rot, which fsck does not, and tells nobody of it.
-func verifyEveryCopy(ctx context.Context, t census.Taker) error {
-	return t.Meta.EachShard(func(shard uint32) error {
-		return t.EachPage(ctx, shard, func(slabs []*catalog.Slab) (err error) {
-			for _, slab := range slabs {
-				if slab.State != catalog.SlabState_SLAB_STATE_SEALED {
-					return fmt.Errorf("a slab is not sealed: %v", slab)
-				}
-				for _, held := range slab.Copies {
-					err = errors.Join(err, t.Stores.Verify(ctx, held.Store, census.Shape(slab, held)))
-				}
-			}
-			return err
-		})
-	})
 }
 
 // checkSettledLayout holds the bound on pieces that the repacker works towards.
@@ -83,13 +112,17 @@ func checkSettledLayout(o *operation) error {
 	return nil
 }
 
-// storesEmpty trusts no account of the cluster's own: once every file is
-// deleted, whatever is on a store's disk is an orphan.
-func (c *cluster) storesEmpty() error {
+// empty trusts no account of the cluster's own: once every file is deleted,
+// whatever is on a store's disk is an orphan.
+func (c *cluster) empty() error {
 	for _, m := range c.with(config.Store) {
 		if names := m.disk.Names(); len(names) > 0 {
 			return fmt.Errorf("no file is left, but %s still has %v", m.Name, names)
 		}
 	}
-	return nil
+	status, err := c.status()
+	if err == nil && (status.Files != 0 || status.LogicalBytes != 0 || status.Repack.BacklogFiles != 0) {
+		return fmt.Errorf("no file is left, but the status counts some: %+v", status)
+	}
+	return err
 }

@@ -41,6 +41,16 @@ func (c *cluster) perform(o *operation) {
 	c.record.count(o)
 }
 
+// insist repeats an operation until it is answered, and keeps it out of the record.
+func (c *cluster) insist(o *operation) answer {
+	for {
+		if a := c.attempt(o); a.conclusive() {
+			return a
+		}
+		c.sleepBetween(0, 2*time.Second)
+	}
+}
+
 // repeat sends a change again that has succeeded.
 func (c *cluster) repeat(o *operation) {
 	again := *o

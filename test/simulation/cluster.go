@@ -108,6 +108,16 @@ func ask[T any](m *machine, patience time.Duration, work func(context.Context, *
 	return value, err
 }
 
+// tell is an operator's request, to any gateway.
+func (c *cluster) tell(work func(context.Context, *node.Gateway) error) error {
+	_, err := ask(c.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) (struct{}, error) {
+		return struct{}{}, work(ctx, g)
+	})
+	return err
+}
+
+func (c *cluster) anyGateway() *machine { return c.any(config.Gateway) }
+
 func (c *cluster) note(format string, values ...any) {
 	if c.log != nil {
 		_, _ = fmt.Fprintf(c.log, "%12.6f %s\n", c.world.Elapsed().Seconds(), fmt.Sprintf(format, values...))

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/config"
@@ -130,6 +131,15 @@ func (n *nemesis) withStoreLoss(work func(m *machine)) bool {
 }
 
 func (n *nemesis) rollBackStore() bool { return n.withStoreLoss(n.rollBack) }
+
+func (n *nemesis) loseStore() bool {
+	left := slices.DeleteFunc(n.with(config.Store), func(m *machine) bool { return m.lost })
+	return len(left) > placement.Copies && n.withStoreLoss(func(m *machine) {
+		n.note("%s is lost for good", m.Name)
+		m.replace(newStorage(n.world))
+		m.lost = true
+	})
+}
 
 func (n *nemesis) rotSlabs() bool { return n.withStoreLoss(func(m *machine) { n.rot(m, 0.5) }) }
 

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"context"
 	"time"
 
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/node"
 )
 
 func (n *nemesis) crash() bool {
@@ -59,6 +61,13 @@ func (n *nemesis) troubleRepacker() bool {
 	}
 	n.endure()
 	return true
+}
+
+// pauseRepacking is no fault, but races with swaps as one does. It lasts until
+// the orphans are gone, as their reclamation must not depend on a repacker.
+func (n *nemesis) pauseRepacking() bool {
+	n.lieInWait("store.Append", config.Repacker)
+	return n.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.SetPaused(ctx, true) }) == nil
 }
 
 func (n *nemesis) jumpClock() bool {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -24,6 +24,8 @@ type load struct {
 	end      time.Duration
 	families int
 	over     bool
+	// leftovers are the names outside the families that may be in use.
+	leftovers []string
 }
 
 func newLoad(c *cluster, end time.Duration) *load {
@@ -35,7 +37,7 @@ func (c *cluster) sleepIntoBurst() {
 }
 
 func (l *load) run() {
-	jobs := []func(){l.tailLog}
+	jobs := []func(){l.tailLog, l.contestRepacks}
 	for family := range l.families {
 		habits := drawHabits(l.world)
 		for range oneOf(l.world, 2, 3, 4) {
@@ -88,7 +90,15 @@ func (l *load) readAndDeleteAll() error {
 			}
 		}
 	}
-	return nil
+	return l.deleteLeftovers()
 }
 
-func (c *cluster) anyGateway() *machine { return c.any(config.Gateway) }
+func (l *load) deleteLeftovers() (err error) {
+	for _, name := range l.leftovers {
+		layout := &operation{kind: kindLayout, request: files.Request{Name: name}}
+		layout.answer = l.insist(layout)
+		err = errors.Join(err, checkSettledLayout(layout))
+		l.insist(&operation{kind: kindChange, request: files.Request{Verb: catalog.Verb_VERB_DELETE, Name: name}})
+	}
+	return err
+}

@@ -28,6 +28,8 @@ type machine struct {
 	skew     time.Duration
 	// ailing counts the faults of its disk that entitle the node to give up.
 	ailing int
+	// lost is set once it is gone for good.
+	lost bool
 
 	process *sim.Process
 	gateway *node.Gateway
@@ -37,7 +39,7 @@ func (m *machine) running() bool { return m.process != nil && m.process.Alive() 
 
 // start boots the node, unless it runs.
 func (m *machine) start() {
-	if m.running() {
+	if m.running() || m.lost {
 		return
 	}
 	c := m.cluster
@@ -76,6 +78,7 @@ func (m *machine) assemble() (*node.Node, error) {
 	case config.Store:
 		return node.NewStore(w, dir)
 	case config.Gateway:
+		w.Network = interceptor{w.Network}
 		gateway, err := node.NewGateway(w, dir)
 		if err != nil {
 			return nil, err
@@ -109,8 +112,9 @@ func (m *machine) cutPower() {
 
 // replace stops the node, and gives it another data directory.
 func (m *machine) replace(with storage) {
-	m.kill()
-	m.storage = with
+	if m.kill(); !m.lost {
+		m.storage = with
+	}
 }
 
 // backUp copies the data directory as cp would, one part after the other,

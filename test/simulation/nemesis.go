@@ -36,6 +36,7 @@ func faults() []fault {
 		{"power cut", (*nemesis).powerCut},
 		{"pause", (*nemesis).pause},
 		{"repacker in trouble", (*nemesis).troubleRepacker},
+		{"repacking paused", (*nemesis).pauseRepacking},
 		{"ambush", (*nemesis).ambush},
 		{"late writer", (*nemesis).delayWriter},
 		{"clock jump", (*nemesis).jumpClock},
@@ -46,6 +47,7 @@ func faults() []fault {
 		{"forgetful majority", (*nemesis).forgetfulMajority},
 		{"rotten Raft log", (*nemesis).rotLog},
 		{"old or empty store", (*nemesis).rollBackStore},
+		{"store lost for good", (*nemesis).loseStore},
 		{"rotten slabs", (*nemesis).rotSlabs},
 		{"full, slow or failing disk", (*nemesis).sickenDisk},
 	}

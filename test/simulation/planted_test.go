@@ -38,8 +38,11 @@ func plantedBugs() []plantedBug {
 		{"holds not raised with the expiry", `does not cover its file`, []edit{
 			{"catalog/expiry.go", "s.extendHold(x.Chunk.Slab, e.Horizon)", ""},
 		}},
-		{"a digest input dropped", wrongAnswer, []edit{
+		{"extents dropped from the digest", wrongAnswer + `|wrong verdict`, []edit{
 			{"entry/digest.go", "d.extents.Sum(nil)", "nil"},
+		}},
+		{"tier dropped from the digest", `wrong verdict`, []edit{
+			{"entry/digest.go", "numbers(nil, int64(e.Tier))", "nil"},
 		}},
 		{"deletion without a fence", lostBytes, []edit{
 			{"catalog/lease.go", "return !s.isOpen(writer, c.Serial)", "return false"},

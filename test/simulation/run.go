@@ -54,16 +54,15 @@ func direct(c *cluster) error {
 	c.note("healed")
 
 	deadline := c.world.Elapsed() + reclaimedWithin
-	if err := c.await(deadline, load.finished); err != nil {
-		return err
-	}
-	if err := c.await(deadline, c.settled); err != nil {
-		return err
+	for _, amiss := range []func() error{load.finished, c.whole, c.repacked} {
+		if err := c.await(deadline, amiss); err != nil {
+			return err
+		}
 	}
 	if err := load.readAndDeleteAll(); err != nil {
 		return err
 	}
-	if err := c.await(c.world.Elapsed()+reclaimedWithin, c.storesEmpty); err != nil {
+	if err := c.await(c.world.Elapsed()+reclaimedWithin, c.empty); err != nil {
 		return err
 	}
 	return c.replicasAgree()

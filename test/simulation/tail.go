@@ -23,6 +23,7 @@ func (l *load) tailLog() {
 		return
 	}
 	const producers = 8
+	l.leftovers = append(l.leftovers, logName)
 	lines, producing := map[int64][]byte{}, producers
 	var followed []byte
 	task.Each(l.director, producers+1, producers+1, func(i int) {
@@ -39,7 +40,6 @@ func (l *load) tailLog() {
 		l.world.Fail(err)
 	}
 	l.record.exercised["request: followed append"] += len(lines)
-	l.insist(&operation{kind: kindChange, request: files.Request{Verb: catalog.Verb_VERB_DELETE, Name: logName, IdempotencyKey: "end"}})
 }
 
 func (l *load) produce(producer int, lines map[int64][]byte) {
@@ -55,15 +55,6 @@ func (l *load) produce(producer int, lines map[int64][]byte) {
 			return
 		}
 		lines[a.info.Offset] = o.data
-	}
-}
-
-func (l *load) insist(o *operation) answer {
-	for {
-		if a := l.attempt(o); a.conclusive() {
-			return a
-		}
-		l.sleepBetween(0, 2*time.Second)
 	}
 }
 

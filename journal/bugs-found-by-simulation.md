@@ -1,0 +1,37 @@
+# Bugs found by simulation
+
+Seeds are those of the day. A change to what nodes send gives a seed another history, so each bug has a test of its own.
+
+## A copy that repair reserved stayed for ever
+
+Seed 1971: ten minutes after healing, `fsck` still counted one orphan of 147 bytes. The log showed two meta nodes
+repairing the same slab across a change of leader; one replaced the copy, and the other was refused at the very second of
+the orphan's last write. By then it had reserved a copy and filled it. A store keeps a reserved copy, and only the next
+repair of that slab ended a reservation; a slab that was whole again never had one. The survey now gives up each
+reservation that it finds. The tree had moved on and the seed no longer replayed, so the cause was read from the log, and
+then shown by `TestACopyThatWasNeverPutInPlaceIsReclaimed`, which fails without the fix.
+
+## A file's version rose after the rename that caused it
+
+Seed 838, one of the first 2,500: a rename replaced one of a file's two names, and a read through the other name still
+saw the old version after the rename had been seen to take effect. The check on real machines found the same within
+minutes; the fix is in [bugs-found-on-clusters.md](bugs-found-on-clusters.md).
+
+## Where the simulation itself was too kind, or wrong
+
+- **It could not catch a missing fence.** With the fence taken out, 3,000 seeds passed. Its clients always cancelled a
+  request after 30 s at most, a lease lasts 45 s, and so no paused gateway ever woke with a commit still to make. Half of the
+  abandoned requests now go on, and faults lie in wait for a call instead of striking at random times. The same bug then
+  failed 3 seeds of 204. Only planting it showed this.
+- **Diverged replicas hung it instead of failing it.** With a vote from an old disk planted, leader and follower answered
+  each other without end and simulated time all but stopped. A run now fails at 120,000 steps within 30 s; in 2,500 sound
+  runs none reached 100,000.
+- **Unanswered writes made the search for an order explode**, as each could be a no-op at any place. One that never took
+  effect is now ordered after everything else.
+- **Four false orphans** (seeds 4, 332, 388 and 993): one fault put an old disk into a store that another had just removed
+  for good, so nobody ran to sweep it. A lost machine now takes no disk; the check is unchanged.
+
+## What the models added
+
+`model/comeback.pml` needs two rules beyond the quorum of standings: a vote is never repeated within a term, and a vote counts
+only for the boot of the candidate that asked. The Raft host had arrived at both on its own.
