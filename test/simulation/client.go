@@ -17,12 +17,24 @@ import (
 // perform carries an operation out and records it. A change with a key is
 // repeated, through any gateway, until it has a conclusive answer.
 func (c *cluster) perform(o *operation) {
-	// Until it is answered, it stands in the record as one that never was.
+	c.begin(o)
+	c.conclude(o, c.attempt(o))
+}
+
+// begin records an operation as one that was never answered.
+func (c *cluster) begin(o *operation) {
 	o.during, o.sent, o.err = interval{c.world.Elapsed(), never}, c.record.nextEvent(), errNoAnswer
 	c.record.operations = append(c.record.operations, o)
-	for unsure := false; ; unsure = unsure || o.unsure() {
+}
+
+// conclude goes on from the answer to an operation's first attempt.
+func (c *cluster) conclude(o *operation, first answer) {
+	o.answer, o.attempts = first, 1
+	for unsure := false; !o.conclusive() && o.request.IdempotencyKey != ""; o.attempts++ {
+		unsure = unsure || o.unsure()
+		c.note("will repeat %v", o)
+		c.sleepBetween(0, 2*time.Second)
 		sent := c.record.nextEvent()
-		o.attempts++
 		if o.answer = c.attempt(o); o.refused() && unsure {
 			// No earlier attempt had taken effect, or this one would have got its
 			// answer. But one of them still may.
@@ -30,11 +42,6 @@ func (c *cluster) perform(o *operation) {
 			late.sent, late.err = sent, errNoAnswer
 			c.record.operations = append(c.record.operations, &late)
 		}
-		if o.conclusive() || o.request.IdempotencyKey == "" {
-			break
-		}
-		c.note("will repeat %v", o)
-		c.sleepBetween(0, 2*time.Second)
 	}
 	o.during.to, o.answered = c.world.Elapsed(), c.record.nextEvent()
 	c.note("%v", o)

@@ -65,6 +65,8 @@ func (l *load) work(family int, habits habits) {
 			case o.kind == kindRead && l.world.Chance(0.3):
 				o.dawdled = l.world.Between(0, oneOf(l.world, 10*time.Second, time.Minute))
 				l.director.Go(func() { l.perform(o) })
+			case l.world.Chance(0.05):
+				l.appendBatch(family, habits)
 			case len(succeeded) > 0 && l.world.Chance(0.05):
 				l.repeat(oneOf(l.world, succeeded...))
 			default:

@@ -55,8 +55,8 @@ func plantedBugs() []plantedBug {
 			}
 			// openSlab is`},
 			{"chunks/open.go", "import (", `import ("fernhill.example/quarry/internal/store"`},
-			{"files/change.go", "case err != nil && w.uncertain:", `case err != nil && w.uncertain:
-				for _, chunk := range w.body.written { s.chunks.CleanUp(chunk) }`},
+			{"files/change.go", "info, err := s.commit(ctx, &w)", `info, err := s.commit(ctx, &w)
+				for _, chunk := range w.body.written { if err != nil && w.uncertain { s.chunks.CleanUp(chunk) } }`},
 		}},
 		{"leases forgotten at failover", `lost its data`, []edit{
 			{"reclaim/timers.go", "if silent[key] >= lease.Length {", "if silent[key] >= lease.Length || term != t.term {"},

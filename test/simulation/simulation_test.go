@@ -88,7 +88,7 @@ func requireExercised(t *testing.T, exercised map[string]int) {
 		"request: VERB_APPEND", "request: VERB_OVERWRITE", "request: VERB_RENAME", "request: VERB_LINK", "request: followed append",
 		"request: change done after a repeat", "request: long, slow read", "request: repack refused", "repack: swap",
 		"check: lifetime of a mortal chunk", "check: repeat of a success", "check: prompt answer", "check: replicas compared",
-		"check: contested repack", "check: gap punched out",
+		"check: contested repack", "check: gap punched out", "check: append in a batch",
 	}
 	for _, kind := range faults() {
 		wanted = append(wanted, "fault: "+kind.name)
