@@ -65,6 +65,9 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 			return httpapi.Serve(ctx, public, n.withMetrics(door, registry), logger)
 		},
 	)
+	if c.Role == config.Gateway {
+		n.always(func(ctx context.Context) { easeCollector(ctx, n.Runtime) })
+	}
 	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen)
 	return n.Run(ctx)
 }

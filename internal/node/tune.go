@@ -1,8 +1,12 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/task"
@@ -25,4 +29,25 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 		return make([]byte, 16<<20)
 	}
 	return make([]byte, 64<<20)
+}
+
+// easeCollector trades memory for fewer collections while there are many
+// connections: each collection scans all their stacks, and requests wait for it.
+func easeCollector(ctx context.Context, rt task.Runtime) {
+	const manyGoroutines, headroomBytes = 1000, 384 << 20
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	live, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 100
+	task.Every(ctx, rt, time.Second, func() {
+		wanted := 100
+		if runtime.NumGoroutine() >= manyGoroutines {
+			metrics.Read(live)
+			wanted *= int(min(max(headroomBytes/(live[0].Value.Uint64()+1), 1), 4))
+		}
+		if wanted != percent {
+			percent = wanted
+			debug.SetGCPercent(percent)
+		}
+	})
 }
