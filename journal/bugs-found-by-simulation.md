@@ -30,6 +30,8 @@ minutes; the fix is in [bugs-found-on-clusters.md](bugs-found-on-clusters.md).
   effect is now ordered after everything else.
 - **Four false orphans** (seeds 4, 332, 388 and 993): one fault put an old disk into a store that another had just removed
   for good, so nobody ran to sweep it. A lost machine now takes no disk; the check is unchanged.
+- **The test of planted bugs depended on luck.** It stopped at the first three failures of any kind, and once those were all
+  storms, where it wanted a wrong answer. It now goes on, within the same 3,000 seeds, until the failure that it wants.
 
 ## What the models added
 

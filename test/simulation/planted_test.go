@@ -102,11 +102,13 @@ func TestPlantedBugs(t *testing.T) {
 				t.Fatalf("the bug does not build: %v\n%s", err, output)
 			}
 			// The exit code says no more than the output.
-			output, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$", "-seeds=3000", "-failures=3").CombinedOutput()
-			if !regexp.MustCompile(bug.caughtAs).Match(output) {
+			output, _ := exec.CommandContext(t.Context(), binary,
+				"-test.run=TestSeeds$", "-seeds=3000", "-failures=3000", "-until="+bug.caughtAs).CombinedOutput()
+			caught := regexp.MustCompile(`.*(` + bug.caughtAs + `).*`).Find(output)
+			if caught == nil {
 				t.Fatalf("not caught as %q:\n%s", bug.caughtAs, output)
 			}
-			t.Logf("%s; first %.200s", regexp.MustCompile(`\d+ seeds, \d+ failed`).Find(output), regexp.MustCompile(`seed \d+: .*`).Find(output))
+			t.Logf("%s: %.200s", regexp.MustCompile(`\d+ seeds, \d+ failed`).Find(output), caught)
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -20,6 +21,7 @@ var (
 	seedCount    = flag.Int("seeds", 0, "how many seeds to run")
 	showLog      = flag.Bool("log", false, "print what happens in the one seed")
 	mostFailures = flag.Int("failures", 10, "stop after this many seeds have failed")
+	stopAt       = flag.String("until", "", "stop at the first failure that matches this expression")
 )
 
 func TestMain(m *testing.M) {
@@ -52,12 +54,13 @@ func TestSeeds(t *testing.T) {
 	}
 	var mu sync.Mutex
 	var ran, failed int
+	var found bool
 	var simulated time.Duration
 	exercised := map[string]int{}
 	task.Each(task.System(), count, runtime.GOMAXPROCS(0), func(i int) {
 		mu.Lock()
 		defer mu.Unlock()
-		if failed >= *mostFailures {
+		if failed >= *mostFailures || found {
 			return
 		}
 		mu.Unlock()
@@ -70,6 +73,7 @@ func TestSeeds(t *testing.T) {
 		}
 		if result.Err != nil {
 			failed++
+			found = found || *stopAt != "" && regexp.MustCompile(*stopAt).MatchString(result.Err.Error())
 			t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run 'TestSeeds$' -seed %d -log", seed, result.Err, seed)
 		}
 	})
