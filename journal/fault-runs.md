@@ -13,13 +13,14 @@ Twelve processes. The machine was shared with other work, so the times are upper
 | 5716094 | seed 1, two cores | | **failed**: the test's own proxy collapsed (`replaced-tests.md`) |
 | 5716094 | seed 2, three rounds | 604,310 | passed |
 | 0748695 | seed 3, 14 storms and nothing else | 108,813 | passed |
-| 0748695 | control: all three meta disks rolled back by 2 s, beyond what is promised | | failed, as it must: 15 of 20 checkers objected |
+| 0748695 | control: all three meta disks rolled back by 2 s, beyond what is promised | | failed, as it must: 14 of 20 checkers objected |
 | 7c0a5ad | no faults, links and renames made more frequent | 69,331 | **failed**: the late version, below |
 | 6c10238 | seed 1, two cores | 89,135 | **failed**: the late version |
 | 7a66c08 | no faults, links and renames more frequent, four times | 194,402 | linearizable |
 | 7a66c08 | seed 4, twice the clients | 366,771 | passed |
 | 7a66c08 | seed 1, two cores | 96,335 | **failed**: the loser's copy, below |
 | 5bacfbb | seed 1, two cores | | void: the shell that had started it ended during the long pause, and the paused nodes died with it |
+| 5bacfbb | seed 1, two cores | 119,721 | passed, in 357 s |
 
 ## On fourteen machines
 
