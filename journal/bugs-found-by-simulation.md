@@ -37,3 +37,19 @@ minutes; the fix is in [bugs-found-on-clusters.md](bugs-found-on-clusters.md).
 
 `model/comeback.pml` needs two rules beyond the quorum of standings: a vote is never repeated within a term, and a vote counts
 only for the boot of the candidate that asked. The Raft host had arrived at both on its own.
+
+## What the first 100,000 seeds found
+
+On 586b17a, 38 of seeds 1 to 100,000 failed, in three ways. The 9,000 seeds run before had shown none of them.
+
+- **35: an append in a batch landed behind a later one.** The first append had `If-Match: *` and was refused, the second
+  created the file, the answer was lost, and the entry was proposed again: now the first succeeded. Successes were
+  remembered and refusals were not. A batch's refusals now leave a receipt for that attempt
+  (`TestARepeatedEntryRepeatsItsRefusals`).
+- **2: unhealthy ten minutes after healing** (48820, 66148). The pause between surveys was ten times the last survey's
+  length, and a survey during which its node was paused for a minute seemed to have taken that long. So repair could
+  sleep for over ten minutes. The pause is now capped.
+- **1: a storm of messages** (82450). With too few stores up, each lane recorded a new slab four times a second, only to
+  fail on it. It now backs off to once a second.
+
+The last three seeds pass with their fixes, though a fix also changes the history that follows it.

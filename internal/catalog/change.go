@@ -15,6 +15,9 @@ func (s *Shard) change(c *Change) *Result {
 	if replayed := s.replay(c.Key, c.Fingerprint); replayed != nil {
 		return replayed
 	}
+	if refused := s.replayRefusal(c); refused != nil {
+		return refused
+	}
 	if detour := s.checkFormers(c.Target); detour != nil {
 		return detour
 	}
@@ -23,7 +26,7 @@ func (s *Shard) change(c *Change) *Result {
 		return detour
 	}
 	if refusal := s.refuse(c, e); refusal != Outcome_OUTCOME_DONE {
-		return ended(refusal)
+		return s.issueRefusal(c, refusal)
 	}
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
 		return s.begin(c, e, link)

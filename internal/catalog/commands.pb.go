@@ -864,12 +864,15 @@ type Change struct {
 	Fingerprint uint64      `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Conditions  *Conditions `protobuf:"bytes,5,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	// Where to overwrite, or to truncate.
-	Offset        int64         `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
-	Writer        uint64        `protobuf:"varint,7,opt,name=writer,proto3" json:"writer,omitempty"`
-	Chunks        []*NewChunk   `protobuf:"bytes,8,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	Expiry        *entry.Expiry `protobuf:"bytes,9,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	Tier          entry.Tier    `protobuf:"varint,10,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
-	Destination   string        `protobuf:"bytes,11,opt,name=destination,proto3" json:"destination,omitempty"`
+	Offset      int64         `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
+	Writer      uint64        `protobuf:"varint,7,opt,name=writer,proto3" json:"writer,omitempty"`
+	Chunks      []*NewChunk   `protobuf:"bytes,8,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Expiry      *entry.Expiry `protobuf:"bytes,9,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Tier        entry.Tier    `protobuf:"varint,10,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
+	Destination string        `protobuf:"bytes,11,opt,name=destination,proto3" json:"destination,omitempty"`
+	// If set, a refusal is remembered for this attempt: were its log entry repeated, the
+	// change might otherwise succeed after those behind it, which must not overtake it.
+	Attempt       uint64 `protobuf:"fixed64,12,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +982,13 @@ func (x *Change) GetDestination() string {
 		return x.Destination
 	}
 	return ""
+}
+
+func (x *Change) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 // Lock keeps a transaction's destination as it is, and returns where it leads.
@@ -2500,7 +2510,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\x04R\aretired\x12)\n" +
 	"\x10checked_revision\x18\x04 \x01(\x04R\x0fcheckedRevision\x12\x16\n" +
-	"\x06origin\x18\x05 \x01(\x04R\x06origin\"\xac\x03\n" +
+	"\x06origin\x18\x05 \x01(\x04R\x06origin\"\xc6\x03\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -2515,7 +2525,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x06expiry\x18\t \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12&\n" +
 	"\x04tier\x18\n" +
 	" \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12 \n" +
-	"\vdestination\x18\v \x01(\tR\vdestination\"<\n" +
+	"\vdestination\x18\v \x01(\tR\vdestination\x12\x18\n" +
+	"\aattempt\x18\f \x01(\x06R\aattempt\"<\n" +
 	"\x04Lock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"]\n" +

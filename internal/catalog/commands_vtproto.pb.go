@@ -359,6 +359,7 @@ func (m *Change) CloneVT() *Change {
 	r.Writer = m.Writer
 	r.Tier = m.Tier
 	r.Destination = m.Destination
+	r.Attempt = m.Attempt
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1666,6 +1667,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		return false
 	}
 	if this.Destination != that.Destination {
+		return false
+	}
+	if this.Attempt != that.Attempt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3123,6 +3127,12 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Attempt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Attempt))
+		i--
+		dAtA[i] = 0x61
 	}
 	if len(m.Destination) > 0 {
 		i -= len(m.Destination)
@@ -4985,6 +4995,9 @@ func (m *Change) SizeVT() (n int) {
 	l = len(m.Destination)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Attempt != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7146,6 +7159,16 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Destination = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attempt", wireType)
+			}
+			m.Attempt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Attempt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11907,6 +11930,16 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Destination = stringValue
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attempt", wireType)
+			}
+			m.Attempt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Attempt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

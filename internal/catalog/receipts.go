@@ -43,7 +43,7 @@ func (s *state) findReceipt(key []byte, fingerprint uint64, mayHold func(period 
 			if receipt.Fingerprint != fingerprint {
 				return ended(Outcome_OUTCOME_KEY_REUSED)
 			}
-			return &Result{Info: receipt.Info}
+			return &Result{Outcome: Outcome(receipt.Refusal), Info: receipt.Info}
 		}
 	}
 	return nil
@@ -54,10 +54,33 @@ func (s *Shard) replay(key []byte, fingerprint uint64) *Result {
 }
 
 func (s *Shard) issueReceipt(key []byte, fingerprint uint64, info *Info) *Result {
-	period := receiptPeriod(s.summary.Now)
-	save(s.w, receiptKey(period, key), &Receipt{Fingerprint: fingerprint, Info: info})
-	s.receipts.add(period, key)
+	s.saveReceipt(key, &Receipt{Fingerprint: fingerprint, Info: info})
 	return &Result{Info: info}
+}
+
+func (s *Shard) saveReceipt(key []byte, receipt *Receipt) {
+	period := receiptPeriod(s.summary.Now)
+	save(s.w, receiptKey(period, key), receipt)
+	s.receipts.add(period, key)
+}
+
+// attemptKey is the key of one attempt at a change. The next attempt is judged anew.
+func (c *Change) attemptKey() []byte {
+	return append(binary.LittleEndian.AppendUint64(nil, binary.LittleEndian.Uint64(c.Key)^c.Attempt), c.Key[8:]...)
+}
+
+func (s *Shard) replayRefusal(c *Change) *Result {
+	if c.Attempt == 0 {
+		return nil
+	}
+	return s.replay(c.attemptKey(), c.Fingerprint)
+}
+
+func (s *Shard) issueRefusal(c *Change, refusal Outcome) *Result {
+	if c.Attempt != 0 {
+		s.saveReceipt(c.attemptKey(), &Receipt{Fingerprint: c.Fingerprint, Refusal: int32(refusal)})
+	}
+	return ended(refusal)
 }
 
 func (s *state) hasOldReceipts() bool {

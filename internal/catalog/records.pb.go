@@ -567,9 +567,11 @@ func (x *Info) GetOffset() int64 {
 
 // Receipt is the answer that an idempotency key got.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprint   uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Info          *Info                  `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Info        *Info                  `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
+	// The Outcome, if this is the receipt of one attempt's refusal.
+	Refusal       int32 `protobuf:"varint,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +618,13 @@ func (x *Receipt) GetInfo() *Info {
 		return x.Info
 	}
 	return nil
+}
+
+func (x *Receipt) GetRefusal() int32 {
+	if x != nil {
+		return x.Refusal
+	}
+	return 0
 }
 
 // Conditions must all hold for a change to be made.
@@ -1461,10 +1470,11 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12\x18\n" +
 	"\aextents\x18\b \x01(\x03R\aextents\x12\x16\n" +
-	"\x06offset\x18\t \x01(\x03R\x06offset\"U\n" +
+	"\x06offset\x18\t \x01(\x03R\x06offset\"o\n" +
 	"\aReceipt\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12(\n" +
-	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\x85\x01\n" +
+	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\x05R\arefusal\"\x85\x01\n" +
 	"\n" +
 	"Conditions\x12\x14\n" +
 	"\x05match\x18\x01 \x03(\tR\x05match\x12\x1d\n" +

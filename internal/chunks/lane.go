@@ -145,7 +145,7 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte) (landed *flight, err
 	if l.current != nil {
 		flights = append(flights, c.launch(ctx, l.current, payloads, changed))
 	}
-	backoff := task.Backoff{First: time.Millisecond, Longest: 250 * time.Millisecond}
+	backoff := task.Backoff{First: time.Millisecond, Longest: time.Second}
 	fullRefusals := 0
 	for slow := slowAfter(int(storedLength(payloads))); ctx.Err() == nil; {
 		if len(flights) > 0 && !c.rt.Wait(ctx, changed, slow) {

@@ -108,6 +108,7 @@ func (s *Service) appendAll(ctx context.Context, appends []Append) []Appended {
 // enlist makes each append a member of its name's convoy, or gives it its refusal.
 func (s *Service) enlist(ctx context.Context, appends []Append, members []member) (convoys []*convoy, writes []*write) {
 	byName, requests := make(map[string]*convoy, len(appends)), make([]Request, len(appends))
+	attempt := s.rt.Random()>>1 + 1
 	leaseless := make([]error, s.meta.Shards()+1)
 	for i, a := range appends {
 		m, c := &members[i], byName[a.Name]
@@ -130,6 +131,7 @@ func (s *Service) enlist(ctx context.Context, appends []Append, members []member
 			Verb: catalog.Verb_VERB_APPEND, Name: a.Name, IdempotencyKey: a.IdempotencyKey, Conditions: a.Conditions, Expiry: a.Expiry,
 		}
 		m.request, m.key, m.route = &requests[i], s.hashKey(&requests[i]), c.route
+		m.attempt = attempt
 		m.body.small, m.body.fingerprint = a.Data, xxhash.Sum64(a.Data)
 		c.members, writes = append(c.members, m), append(writes, &m.write)
 	}

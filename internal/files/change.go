@@ -93,6 +93,8 @@ type write struct {
 	reply commitReply
 	// uncertain is set once a command that could make the change got no answer.
 	uncertain bool
+	// attempt numbers the attempts of a write that others must not overtake.
+	attempt uint64
 }
 
 func (w *write) command(writer uint64) *catalog.Command {
@@ -100,6 +102,7 @@ func (w *write) command(writer uint64) *catalog.Command {
 	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
 		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.body.fingerprint, Conditions: r.Conditions,
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
+		Attempt: w.attempt,
 	}}}
 }
 

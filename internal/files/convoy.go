@@ -107,6 +107,7 @@ func (s *Service) attemptTogether(ctx context.Context, c *convoy) {
 	writes := make([]*write, len(c.members))
 	for i, m := range c.members {
 		m.route, writes[i] = c.route, &m.write
+		m.attempt++
 	}
 	if c.turn.Outcome == catalog.Outcome_OUTCOME_FENCED {
 		for _, w := range writes {

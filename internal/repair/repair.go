@@ -21,8 +21,8 @@ const (
 	Grace = time.Minute
 
 	checkPause = 500 * time.Millisecond
-	// Surveys are repeated this often, but take at most a tenth of the time while
-	// slabs are endangered, and a hundredth while none is.
+	// Surveys are repeated this often, or up to ten times less often if they are
+	// slow. No more: a survey also seems slow when its node was paused.
 	troubledSurveyPause = 3 * time.Second
 	quietSurveyPause    = 30 * time.Second
 	// handover is how long a former leader's survey stands in for its successor's.
@@ -113,9 +113,9 @@ func (r *Repairer) watch(ctx context.Context, shard uint32) {
 		case r.mendAll(ctx, found.patients) > 0:
 			nextSurvey = 0
 		case found.Endangered > 0:
-			nextSurvey = began + max(troubledSurveyPause, 10*took)
+			nextSurvey = began + min(max(troubledSurveyPause, 10*took), 10*troubledSurveyPause)
 		default:
-			nextSurvey = began + max(quietSurveyPause, 100*took)
+			nextSurvey = began + min(max(quietSurveyPause, 100*took), 10*quietSurveyPause)
 		}
 	})
 }
