@@ -59,7 +59,6 @@ type Service struct {
 	scratch disk.Dir
 
 	smallWrites, mediumWrites *task.Batcher[*parcel]
-	rightOfWay                rightOfWay
 	// Each kind of request has memory of its own, so that none can starve another.
 	stagingMemory, batchMemory, uploadMemory, readMemory budget
 }
@@ -67,7 +66,6 @@ type Service struct {
 // NewService returns a Service that keeps temporary files in scratch.
 func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, scratch disk.Dir) (*Service, error) {
 	s := &Service{rt: rt, meta: metadata, session: session, chunks: data, scratch: scratch}
-	s.rightOfWay.rt, s.rightOfWay.windows = rt, task.NewSlots(rt, yieldingWindows)
 	s.smallWrites, s.mediumWrites = s.newStager(smallLimits), s.newStager(mediumLimits)
 	s.stagingMemory.limit, s.uploadMemory.limit, s.readMemory.limit = 256<<20, 768<<20, 1<<30
 	s.batchMemory.limit = 256 << 20

@@ -114,15 +114,11 @@ func (r *Reader) Close() {
 
 func (r *Reader) fetchAhead() error {
 	for len(r.windows) < windowsAhead && r.offset < r.Range.To {
-		first := r.offset == r.Range.From
 		data, parts, err := r.nextWindow()
 		if err != nil {
 			return err
 		}
 		r.windows = append(r.windows, task.Start(r.service.rt, func() ([]byte, error) {
-			if !first {
-				defer r.service.rightOfWay.yield(r.ctx)()
-			}
 			return data, r.service.chunks.Read(r.ctx, parts)
 		}))
 	}

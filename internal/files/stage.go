@@ -89,7 +89,6 @@ func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*parcel] {
 				batch, payloads = append(batch, stagedWrite{w, p}), append(payloads, w.body.small)
 			}
 		}
-		s.rightOfWay.noteBatch(len(batch))
 		written, err := lanes[worker].Write(context.Background(), payloads)
 		byShard := make([][]stagedWrite, s.meta.Shards()+1)
 		for i, w := range batch {

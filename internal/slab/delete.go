@@ -47,7 +47,7 @@ func (e *Engine) remove(h *handle) error {
 // tenth of a second. So a large copy loses its name at once and its blocks in steps.
 const freeStepBytes = 4 << 20
 
-var unlinkedLimits = task.BatchLimits{Workers: 1, BatchWeight: 1, QueueWeight: 512}
+var unlinkedLimits = task.BatchLimits{Workers: 1, BatchWeight: 1, QueueWeight: 64}
 
 // unlinkedFile is a deleted copy that is still open.
 type unlinkedFile struct {
@@ -63,7 +63,7 @@ func newFreer(rt task.Runtime) *task.Batcher[unlinkedFile] {
 				if file.Truncate(size) != nil {
 					break
 				}
-				task.Sleep(context.Background(), rt, 4*(rt.Elapsed()-began))
+				task.Sleep(context.Background(), rt, 2*(rt.Elapsed()-began))
 			}
 			_ = file.Close()
 		}
