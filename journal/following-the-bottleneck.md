@@ -20,7 +20,7 @@ run. *What that cost:* the backlog fell 11 s behind, and with one write at a tim
 when it is 3 s late, twelve when it is 15 s late or nobody writes. The batch went at 56,000 a minute. Slices are 512 KiB.
 
 **3. Deletion made the next tail.** At 30,000 a second p99 was 16–23 ms for 40 s, and 50–78 ms from the moment that
-staging slabs began to be deleted; single fsyncs then took up to 90 ms. The file system discards as it frees. A store now
+staging slabs began to be deleted; in a run at 35,000 single fsyncs then took up to 90 ms. The file system discards as it frees. A store now
 unlinks a large copy at once and frees it 4 MiB at a time. *Wrong guess:* the first run with this looked worse (168 ms),
 and it was nearly taken out. That run also had less room for the gateway's collector. Side by side with equal room,
 steps gave 66 ms, and no steps 109 and 81 ms.
@@ -30,8 +30,17 @@ that, and failed both tests of bounded memory. The tests were right. The gateway
 has a thousand goroutines.
 
 **5. Not understood.** Most runs at 35,000 a second and more have one stall of 150 to 400 ms in their first half minute.
-Timing each stage showed it in none of them. A storm of new connections growing the table of descriptors was suspected,
+No single stage, when each was timed, accounted for it. A storm of new connections growing the table of descriptors was suspected,
 and the table is now grown at the start; the stall stayed.
+
+**6. What only a long run shows.** Fifteen minutes at 35,000 a second had a p99 of 20 to 35 ms in most ten-second
+windows, and 270 to 590 ms for twenty seconds in every two minutes: 80 ms in all, a miss. Those are the moments when the
+benchmark reads back its largest settled files, some gigabytes at once, and then deletes them. The gateway went from 3.3
+to 7 cores, and the disk discarded 1.8 GB a second. Commit 3e58214 lets only two windows of long reads be fetched at a time
+while appends are heavy, and frees slabs more slowly. In one run of four minutes the first such peak was 173 ms, not 514;
+but the windows from 120 to 170 s were at 85 to 175 ms, worse than before. That is too little to go on, and it came after
+the fault runs, so it was taken out again. It is the place to go on from. The meta nodes also grow dearer as receipts pile
+up: 247 µs an append over the fifteen minutes, against 174 over the first.
 
 **What is left.** At 50,000 a second, in µs an append:
 

@@ -1,4 +1,4 @@
-# Three replaced tests, checked by someone who did not replace them
+# Five replaced tests, checked by someone who did not replace them
 
 Each was asked two things: was the test at fault and not the system, and is the replacement as strict?
 
@@ -39,3 +39,29 @@ chunk on the stores when the metadata nodes stop, which is the case that the tes
 Both tests pass. The second failed once during this check, with its meta nodes gone and nothing in their logs. That run
 was detached from its shell, which ended while the test had those nodes stopped. Done again on purpose, the three stopped
 processes vanished as the shell ended, before they ran again; in the foreground the test passes unchanged.
+
+## 5bacfbb, a lost machine takes no disk: accepted
+
+The test was at fault. The version without the guard was never committed, and its four seeds have other histories now, so the
+failure was made again: on 1b8aeb2, with the guard taken out and only the two faults "old or empty store" and "store lost for
+good". Three of 223 seeds failed with `no file is left, but store-N still has`, and each log shows the same order: a backup is
+taken, that store is lost for good, and it never starts again. The simulation itself put the backup into a machine on which
+nothing runs, and no system could have emptied it. With the guard the three seeds pass.
+
+The guard draws no random number and acts only on a machine that never boots again, so no node can tell the difference. Every
+other store's disk must still become empty, within the same ten minutes. A store that does come back with an old disk is still
+tested, by the first of the two faults; one that comes back after more than about half a minute with an old disk is not.
+
+## fae6626, the planted bugs run on to the failure that they want: accepted
+
+The test was at fault. On the commit before, "a vote from an old disk" fails because seeds 6, 8 and 9 end in a storm of messages
+and the search stops there. The product under test is broken on purpose, and was caught three times; the failure says nothing
+about the real one.
+
+Taken literally the new test accepts more, as its limit of three failures is gone. But that limit only ended the search early, and
+how many seeds it let through depended on the number of cores. What the test claims is that the right checker catches each bug
+within seeds 1 to 3,000, and the seeds, the expressions and the checkers are unchanged. A storm still does not count as a catch.
+
+The danger in a longer search is that it meets a failure which the planted bug did not cause. It has not: on 1b8aeb2 and two cores
+all 15 bugs are caught, by seed 319 at the latest, each among its first three failures, as the old test demanded; and the product
+without a planted bug passes every seed that caught one. Neither version of the test makes that last comparison itself.
