@@ -34,6 +34,52 @@ node's machine replaced by empty ones.
 |---|---|---|---|
 | 5716094 | rehearsal of 75 s, four faults | 59,965 | passed |
 | 5716094 | 30 minutes | 1,368,792 | **failed**: the late version, three times. The other 19 promises held; no orphan 47 s after the last fault |
+| 1b8aeb2 | 30 minutes, the same faults and load | 1,211,545 | passed: all 20 promises were exercised, and held; no orphan 49 s after the last fault |
+
+The late version had struck three times in as long a run; chance alone would spare a run of this size about once in fourteen.
+None of the 123 answers of fsck counted a missing or short-lived chunk, and no node logged an error.
+
+### The pauses on 1b8aeb2
+
+In seconds: the slowest small append, retries included, and the longest time without any. Each is from one fault, unless it says
+twice, on virtual machines whose speed varies. The five longest are faults that leave no majority of sound meta nodes, or no
+store, and most of each is the fault's own length: 25, 15, 12, 5 and 5 s. Where a gateway is paused or cut off, the five seconds
+are what the client gives an attempt before it tries another.
+
+| fault | slowest append | longest silence |
+|---|---|---|
+| old disk meets restarted peer | 26.32 | 26.06 |
+| each meta node alone | 16.02 | 15.78 |
+| power cut: all, twice | 14.16 | 13.74 |
+| power cut: all meta nodes | 7.30 | 6.82 |
+| power cut: all stores | 5.68 | 5.33 |
+| pause a gateway 70 s | 5.07 | 4.93 |
+| cut off a gateway 70 s | 5.07 | 4.90 |
+| split 4 from 9 machines 70 s | 5.07 | 4.82 |
+| 200 ms delay: a meta node | 2.62 | 0.21 |
+| delay 40-60 ms | 2.06 | 0.21 |
+| bad network and power cut: meta | 1.96 | 0.11 |
+| 5 % loss | 1.76 | 0.20 |
+| pause a meta node | 1.57 | 0.61 |
+| cut off a meta node | 1.55 | 0.03 |
+| silent power cut: a meta node | 1.53 | 1.51 |
+| replace a meta machine | 1.53 | 0.05 |
+| deafen a meta node | 1.53 | 0.05 |
+| clock +5 h and power cut: meta | 1.44 | 0.06 |
+| power cut: a gateway | 1.06 | 0.19 |
+| power cut: a meta node | 1.06 | 0.05 |
+| pause a store 70 s | 1.01 | 0.06 |
+| clock +5 h: a meta node | 0.51 | 0.03 |
+| replace a store's machine | 0.30 | 0.06 |
+| pause the repacker | 0.23 | 0.04 |
+| power cut: the repacker, twice | 0.20 | 0.03 |
+| clock +5 h: a store | 0.16 | 0.03 |
+| power cut: a store | 0.16 | 0.03 |
+| power cut: two stores | 0.11 | 0.04 |
+| 15 % loss: a store | 0.10 | 0.04 |
+| a store at 20 IOPS | 0.10 | 0.04 |
+| clock +5 h: a gateway | 0.09 | 0.04 |
+| clock -5 h: a meta node | 0.08 | 0.03 |
 
 ## What they found
 

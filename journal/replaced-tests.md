@@ -50,7 +50,7 @@ nothing runs, and no system could have emptied it. With the guard the three seed
 
 The guard draws no random number and acts only on a machine that never boots again, so no node can tell the difference. Every
 other store's disk must still become empty, within the same ten minutes. A store that does come back with an old disk is still
-tested, by the first of the two faults; one that comes back after more than about half a minute with an old disk is not.
+tested, by the first of the two faults.
 
 ## fae6626, the planted bugs run on to the failure that they want: accepted
 
