@@ -53,3 +53,4 @@ On 586b17a, 38 of seeds 1 to 100,000 failed, in three ways. The 9,000 seeds run 
   fail on it. It now backs off to once a second.
 
 The last three seeds pass with their fixes, though a fix also changes the history that follows it.
+On 1b8aeb2, with all three fixes, seeds 1 to 100,000 pass: 4,545 simulated hours.
