@@ -20,6 +20,7 @@ linters:
             - fernhill.example/quarry/internal/chunks$
             - fernhill.example/quarry/internal/census$
             - fernhill.example/quarry/internal/lease$
+            - fernhill.example/quarry/internal/keyring$
             - fernhill.example/quarry/internal/meta$
             - fernhill.example/quarry/internal/store$
             - fernhill.example/quarry/internal/placement$
@@ -46,6 +47,7 @@ linters:
             - fernhill.example/quarry/internal/chunks$
             - fernhill.example/quarry/internal/census$
             - fernhill.example/quarry/internal/lease$
+            - fernhill.example/quarry/internal/keyring$
             - fernhill.example/quarry/internal/meta$
             - fernhill.example/quarry/internal/store$
             - fernhill.example/quarry/internal/placement$
@@ -67,6 +69,7 @@ linters:
             - fernhill.example/quarry/internal/chunks$
             - fernhill.example/quarry/internal/census$
             - fernhill.example/quarry/internal/lease$
+            - fernhill.example/quarry/internal/keyring$
             - fernhill.example/quarry/internal/meta$
             - fernhill.example/quarry/internal/store$
             - fernhill.example/quarry/internal/placement$
@@ -86,6 +89,7 @@ linters:
           list-mode: lax
           allow:
             - fernhill.example/quarry/internal/lease$
+            - fernhill.example/quarry/internal/keyring$
             - fernhill.example/quarry/internal/meta$
             - fernhill.example/quarry/internal/store$
             - fernhill.example/quarry/internal/placement$
@@ -101,7 +105,7 @@ linters:
             - fernhill.example/quarry/internal/rpc$
           deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
         leases:
-          files: ["**/internal/lease/*.go", "!$test"]
+          files: ["**/internal/lease/*.go", "**/internal/keyring/*.go", "!$test"]
           list-mode: lax
           allow:
             - fernhill.example/quarry/internal/meta$

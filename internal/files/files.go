@@ -94,9 +94,8 @@ func (s *Service) checkBucket(ctx context.Context, bucket string) error {
 
 // CreateBucket makes a bucket, unless it exists.
 func (s *Service) CreateBucket(ctx context.Context, bucket string) error {
-	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_"
-	if len(bucket) > 63 || strings.Trim(bucket, ".") == "" || strings.Trim(bucket, allowed) != "" {
-		return fmt.Errorf("%w: a bucket's name is 1 to 63 letters, digits, dots, hyphens and underscores", ErrInvalid)
+	if err := roster.CheckBucketName(bucket); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	current, err := s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Bucket{Bucket: bucket}})
 	if err == nil && !current.HasBucket(bucket) {

@@ -14,6 +14,7 @@ import (
 	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
@@ -173,6 +174,7 @@ func NewRepacker(w World) *Node {
 // Gateway is a node, with what its doors lead to.
 type Gateway struct {
 	*Node
+	Keys      *keyring.Ring
 	Files     *files.Service
 	Repacker  *repack.Repacker
 	Inspector inspect.Inspector
@@ -182,5 +184,6 @@ type Gateway struct {
 func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	n, session, data := newWriter(w)
 	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
-	return &Gateway{n, service, repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspect.Inspector{Taker: n.census()}}, err
+	keys := keyring.New(w.Runtime, n.Meta, w.Config.Token, w.Config.AdminToken)
+	return &Gateway{n, keys, service, repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspect.Inspector{Taker: n.census()}}, err
 }

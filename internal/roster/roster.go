@@ -1,5 +1,5 @@
 // Package roster is the state machine of the root group: the cluster's nodes,
-// its buckets, and where each shard's replicas are. Every process keeps a copy,
+// its buckets and keys, and where each shard's replicas are. Every process keeps a copy,
 // so no read or write waits for the root group.
 //
 // A Roster that has been shared is never changed; Apply makes a new one.
@@ -46,6 +46,7 @@ func Founding(cluster config.Cluster) *Roster {
 // out, such as a node claiming another's name, changes nothing.
 func (r *Roster) Apply(command *Command) *Roster {
 	next := &Roster{Version: r.Version + 1, Nodes: r.Nodes, Buckets: r.Buckets, Groups: r.Groups}
+	next.Keys, next.Revocations = r.Keys, r.Revocations
 	switch c := command.GetKind().(type) {
 	case *Command_Node:
 		i, known := r.find(c.Node.GetName())
@@ -64,6 +65,14 @@ func (r *Roster) Apply(command *Command) *Roster {
 			return r
 		}
 		next.Buckets = slices.Insert(slices.Clone(r.Buckets), i, c.Bucket)
+	case *Command_AddKey:
+		if !next.addKey(c.AddKey) {
+			return r
+		}
+	case *Command_RevokeKey:
+		if !next.revokeKey(c.RevokeKey) {
+			return r
+		}
 	default:
 		return r
 	}

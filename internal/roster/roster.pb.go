@@ -70,6 +70,62 @@ func (Disk) EnumDescriptor() ([]byte, []int) {
 	return file_internal_roster_roster_proto_rawDescGZIP(), []int{0}
 }
 
+// Right is what a key may do. Write includes read and append, and admin all three.
+type Right int32
+
+const (
+	Right_RIGHT_NONE   Right = 0
+	Right_RIGHT_READ   Right = 1
+	Right_RIGHT_APPEND Right = 2
+	Right_RIGHT_WRITE  Right = 3
+	Right_RIGHT_ADMIN  Right = 4
+)
+
+// Enum value maps for Right.
+var (
+	Right_name = map[int32]string{
+		0: "RIGHT_NONE",
+		1: "RIGHT_READ",
+		2: "RIGHT_APPEND",
+		3: "RIGHT_WRITE",
+		4: "RIGHT_ADMIN",
+	}
+	Right_value = map[string]int32{
+		"RIGHT_NONE":   0,
+		"RIGHT_READ":   1,
+		"RIGHT_APPEND": 2,
+		"RIGHT_WRITE":  3,
+		"RIGHT_ADMIN":  4,
+	}
+)
+
+func (x Right) Enum() *Right {
+	p := new(Right)
+	*p = x
+	return p
+}
+
+func (x Right) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Right) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_roster_roster_proto_enumTypes[1].Descriptor()
+}
+
+func (Right) Type() protoreflect.EnumType {
+	return &file_internal_roster_roster_proto_enumTypes[1]
+}
+
+func (x Right) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Right.Descriptor instead.
+func (Right) EnumDescriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{1}
+}
+
 // Roster is the whole state of the root group.
 type Roster struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -79,7 +135,11 @@ type Roster struct {
 	// Sorted.
 	Buckets []string `protobuf:"bytes,3,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// Indexed by group: the root first, then the shards.
-	Groups        []*Group `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*Group `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Sorted by id.
+	Keys []*Key `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
+	// How many keys were ever revoked.
+	Revocations   uint64 `protobuf:"varint,11,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +200,20 @@ func (x *Roster) GetGroups() []*Group {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *Roster) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Roster) GetRevocations() uint64 {
+	if x != nil {
+		return x.Revocations
+	}
+	return 0
 }
 
 type Group struct {
@@ -289,12 +363,147 @@ func (x *Node) GetDown() bool {
 	return false
 }
 
+// Key holds no secret. Gateways derive that from the id.
+type Key struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Right Right                  `protobuf:"varint,3,opt,name=right,proto3,enum=quarry.roster.Right" json:"right,omitempty"`
+	// Sorted. None means all, those made later too.
+	Buckets []string `protobuf:"bytes,4,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// Seconds since 1970.
+	CreatedAt     int64 `protobuf:"varint,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Key) Reset() {
+	*x = Key{}
+	mi := &file_internal_roster_roster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Key) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Key) ProtoMessage() {}
+
+func (x *Key) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Key.ProtoReflect.Descriptor instead.
+func (*Key) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Key) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Key) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Key) GetRight() Right {
+	if x != nil {
+		return x.Right
+	}
+	return Right_RIGHT_NONE
+}
+
+func (x *Key) GetBuckets() []string {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *Key) GetCreatedAt() int64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
+// AddKey counts only while the roster has this many revocations, so that a late
+// copy of it cannot bring a revoked key back.
+type AddKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Revocations   uint64                 `protobuf:"varint,2,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddKey) Reset() {
+	*x = AddKey{}
+	mi := &file_internal_roster_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddKey) ProtoMessage() {}
+
+func (x *AddKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddKey.ProtoReflect.Descriptor instead.
+func (*AddKey) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AddKey) GetKey() *Key {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *AddKey) GetRevocations() uint64 {
+	if x != nil {
+		return x.Revocations
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Node
 	//	*Command_Bucket
+	//	*Command_AddKey
+	//	*Command_RevokeKey
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -302,7 +511,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_roster_roster_proto_msgTypes[3]
+	mi := &file_internal_roster_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +523,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[3]
+	mi := &file_internal_roster_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +536,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{3}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -355,6 +564,24 @@ func (x *Command) GetBucket() string {
 	return ""
 }
 
+func (x *Command) GetAddKey() *AddKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddKey); ok {
+			return x.AddKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeKey() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RevokeKey); ok {
+			return x.RevokeKey
+		}
+	}
+	return ""
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -368,20 +595,35 @@ type Command_Bucket struct {
 	Bucket string `protobuf:"bytes,2,opt,name=bucket,proto3,oneof"`
 }
 
+type Command_AddKey struct {
+	AddKey *AddKey `protobuf:"bytes,10,opt,name=add_key,json=addKey,proto3,oneof"`
+}
+
+type Command_RevokeKey struct {
+	RevokeKey string `protobuf:"bytes,11,opt,name=revoke_key,json=revokeKey,proto3,oneof"`
+}
+
 func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_Bucket) isCommand_Kind() {}
+
+func (*Command_AddKey) isCommand_Kind() {}
+
+func (*Command_RevokeKey) isCommand_Kind() {}
 
 var File_internal_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\"\x95\x01\n" +
+	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\"\xdf\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
 	"\abuckets\x18\x03 \x03(\tR\abuckets\x12,\n" +
-	"\x06groups\x18\x04 \x03(\v2\x14.quarry.roster.GroupR\x06groups\"#\n" +
+	"\x06groups\x18\x04 \x03(\v2\x14.quarry.roster.GroupR\x06groups\x12&\n" +
+	"\x04keys\x18\n" +
+	" \x03(\v2\x12.quarry.roster.KeyR\x04keys\x12 \n" +
+	"\vrevocations\x18\v \x01(\x04R\vrevocations\"#\n" +
 	"\x05Group\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\x04R\breplicas\"\xbd\x01\n" +
 	"\x04Node\x12\x0e\n" +
@@ -392,15 +634,37 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04boot\x18\x06 \x01(\x04R\x04boot\x12'\n" +
 	"\x04disk\x18\a \x01(\x0e2\x13.quarry.roster.DiskR\x04disk\x12\x12\n" +
-	"\x04down\x18\b \x01(\bR\x04down\"V\n" +
+	"\x04down\x18\b \x01(\bR\x04down\"\x8e\x01\n" +
+	"\x03Key\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
+	"\x05right\x18\x03 \x01(\x0e2\x14.quarry.roster.RightR\x05right\x12\x18\n" +
+	"\abuckets\x18\x04 \x03(\tR\abuckets\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x05 \x01(\x03R\tcreatedAt\"P\n" +
+	"\x06AddKey\x12$\n" +
+	"\x03key\x18\x01 \x01(\v2\x12.quarry.roster.KeyR\x03key\x12 \n" +
+	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"\xa9\x01\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x12\x18\n" +
-	"\x06bucket\x18\x02 \x01(\tH\x00R\x06bucketB\x06\n" +
+	"\x06bucket\x18\x02 \x01(\tH\x00R\x06bucket\x120\n" +
+	"\aadd_key\x18\n" +
+	" \x01(\v2\x15.quarry.roster.AddKeyH\x00R\x06addKey\x12\x1f\n" +
+	"\n" +
+	"revoke_key\x18\v \x01(\tH\x00R\trevokeKeyB\x06\n" +
 	"\x04kind*5\n" +
 	"\x04Disk\x12\r\n" +
 	"\tDISK_FINE\x10\x00\x12\r\n" +
 	"\tDISK_FULL\x10\x01\x12\x0f\n" +
-	"\vDISK_FAILED\x10\x02B)Z'fernhill.example/quarry/internal/rosterb\x06proto3"
+	"\vDISK_FAILED\x10\x02*[\n" +
+	"\x05Right\x12\x0e\n" +
+	"\n" +
+	"RIGHT_NONE\x10\x00\x12\x0e\n" +
+	"\n" +
+	"RIGHT_READ\x10\x01\x12\x10\n" +
+	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
+	"\vRIGHT_WRITE\x10\x03\x12\x0f\n" +
+	"\vRIGHT_ADMIN\x10\x04B)Z'fernhill.example/quarry/internal/rosterb\x06proto3"
 
 var (
 	file_internal_roster_roster_proto_rawDescOnce sync.Once
@@ -414,25 +678,32 @@ func file_internal_roster_roster_proto_rawDescGZIP() []byte {
 	return file_internal_roster_roster_proto_rawDescData
 }
 
-var file_internal_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_roster_roster_proto_goTypes = []any{
 	(Disk)(0),       // 0: quarry.roster.Disk
-	(*Roster)(nil),  // 1: quarry.roster.Roster
-	(*Group)(nil),   // 2: quarry.roster.Group
-	(*Node)(nil),    // 3: quarry.roster.Node
-	(*Command)(nil), // 4: quarry.roster.Command
+	(Right)(0),      // 1: quarry.roster.Right
+	(*Roster)(nil),  // 2: quarry.roster.Roster
+	(*Group)(nil),   // 3: quarry.roster.Group
+	(*Node)(nil),    // 4: quarry.roster.Node
+	(*Key)(nil),     // 5: quarry.roster.Key
+	(*AddKey)(nil),  // 6: quarry.roster.AddKey
+	(*Command)(nil), // 7: quarry.roster.Command
 }
 var file_internal_roster_roster_proto_depIdxs = []int32{
-	3, // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
-	2, // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
-	0, // 2: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
-	3, // 3: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
+	3, // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
+	5, // 2: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
+	0, // 3: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
+	1, // 4: quarry.roster.Key.right:type_name -> quarry.roster.Right
+	5, // 5: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	4, // 6: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	6, // 7: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_roster_roster_proto_init() }
@@ -440,17 +711,19 @@ func file_internal_roster_roster_proto_init() {
 	if File_internal_roster_roster_proto != nil {
 		return
 	}
-	file_internal_roster_roster_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_roster_roster_proto_msgTypes[5].OneofWrappers = []any{
 		(*Command_Node)(nil),
 		(*Command_Bucket)(nil),
+		(*Command_AddKey)(nil),
+		(*Command_RevokeKey)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_roster_roster_proto_rawDesc), len(file_internal_roster_roster_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   4,
+			NumEnums:      2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,118 @@
+// Package keyring says who sent a request and what they may do, for every door.
+//
+// The keys that an administrator makes are in the roster, of which each gateway has
+// a copy, so a request waits for no other node. The keys of cluster.json are part
+// of a gateway's identity.
+package keyring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/roster"
+)
+
+// After either of these a request has changed nothing.
+var (
+	ErrUnknown   = errors.New("the key is unknown, or has been revoked")
+	ErrForbidden = errors.New("forbidden")
+)
+
+// Key is a way in. It never changes.
+type Key struct {
+	id string
+	// secret is behind a pointer, so that printing a Key by mistake does not show it.
+	secret *string
+	right  Right
+	// buckets is sorted, and empty for all.
+	buckets []string
+	// cluster is the right to the cluster itself: its status, its nodes and its keys.
+	cluster bool
+	// ring is nil for a key of cluster.json, which cannot be revoked.
+	ring *Ring
+}
+
+// ID is the key's S3 access key. It is no secret.
+func (k *Key) ID() string { return k.id }
+
+// Secret is the key's S3 secret key.
+func (k *Key) Secret() string { return *k.secret }
+
+// Token is the key as a bearer token.
+func (k *Key) Token() string { return k.id + tokenSeparator + *k.secret }
+
+// Covers reports whether the key has any right in a bucket.
+func (k *Key) Covers(bucket string) bool {
+	return len(k.buckets) == 0 || slices.Contains(k.buckets, bucket)
+}
+
+// Allow returns ErrForbidden unless the key has a right in a bucket. It does not
+// look whether the bucket exists, so a refusal tells nothing about that.
+func (k *Key) Allow(needed Right, bucket string) error {
+	switch {
+	case !k.right.includes(needed):
+		return fmt.Errorf("%w: this needs the right to %v, and the key may only %v", ErrForbidden, needed, k.right)
+	case !k.Covers(bucket):
+		return fmt.Errorf("%w: the key is not for the bucket %.80q", ErrForbidden, bucket)
+	}
+	return nil
+}
+
+// AllowCluster returns ErrForbidden unless the key may see and change the cluster itself.
+func (k *Key) AllowCluster() error {
+	if !k.cluster {
+		return fmt.Errorf("%w: this needs the admin token, or an admin key for all buckets", ErrForbidden)
+	}
+	return nil
+}
+
+// The methods below take a nil Key as the cluster acting for itself.
+
+// Scoped reports whether the key is for some buckets only.
+func (k *Key) Scoped() bool { return k != nil && len(k.buckets) > 0 }
+
+// Namespace keeps this key's idempotency keys apart from those of others, who
+// could otherwise fetch its answers, or use a key up before it does. The keys of
+// cluster.json share the empty one.
+func (k *Key) Namespace() string {
+	if k == nil || k.ring == nil {
+		return ""
+	}
+	return k.id
+}
+
+// Check returns ErrUnknown once the key is revoked. It is cheap, and for work
+// that may last much longer than a revocation may take.
+func (k *Key) Check(ctx context.Context) error {
+	if k == nil || k.ring == nil {
+		return nil
+	}
+	_, err := k.ring.find(ctx, k.id)
+	return err
+}
+
+type contextKey struct{}
+
+// With returns a context whose work is done for a key.
+func With(ctx context.Context, key *Key) context.Context {
+	if key.ring == nil {
+		return ctx // It is neither scoped nor revocable, so nothing needs to know.
+	}
+	return context.WithValue(ctx, contextKey{}, key)
+}
+
+// From returns the key that With recorded, or nil.
+func From(ctx context.Context) *Key {
+	key, _ := ctx.Value(contextKey{}).(*Key)
+	return key
+}
+
+func (r *Ring) keyOf(record *roster.Key) *Key {
+	right := Right(record.Right)
+	return &Key{
+		id: record.Id, secret: new(deriveSecret(r.adminToken, record.Id)), right: right, buckets: record.Buckets,
+		cluster: right == Admin && len(record.Buckets) == 0, ring: r,
+	}
+}
