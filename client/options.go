@@ -42,6 +42,7 @@ func WithProgress(report func(sentBytes int64)) WriteOption {
 func WithExpiry(expiry Expiry) WriteOption {
 	return func(r *request) {
 		switch {
+		case expiry.byRule:
 		case !expiry.at.IsZero():
 			r.header.Set("Quarry-Expires-At", expiry.at.UTC().Format(time.RFC3339Nano))
 		case expiry.anchor != "":
@@ -58,7 +59,11 @@ type Expiry struct {
 	at      time.Time
 	seconds int64
 	anchor  string
+	byRule  bool
 }
+
+// ByRule leaves a new file's expiry to its bucket's rules, as a write without [WithExpiry] does.
+func ByRule() Expiry { return Expiry{byRule: true} }
 
 // Never makes a file permanent.
 func Never() Expiry { return Expiry{} }

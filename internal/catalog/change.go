@@ -33,7 +33,7 @@ func (s *Shard) change(c *Change) *Result {
 	}
 
 	if e == nil {
-		e = s.create(c.Target.Name, c.Expiry)
+		e = s.create(c.Target.Name, s.expiryOf(c, c.Target.Name))
 	}
 	e.Version++
 	var offset int64
@@ -43,7 +43,7 @@ func (s *Shard) change(c *Change) *Result {
 		s.write(e, offset, c)
 	case Verb_VERB_PUT:
 		s.dropLayout(e)
-		e.CreatedAt, e.Expiry, e.Horizon = s.summary.Now, c.Expiry, 0
+		e.CreatedAt, e.Expiry, e.Horizon = s.summary.Now, s.expiryOf(c, c.Target.Name), 0
 		s.markRewritten(e, 0)
 		s.write(e, 0, c)
 	case Verb_VERB_OVERWRITE:
@@ -59,10 +59,12 @@ func (s *Shard) change(c *Change) *Result {
 		s.resize(e, c.Offset)
 		s.write(e, c.Offset, c)
 	case Verb_VERB_SET_EXPIRY:
-		e.Expiry = c.Expiry
+		e.Expiry = s.expiryOf(c, c.Target.Name)
 		s.coverExpiry(e)
 	case Verb_VERB_SET_TIER:
-		e.Tier = c.Tier
+		s.setTier(e, c.Tier)
+		e.WarmedAt = s.summary.Now
+		s.planCooling(e)
 	}
 	s.entries.put(e.Id, e)
 	info := describe(e)
@@ -156,11 +158,18 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 	id := s.newID()
 	s.bind(name, &Pointer{File: id, Generation: id})
 	s.summary.Files++
-	return &entry.Entry{
-		Id: id, CreatedAt: s.summary.Now, Expiry: expiry,
+	e := &entry.Entry{
+		Id: id, CreatedAt: s.summary.Now, ModifiedAt: s.summary.Now, Expiry: expiry,
 		Links:    []*entry.Link{{Name: name, Generation: id, Origin: id}},
 		Progress: &entry.Progress{Round: 1, Marks: 1},
 	}
+	s.planCooling(e)
+	return e
+}
+
+// setTier serves users and rules alike.
+func (s *Shard) setTier(e *entry.Entry, tier entry.Tier) {
+	e.Tier = tier
 }
 
 // write records a change of content, and lays its chunks over a range that has

@@ -285,6 +285,8 @@ type Command struct {
 	//	*Command_Sweep
 	//	*Command_ForgetNotice
 	//	*Command_ScrubbedTo
+	//	*Command_AdoptRules
+	//	*Command_Reconsider
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -588,6 +590,24 @@ func (x *Command) GetScrubbedTo() uint64 {
 	return 0
 }
 
+func (x *Command) GetAdoptRules() *entry.Rulebook {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AdoptRules); ok {
+			return x.AdoptRules
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReconsider() *Reconsider {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Reconsider); ok {
+			return x.Reconsider
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -714,6 +734,15 @@ type Command_ScrubbedTo struct {
 	ScrubbedTo uint64 `protobuf:"varint,28,opt,name=scrubbed_to,json=scrubbedTo,proto3,oneof"`
 }
 
+type Command_AdoptRules struct {
+	// Buckets' rules.
+	AdoptRules *entry.Rulebook `protobuf:"bytes,50,opt,name=adopt_rules,json=adoptRules,proto3,oneof"`
+}
+
+type Command_Reconsider struct {
+	Reconsider *Reconsider `protobuf:"bytes,51,opt,name=reconsider,proto3,oneof"`
+}
+
 func (*Command_Change) isCommand_Kind() {}
 
 func (*Command_Lock) isCommand_Kind() {}
@@ -771,6 +800,10 @@ func (*Command_Sweep) isCommand_Kind() {}
 func (*Command_ForgetNotice) isCommand_Kind() {}
 
 func (*Command_ScrubbedTo) isCommand_Kind() {}
+
+func (*Command_AdoptRules) isCommand_Kind() {}
+
+func (*Command_Reconsider) isCommand_Kind() {}
 
 // Target says which file a request means.
 type Target struct {
@@ -864,9 +897,10 @@ type Change struct {
 	Fingerprint uint64      `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Conditions  *Conditions `protobuf:"bytes,5,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	// Where to overwrite, or to truncate.
-	Offset      int64         `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
-	Writer      uint64        `protobuf:"varint,7,opt,name=writer,proto3" json:"writer,omitempty"`
-	Chunks      []*NewChunk   `protobuf:"bytes,8,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Offset int64       `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
+	Writer uint64      `protobuf:"varint,7,opt,name=writer,proto3" json:"writer,omitempty"`
+	Chunks []*NewChunk `protobuf:"bytes,8,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// Without one, a file that starts anew takes that of its bucket's rules.
 	Expiry      *entry.Expiry `protobuf:"bytes,9,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	Tier        entry.Tier    `protobuf:"varint,10,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
 	Destination string        `protobuf:"bytes,11,opt,name=destination,proto3" json:"destination,omitempty"`
@@ -2167,6 +2201,59 @@ func (*Sweep) Descriptor() ([]byte, []int) {
 	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
+// Reconsider has a file checked against the rules, once they have reached this revision.
+type Reconsider struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reconsider) Reset() {
+	*x = Reconsider{}
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reconsider) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reconsider) ProtoMessage() {}
+
+func (x *Reconsider) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reconsider.ProtoReflect.Descriptor instead.
+func (*Reconsider) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Reconsider) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Reconsider) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Notice is a command that this shard owes another.
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2179,7 +2266,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2278,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2291,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Notice) GetId() uint64 {
@@ -2240,7 +2327,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2339,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2352,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -2312,7 +2399,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2411,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2424,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -2426,7 +2513,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2525,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2538,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -2467,7 +2554,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xab\v\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xa4\f\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x12*\n" +
 	"\x04lock\x18\x02 \x01(\v2\x14.quarry.catalog.LockH\x00R\x04lock\x120\n" +
@@ -2503,7 +2590,12 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x05sweep\x18\x1a \x01(\v2\x15.quarry.catalog.SweepH\x00R\x05sweep\x12%\n" +
 	"\rforget_notice\x18\x1b \x01(\x04H\x00R\fforgetNotice\x12!\n" +
 	"\vscrubbed_to\x18\x1c \x01(\x04H\x00R\n" +
-	"scrubbedToB\x06\n" +
+	"scrubbedTo\x129\n" +
+	"\vadopt_rules\x182 \x01(\v2\x16.quarry.entry.RulebookH\x00R\n" +
+	"adoptRules\x12<\n" +
+	"\n" +
+	"reconsider\x183 \x01(\v2\x1a.quarry.catalog.ReconsiderH\x00R\n" +
+	"reconsiderB\x06\n" +
 	"\x04kind\"\xac\x01\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
@@ -2612,7 +2704,11 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\vAbandonCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\rR\x04copy\"\a\n" +
-	"\x05Sweep\"a\n" +
+	"\x05Sweep\"<\n" +
+	"\n" +
+	"Reconsider\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"a\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x121\n" +
@@ -2684,48 +2780,50 @@ func file_internal_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_catalog_commands_proto_goTypes = []any{
-	(Verb)(0),            // 0: quarry.catalog.Verb
-	(Outcome)(0),         // 1: quarry.catalog.Outcome
-	(*Batch)(nil),        // 2: quarry.catalog.Batch
-	(*Command)(nil),      // 3: quarry.catalog.Command
-	(*Target)(nil),       // 4: quarry.catalog.Target
-	(*Change)(nil),       // 5: quarry.catalog.Change
-	(*Lock)(nil),         // 6: quarry.catalog.Lock
-	(*Freeze)(nil),       // 7: quarry.catalog.Freeze
-	(*Decide)(nil),       // 8: quarry.catalog.Decide
-	(*Resolve)(nil),      // 9: quarry.catalog.Resolve
-	(*Thaw)(nil),         // 10: quarry.catalog.Thaw
-	(*Unlock)(nil),       // 11: quarry.catalog.Unlock
-	(*Unbind)(nil),       // 12: quarry.catalog.Unbind
-	(*Swap)(nil),         // 13: quarry.catalog.Swap
-	(*Review)(nil),       // 14: quarry.catalog.Review
-	(*Renew)(nil),        // 15: quarry.catalog.Renew
-	(*ExpireLease)(nil),  // 16: quarry.catalog.ExpireLease
-	(*Fence)(nil),        // 17: quarry.catalog.Fence
-	(*CloseSlab)(nil),    // 18: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),   // 19: quarry.catalog.MarkSealed
-	(*Released)(nil),     // 20: quarry.catalog.Released
-	(*ReserveCopy)(nil),  // 21: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),  // 22: quarry.catalog.ReplaceCopy
-	(*AbandonCopy)(nil),  // 23: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),        // 24: quarry.catalog.Sweep
-	(*Notice)(nil),       // 25: quarry.catalog.Notice
-	(*Blocker)(nil),      // 26: quarry.catalog.Blocker
-	(*Result)(nil),       // 27: quarry.catalog.Result
-	(*Results)(nil),      // 28: quarry.catalog.Results
-	(*Slab)(nil),         // 29: quarry.catalog.Slab
-	(*Pointer)(nil),      // 30: quarry.catalog.Pointer
-	(*Conditions)(nil),   // 31: quarry.catalog.Conditions
-	(*NewChunk)(nil),     // 32: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil), // 33: quarry.entry.Expiry
-	(entry.Tier)(0),      // 34: quarry.entry.Tier
-	(*Lease)(nil),        // 35: quarry.catalog.Lease
-	(*Info)(nil),         // 36: quarry.catalog.Info
-	(*Binding)(nil),      // 37: quarry.catalog.Binding
-	(*Transaction)(nil),  // 38: quarry.catalog.Transaction
-	(*Hold)(nil),         // 39: quarry.catalog.Hold
+	(Verb)(0),              // 0: quarry.catalog.Verb
+	(Outcome)(0),           // 1: quarry.catalog.Outcome
+	(*Batch)(nil),          // 2: quarry.catalog.Batch
+	(*Command)(nil),        // 3: quarry.catalog.Command
+	(*Target)(nil),         // 4: quarry.catalog.Target
+	(*Change)(nil),         // 5: quarry.catalog.Change
+	(*Lock)(nil),           // 6: quarry.catalog.Lock
+	(*Freeze)(nil),         // 7: quarry.catalog.Freeze
+	(*Decide)(nil),         // 8: quarry.catalog.Decide
+	(*Resolve)(nil),        // 9: quarry.catalog.Resolve
+	(*Thaw)(nil),           // 10: quarry.catalog.Thaw
+	(*Unlock)(nil),         // 11: quarry.catalog.Unlock
+	(*Unbind)(nil),         // 12: quarry.catalog.Unbind
+	(*Swap)(nil),           // 13: quarry.catalog.Swap
+	(*Review)(nil),         // 14: quarry.catalog.Review
+	(*Renew)(nil),          // 15: quarry.catalog.Renew
+	(*ExpireLease)(nil),    // 16: quarry.catalog.ExpireLease
+	(*Fence)(nil),          // 17: quarry.catalog.Fence
+	(*CloseSlab)(nil),      // 18: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),     // 19: quarry.catalog.MarkSealed
+	(*Released)(nil),       // 20: quarry.catalog.Released
+	(*ReserveCopy)(nil),    // 21: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),    // 22: quarry.catalog.ReplaceCopy
+	(*AbandonCopy)(nil),    // 23: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),          // 24: quarry.catalog.Sweep
+	(*Reconsider)(nil),     // 25: quarry.catalog.Reconsider
+	(*Notice)(nil),         // 26: quarry.catalog.Notice
+	(*Blocker)(nil),        // 27: quarry.catalog.Blocker
+	(*Result)(nil),         // 28: quarry.catalog.Result
+	(*Results)(nil),        // 29: quarry.catalog.Results
+	(*Slab)(nil),           // 30: quarry.catalog.Slab
+	(*entry.Rulebook)(nil), // 31: quarry.entry.Rulebook
+	(*Pointer)(nil),        // 32: quarry.catalog.Pointer
+	(*Conditions)(nil),     // 33: quarry.catalog.Conditions
+	(*NewChunk)(nil),       // 34: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),   // 35: quarry.entry.Expiry
+	(entry.Tier)(0),        // 36: quarry.entry.Tier
+	(*Lease)(nil),          // 37: quarry.catalog.Lease
+	(*Info)(nil),           // 38: quarry.catalog.Info
+	(*Binding)(nil),        // 39: quarry.catalog.Binding
+	(*Transaction)(nil),    // 40: quarry.catalog.Transaction
+	(*Hold)(nil),           // 41: quarry.catalog.Hold
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -2742,7 +2840,7 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	15, // 11: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
 	16, // 12: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
 	17, // 13: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	29, // 14: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	30, // 14: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
 	18, // 15: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
 	19, // 16: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
 	20, // 17: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
@@ -2750,34 +2848,36 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	22, // 19: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
 	23, // 20: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
 	24, // 21: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	30, // 22: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 23: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 24: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	31, // 25: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	32, // 26: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	33, // 27: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	34, // 28: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	30, // 29: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	30, // 30: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	30, // 31: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	32, // 32: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	35, // 33: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 34: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
-	30, // 35: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 36: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	36, // 37: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	30, // 38: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	26, // 39: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	37, // 40: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	38, // 41: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	29, // 42: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	39, // 43: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	27, // 44: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	31, // 22: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
+	25, // 23: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
+	32, // 24: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	0,  // 25: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 26: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	33, // 27: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	34, // 28: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	35, // 29: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	36, // 30: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	32, // 31: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	32, // 32: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	32, // 33: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	34, // 34: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	37, // 35: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 36: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
+	32, // 37: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 38: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	38, // 39: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	32, // 40: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	27, // 41: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	39, // 42: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	40, // 43: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	30, // 44: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	41, // 45: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	28, // 46: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -2816,6 +2916,8 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_Sweep)(nil),
 		(*Command_ForgetNotice)(nil),
 		(*Command_ScrubbedTo)(nil),
+		(*Command_AdoptRules)(nil),
+		(*Command_Reconsider)(nil),
 	}
 	file_internal_catalog_commands_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
@@ -2824,7 +2926,7 @@ func file_internal_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_commands_proto_rawDesc), len(file_internal_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

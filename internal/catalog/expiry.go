@@ -22,13 +22,18 @@ func (s *Shard) coverExpiry(e *entry.Entry) {
 }
 
 func (s *Shard) scheduleExpiry(e *entry.Entry, at int64) {
-	if e.ExpiryCheck != 0 {
-		s.w.Delete(expiryQueue.key(uint64(e.ExpiryCheck), e.Id))
-		e.ExpiryCheck = 0
+	s.reschedule(expiryQueue, e.Id, &e.ExpiryCheck, at)
+}
+
+// reschedule moves a file from its place in a queue; Never takes it out.
+func (s *Shard) reschedule(queue space, file uint64, place *int64, at int64) {
+	if *place != 0 {
+		s.w.Delete(queue.key(uint64(*place), file))
+		*place = 0
 	}
 	if at != entry.Never {
-		e.ExpiryCheck = at
-		s.w.Set(expiryQueue.key(uint64(at), e.Id), nil)
+		*place = at
+		s.w.Set(queue.key(uint64(at), file), nil)
 	}
 }
 

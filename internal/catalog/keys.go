@@ -18,6 +18,8 @@ const (
 	tenantSpace  space = 'k' // slab, offset           → Tenant
 	slabSpace    space = 's' // slab                   → Slab
 
+	rulebookSpace space = 'B' //                       → Rulebook
+
 	// The queues, which spare every background job a scan of all files.
 	repackQueue  space = 'R' // due, file              → round
 	expiryQueue  space = 'E' // time, file
@@ -28,6 +30,11 @@ const (
 	slabQueue    space = 'S' // slab                     slabs that are not simply sealed
 	suspectQueue space = 'U' // slab
 	noticeQueue  space = 'N' // notice                 → Notice
+
+	// The queues of the buckets' rules.
+	coolingQueue    space = 'C' // time, file
+	prefixQueue     space = 'W' // bucket/prefix   → the last name reconsidered under a changed rule
+	reconsiderQueue space = 'Q' // revision, file
 )
 
 func (s space) key(numbers ...uint64) []byte {

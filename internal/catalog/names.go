@@ -122,6 +122,7 @@ func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 	s.dropLayout(e)
 	s.scheduleRepack(e, 0)
 	s.scheduleExpiry(e, entry.Never)
+	s.planCooling(e)
 	s.summary.Files--
 	s.entries.put(e.Id, nil)
 }

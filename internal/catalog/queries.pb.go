@@ -834,8 +834,10 @@ type Chores struct {
 	ReleasableHolds     []uint64  `protobuf:"varint,3,rep,packed,name=releasable_holds,json=releasableHolds,proto3" json:"releasable_holds,omitempty"`
 	Notices             []*Notice `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
 	StalledTransactions []uint64  `protobuf:"varint,5,rep,packed,name=stalled_transactions,json=stalledTransactions,proto3" json:"stalled_transactions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The revision of the shard's rulebook.
+	RulesRevision uint64 `protobuf:"varint,10,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chores) Reset() {
@@ -901,6 +903,13 @@ func (x *Chores) GetStalledTransactions() []uint64 {
 		return x.StalledTransactions
 	}
 	return nil
+}
+
+func (x *Chores) GetRulesRevision() uint64 {
+	if x != nil {
+		return x.RulesRevision
+	}
+	return 0
 }
 
 // Use is how live files use one slab.
@@ -1040,13 +1049,15 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1e\n" +
 	"\n" +
 	"unresolved\x18\x03 \x01(\bR\n" +
-	"unresolved\"\xdd\x01\n" +
+	"unresolved\"\x84\x02\n" +
 	"\x06Chores\x12\x14\n" +
 	"\x05sweep\x18\x01 \x01(\bR\x05sweep\x12-\n" +
 	"\x06leases\x18\x02 \x03(\v2\x15.quarry.catalog.LeaseR\x06leases\x12)\n" +
 	"\x10releasable_holds\x18\x03 \x03(\x04R\x0freleasableHolds\x120\n" +
 	"\anotices\x18\x04 \x03(\v2\x16.quarry.catalog.NoticeR\anotices\x121\n" +
-	"\x14stalled_transactions\x18\x05 \x03(\x04R\x13stalledTransactions\"j\n" +
+	"\x14stalled_transactions\x18\x05 \x03(\x04R\x13stalledTransactions\x12%\n" +
+	"\x0erules_revision\x18\n" +
+	" \x01(\x04R\rrulesRevision\"j\n" +
 	"\x03Use\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x18\n" +
 	"\aextents\x18\x02 \x01(\x03R\aextents\x12\x14\n" +

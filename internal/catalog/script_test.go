@@ -158,6 +158,13 @@ func (s *script) play(verb, subject string, o options) string {
 		return outcome(s.ask(&Query_Look{&Look{Target: &Target{Name: subject}, Reader: 1, Limit: 1}}).Result)
 	case "layout":
 		return s.layout(subject)
+	case "rule": // It replaces the bucket's rules.
+		bucket, prefix, _ := strings.Cut(subject, "/")
+		after, _ := time.ParseDuration(o["cold"])
+		s.do(&Command_AdoptRules{s.view().rules().With(bucket, []*entry.Rule{{Bucket: bucket, Prefix: prefix, ColdAfter: int64(after)}})})
+	case "tiered":
+		e, _ := s.file(subject)
+		return strings.ToLower(strings.TrimPrefix(e.Tier.String(), "TIER_"))
 	case "backlog":
 		return fmt.Sprint(s.view().summary.BacklogFiles)
 	default:
@@ -169,7 +176,8 @@ func (s *script) play(verb, subject string, o options) string {
 func (s *script) playChange(verb Verb, name string, o options) string {
 	c := &Change{
 		Verb: verb, Target: &Target{Name: name}, Key: s.key(o["key"]), Fingerprint: o.number("bytes"),
-		Offset: int64(o.number("at")), Expiry: o.expiry(), Destination: o["to"], Tier: entry.Tier_TIER_COLD,
+		Offset: int64(o.number("at")), Expiry: o.expiry(), Destination: o["to"],
+		Tier: entry.Tier(entry.Tier_value["TIER_"+strings.ToUpper(cmp.Or(o["tier"], "cold"))]),
 	}
 	if length := o.number("bytes"); length > 0 {
 		slab := s.slabs[cmp.Or(o["into"], "stage")]

@@ -22,8 +22,10 @@ type Settings struct {
 // state reads a shard's records. Commands and queries share it.
 type state struct {
 	Settings
-	r        kv.Reader
-	summary  *Summary
+	r       kv.Reader
+	summary *Summary
+	// rulebook is nil until it is first needed.
+	rulebook *entry.Rulebook
 	bindings table[string, Binding, *Binding]
 	entries  table[uint64, entry.Entry, *entry.Entry]
 	holds    table[uint64, Hold, *Hold]
@@ -137,6 +139,10 @@ func (s *Shard) apply(command *Command) *Result {
 		s.abandonCopy(c.AbandonCopy)
 	case *Command_ScrubbedTo:
 		s.summary.ScrubbedTo = c.ScrubbedTo
+	case *Command_AdoptRules:
+		s.adoptRules(c.AdoptRules)
+	case *Command_Reconsider:
+		s.w.Set(reconsiderQueue.key(c.Reconsider.Revision, c.Reconsider.File), nil)
 	case *Command_Sweep:
 		s.sweep()
 	case *Command_ForgetNotice:

@@ -22,7 +22,7 @@ func (s *state) evacuableSlabs(limit int) (slabs []uint64) {
 
 func (s *state) sweepDue(now int64) bool {
 	return s.hasOldReceipts() || len(s.dueKeys(expiryQueue, now, 1)) > 0 || len(s.dueKeys(formerQueue, now, 1)) > 0 ||
-		len(firstKeys(s.r, droppedQueue.key(), droppedQueue.end(), 1)) > 0 || len(s.evacuableSlabs(1)) > 0
+		len(firstKeys(s.r, droppedQueue.key(), droppedQueue.end(), 1)) > 0 || len(s.evacuableSlabs(1)) > 0 || s.rulesDue(now)
 }
 
 func (s *Shard) sweep() {
@@ -34,6 +34,7 @@ func (s *Shard) sweep() {
 		s.w.Delete(key)
 		s.forgetFormers(string(key[len(formerQueue.key(0)):]))
 	}
+	s.sweepRules()
 	budget := 4 * sweepLimit
 	for _, key := range firstKeys(s.r, droppedQueue.key(), droppedQueue.end(), sweepLimit) {
 		if budget > 0 {

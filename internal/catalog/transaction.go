@@ -154,6 +154,7 @@ func (s *Shard) unlock(c *Unlock) {
 	// The lock may be a late copy of one that is long over, and the name another file's by now.
 	if c.File != 0 && (binding.Pointer == nil || binding.Pointer.Generation == c.Displaced) {
 		s.bind(c.Name, &Pointer{File: c.File, Generation: c.Transaction})
+		s.announceName(c.Name)
 	}
 }
 

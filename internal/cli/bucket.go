@@ -9,7 +9,7 @@ import (
 func (a *app) bucketCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bucket",
-		Short: "Create buckets",
+		Short: "Create buckets, and set their rules",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
@@ -22,5 +22,6 @@ func (a *app) bucketCommand() *cobra.Command {
 			return a.withClient(func(c *client.Client) error { return c.CreateBucket(cmd.Context(), args[0]) })
 		},
 	})
+	cmd.AddCommand(a.bucketRuleCommand(), a.bucketRulesCommand())
 	return cmd
 }

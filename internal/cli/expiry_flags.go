@@ -34,7 +34,10 @@ func (f *expiryFlags) expiry() (client.Expiry, error) {
 		}
 		return client.At(moment), nil
 	}
-	if f.ttl == "" || f.ttl == "none" {
+	switch f.ttl {
+	case "":
+		return client.ByRule(), nil
+	case "none":
 		return client.Never(), nil
 	}
 	ttl, err := parseLifetime(f.ttl)

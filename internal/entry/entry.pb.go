@@ -538,10 +538,14 @@ type Entry struct {
 	// At or after the expiry, and at or before the end of every hold on the file's chunks.
 	Horizon int64 `protobuf:"varint,11,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The file's place in the expiry queue, or zero. It is at or before the expiry.
-	ExpiryCheck   int64     `protobuf:"varint,12,opt,name=expiry_check,json=expiryCheck,proto3" json:"expiry_check,omitempty"`
-	Links         []*Link   `protobuf:"bytes,13,rep,name=links,proto3" json:"links,omitempty"`
-	Tier          Tier      `protobuf:"varint,14,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
-	Progress      *Progress `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
+	ExpiryCheck int64     `protobuf:"varint,12,opt,name=expiry_check,json=expiryCheck,proto3" json:"expiry_check,omitempty"`
+	Links       []*Link   `protobuf:"bytes,13,rep,name=links,proto3" json:"links,omitempty"`
+	Tier        Tier      `protobuf:"varint,14,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
+	Progress    *Progress `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The file's place in the cooling queue, or zero. It is at or before the moment at which a rule makes it cold.
+	CoolingCheck int64 `protobuf:"varint,20,opt,name=cooling_check,json=coolingCheck,proto3" json:"cooling_check,omitempty"`
+	// When a user last set the tier. A rule counts from then, as from a write.
+	WarmedAt      int64 `protobuf:"varint,21,opt,name=warmed_at,json=warmedAt,proto3" json:"warmed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +685,154 @@ func (x *Entry) GetProgress() *Progress {
 	return nil
 }
 
+func (x *Entry) GetCoolingCheck() int64 {
+	if x != nil {
+		return x.CoolingCheck
+	}
+	return 0
+}
+
+func (x *Entry) GetWarmedAt() int64 {
+	if x != nil {
+		return x.WarmedAt
+	}
+	return 0
+}
+
+// Rule says what becomes of a bucket's files whose keys begin with a prefix.
+type Rule struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// A label for people.
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// For a new file that asks for none: a time to live, never a fixed moment.
+	Expiry *Expiry `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// How long a file stays hot without a write. Zero leaves that to other rules.
+	ColdAfter     int64 `protobuf:"varint,5,opt,name=cold_after,json=coldAfter,proto3" json:"cold_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rule) Reset() {
+	*x = Rule{}
+	mi := &file_internal_entry_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rule) ProtoMessage() {}
+
+func (x *Rule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_entry_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rule.ProtoReflect.Descriptor instead.
+func (*Rule) Descriptor() ([]byte, []int) {
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Rule) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Rule) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Rule) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Rule) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+func (x *Rule) GetColdAfter() int64 {
+	if x != nil {
+		return x.ColdAfter
+	}
+	return 0
+}
+
+// Rulebook is the rules of all buckets. One that has been shared is never changed.
+type Rulebook struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Sorted by bucket.
+	Rules         []*Rule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rulebook) Reset() {
+	*x = Rulebook{}
+	mi := &file_internal_entry_entry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rulebook) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rulebook) ProtoMessage() {}
+
+func (x *Rulebook) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_entry_entry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rulebook.ProtoReflect.Descriptor instead.
+func (*Rulebook) Descriptor() ([]byte, []int) {
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Rulebook) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Rulebook) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
 var File_internal_entry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_entry_entry_proto_rawDesc = "" +
@@ -721,7 +873,7 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"pass_marks\x18\x06 \x01(\x04R\tpassMarks\x12\x1a\n" +
 	"\brefusals\x18\a \x01(\rR\brefusals\x12%\n" +
 	"\x0estaged_extents\x18\b \x01(\x03R\rstagedExtents\x12!\n" +
-	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\"\xfa\x03\n" +
+	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\"\xbc\x04\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -740,7 +892,19 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\fexpiry_check\x18\f \x01(\x03R\vexpiryCheck\x12(\n" +
 	"\x05links\x18\r \x03(\v2\x12.quarry.entry.LinkR\x05links\x12&\n" +
 	"\x04tier\x18\x0e \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x122\n" +
-	"\bprogress\x18\x0f \x01(\v2\x16.quarry.entry.ProgressR\bprogress*1\n" +
+	"\bprogress\x18\x0f \x01(\v2\x16.quarry.entry.ProgressR\bprogress\x12#\n" +
+	"\rcooling_check\x18\x14 \x01(\x03R\fcoolingCheck\x12\x1b\n" +
+	"\twarmed_at\x18\x15 \x01(\x03R\bwarmedAt\"\x97\x01\n" +
+	"\x04Rule\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12,\n" +
+	"\x06expiry\x18\x04 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
+	"\n" +
+	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\"P\n" +
+	"\bRulebook\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
+	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules*1\n" +
 	"\x06Anchor\x12\x12\n" +
 	"\x0eANCHOR_CREATED\x10\x00\x12\x13\n" +
 	"\x0fANCHOR_MODIFIED\x10\x01*#\n" +
@@ -761,7 +925,7 @@ func file_internal_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_entry_entry_proto_goTypes = []any{
 	(Anchor)(0),      // 0: quarry.entry.Anchor
 	(Tier)(0),        // 1: quarry.entry.Tier
@@ -771,6 +935,8 @@ var file_internal_entry_entry_proto_goTypes = []any{
 	(*Link)(nil),     // 5: quarry.entry.Link
 	(*Progress)(nil), // 6: quarry.entry.Progress
 	(*Entry)(nil),    // 7: quarry.entry.Entry
+	(*Rule)(nil),     // 8: quarry.entry.Rule
+	(*Rulebook)(nil), // 9: quarry.entry.Rulebook
 }
 var file_internal_entry_entry_proto_depIdxs = []int32{
 	2, // 0: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
@@ -779,11 +945,13 @@ var file_internal_entry_entry_proto_depIdxs = []int32{
 	5, // 3: quarry.entry.Entry.links:type_name -> quarry.entry.Link
 	1, // 4: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
 	6, // 5: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 6: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	8, // 7: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_entry_entry_proto_init() }
@@ -797,7 +965,7 @@ func file_internal_entry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_entry_entry_proto_rawDesc), len(file_internal_entry_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

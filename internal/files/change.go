@@ -25,6 +25,7 @@ type Request struct {
 	KeepDestination bool
 	// Offset is where to overwrite, or to truncate.
 	Offset int64
+	// Expiry is nil for that of the bucket's rules, and entry.Permanent for none.
 	Expiry *entry.Expiry
 	Tier   entry.Tier
 	// Body is for append, put and overwrite. Its Length is -1 if unknown.

@@ -85,11 +85,17 @@ func (s *Service) checkBucket(ctx context.Context, bucket string) error {
 	if s.meta.Roster().HasBucket(bucket) {
 		return nil
 	}
+	_, err := s.rosterWith(ctx, bucket)
+	return err
+}
+
+// rosterWith returns the newest roster, which must have a bucket.
+func (s *Service) rosterWith(ctx context.Context, bucket string) (*roster.Roster, error) {
 	current, err := s.meta.RefreshRoster(ctx)
 	if err == nil && !current.HasBucket(bucket) {
 		err = fmt.Errorf("%w: %q", ErrNoSuchBucket, bucket)
 	}
-	return err
+	return current, err
 }
 
 // CreateBucket makes a bucket, unless it exists.

@@ -99,7 +99,7 @@ func (d *batchDecoder) headers(a *files.Append) error {
 	}
 	// A bad value leaves the rest of the batch readable, so it costs only its own append.
 	if a.Conditions, a.Refusal = others.conditions(); a.Refusal == nil {
-		a.Expiry, _, a.Refusal = others.expiry()
+		a.Expiry, a.Refusal = others.expiry()
 	}
 	return nil
 }

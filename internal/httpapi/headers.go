@@ -74,36 +74,38 @@ func (f fields) tags(name string) (tags []string) {
 	return tags
 }
 
-// expiry returns nil for a permanent file, and whether the request said anything.
-func (f fields) expiry() (expiry *entry.Expiry, given bool, err error) {
+// expiry returns nil if the request says nothing.
+func (f fields) expiry() (expiry *entry.Expiry, err error) {
 	ttl, hasTTL := f.header("Quarry-Ttl")
 	at, hasAt := f.header("Quarry-Expires-At")
 	anchor, hasAnchor := f.header("Quarry-Ttl-Anchor")
 	switch {
 	case hasTTL && hasAt:
-		return nil, false, invalid("give Quarry-TTL or Quarry-Expires-At, not both")
+		return nil, invalid("give Quarry-TTL or Quarry-Expires-At, not both")
 	case hasAnchor && (!hasTTL || anchor != "created" && anchor != "modified"):
-		return nil, false, invalid("Quarry-TTL-Anchor is created or modified, and goes with Quarry-TTL")
+		return nil, invalid("Quarry-TTL-Anchor is created or modified, and goes with Quarry-TTL")
 	case hasAt:
 		moment, err := time.Parse(time.RFC3339Nano, at)
 		if err != nil || moment.After(time.Unix(0, entry.LatestExpiry)) {
-			return nil, false, invalid("Quarry-Expires-At must be an RFC 3339 time before the year 2200, not %q", at)
+			return nil, invalid("Quarry-Expires-At must be an RFC 3339 time before the year 2200, not %q", at)
 		}
 		if moment.Unix() < 1 {
 			moment = time.Unix(1, 0) // As long past as any.
 		}
-		return &entry.Expiry{At: moment.UnixNano()}, true, nil
-	case !hasTTL || ttl == "none":
-		return nil, hasTTL, nil
+		return &entry.Expiry{At: moment.UnixNano()}, nil
+	case !hasTTL:
+		return nil, nil
+	case ttl == "none":
+		return entry.Permanent(), nil
 	}
 	seconds, err := strconv.ParseFloat(ttl, 64)
 	if err != nil || strings.Trim(ttl, "0123456789.") != "" || seconds > entry.MaxTTL.Seconds() {
-		return nil, false, invalid("Quarry-TTL must be none, or seconds up to a hundred years, not %q", ttl)
+		return nil, invalid("Quarry-TTL must be none, or seconds up to a hundred years, not %q", ttl)
 	}
 	whole, fraction := math.Modf(seconds)
 	expiry = &entry.Expiry{Ttl: int64(whole)*int64(time.Second) + int64(math.Ceil(fraction*float64(time.Second)))}
 	if anchor == "modified" {
 		expiry.Anchor = entry.Anchor_ANCHOR_MODIFIED
 	}
-	return expiry, true, nil
+	return expiry, nil
 }

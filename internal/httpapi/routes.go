@@ -65,9 +65,13 @@ func (x *exchange) routeBatch() (operation, error) {
 }
 
 func (x *exchange) routeCluster() (operation, error) {
-	if bucket, ok := strings.CutPrefix(x.r.URL.Path, "/v1/buckets/"); ok && x.r.Method == http.MethodPut {
-		x.name = bucket
-		return operation{"create_bucket", (*exchange).createBucket}, nil
+	if bucket, ok := strings.CutPrefix(x.r.URL.Path, "/v1/buckets/"); ok {
+		switch x.name = bucket; x.r.Method {
+		case http.MethodPut:
+			return operation{"create_bucket", (*exchange).putBucket}, nil
+		case http.MethodGet:
+			return operation{"get_bucket", (*exchange).getBucket}, nil
+		}
 	}
 	switch x.r.Method + " " + x.r.URL.Path {
 	case "GET /v1/status":
@@ -81,8 +85,6 @@ func (x *exchange) routeCluster() (operation, error) {
 	}
 	return operation{}, &problem{http.StatusNotFound, "not_found", "there is no " + x.r.Method + " " + x.r.URL.Path}
 }
-
-func (x *exchange) createBucket() error { return x.Files.CreateBucket(x.r.Context(), x.name) }
 
 func (x *exchange) status() error {
 	return x.answerJSON(http.StatusOK, x.Inspector.Status(x.r.Context()))

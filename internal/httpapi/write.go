@@ -42,7 +42,7 @@ func (x *exchange) withBody(verb catalog.Verb) *files.Request {
 
 func (x *exchange) create(verb catalog.Verb) (err error) {
 	request := x.withBody(verb)
-	if request.Expiry, _, err = x.expiry(); err != nil {
+	if request.Expiry, err = x.expiry(); err != nil {
 		return err
 	}
 	return x.change(request)
@@ -76,11 +76,11 @@ func (x *exchange) truncate() error {
 func (x *exchange) delete() error { return x.change(&files.Request{Verb: catalog.Verb_VERB_DELETE}) }
 
 func (x *exchange) setExpiry() error {
-	expiry, given, err := x.expiry()
+	expiry, err := x.expiry()
 	if err != nil {
 		return err
 	}
-	if !given {
+	if expiry == nil {
 		return invalid("?expiry needs Quarry-TTL or Quarry-Expires-At")
 	}
 	return x.change(&files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Expiry: expiry})

@@ -108,6 +108,9 @@ func (s *shardChores) tidy(ctx context.Context, term uint64, chores *catalog.Cho
 	if chores.Sweep {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_Sweep{Sweep: &catalog.Sweep{}}})
 	}
+	if rules := s.Meta.Roster().Rulebook; rules.GetRevision() > chores.RulesRevision {
+		commands = append(commands, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: rules}})
+	}
 	for _, lapsed := range s.timers.advance(term, s.Runtime.Elapsed(), chores.Leases) {
 		s.Logger.Info("a lease has lapsed", "shard", s.shard, "holder", lapsed.Holder)
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_ExpireLease{ExpireLease: lapsed}})

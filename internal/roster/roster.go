@@ -46,7 +46,7 @@ func Founding(cluster config.Cluster) *Roster {
 // out, such as a node claiming another's name, changes nothing.
 func (r *Roster) Apply(command *Command) *Roster {
 	next := &Roster{Version: r.Version + 1, Nodes: r.Nodes, Buckets: r.Buckets, Groups: r.Groups}
-	next.Keys, next.Revocations = r.Keys, r.Revocations
+	next.Keys, next.Revocations, next.Rulebook = r.Keys, r.Revocations, r.Rulebook
 	switch c := command.GetKind().(type) {
 	case *Command_Node:
 		i, known := r.find(c.Node.GetName())
@@ -73,6 +73,11 @@ func (r *Roster) Apply(command *Command) *Roster {
 		if !next.revokeKey(c.RevokeKey) {
 			return r
 		}
+	case *Command_SetRules:
+		if c.SetRules.GetRevision() != r.Rulebook.GetRevision() || !r.HasBucket(c.SetRules.GetBucket()) {
+			return r
+		}
+		next.Rulebook = r.Rulebook.With(c.SetRules.Bucket, c.SetRules.Rules)
 	default:
 		return r
 	}

@@ -7,6 +7,7 @@
 package roster
 
 import (
+	entry "fernhill.example/quarry/internal/entry"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -139,7 +140,8 @@ type Roster struct {
 	// Sorted by id.
 	Keys []*Key `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
 	// How many keys were ever revoked.
-	Revocations   uint64 `protobuf:"varint,11,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations   uint64          `protobuf:"varint,11,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	Rulebook      *entry.Rulebook `protobuf:"bytes,15,opt,name=rulebook,proto3" json:"rulebook,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *Roster) GetRevocations() uint64 {
 		return x.Revocations
 	}
 	return 0
+}
+
+func (x *Roster) GetRulebook() *entry.Rulebook {
+	if x != nil {
+		return x.Rulebook
+	}
+	return nil
 }
 
 type Group struct {
@@ -504,6 +513,7 @@ type Command struct {
 	//	*Command_Bucket
 	//	*Command_AddKey
 	//	*Command_RevokeKey
+	//	*Command_SetRules
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -582,6 +592,15 @@ func (x *Command) GetRevokeKey() string {
 	return ""
 }
 
+func (x *Command) GetSetRules() *SetRules {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetRules); ok {
+			return x.SetRules
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -603,6 +622,10 @@ type Command_RevokeKey struct {
 	RevokeKey string `protobuf:"bytes,11,opt,name=revoke_key,json=revokeKey,proto3,oneof"`
 }
 
+type Command_SetRules struct {
+	SetRules *SetRules `protobuf:"bytes,15,opt,name=set_rules,json=setRules,proto3,oneof"`
+}
+
 func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_Bucket) isCommand_Kind() {}
@@ -611,11 +634,75 @@ func (*Command_AddKey) isCommand_Kind() {}
 
 func (*Command_RevokeKey) isCommand_Kind() {}
 
+func (*Command_SetRules) isCommand_Kind() {}
+
+// SetRules replaces a bucket's rules if the rulebook is still at this revision, so
+// that a late repeat undoes nothing.
+type SetRules struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Rules         []*entry.Rule          `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRules) Reset() {
+	*x = SetRules{}
+	mi := &file_internal_roster_roster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRules) ProtoMessage() {}
+
+func (x *SetRules) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRules.ProtoReflect.Descriptor instead.
+func (*SetRules) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetRules) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *SetRules) GetRules() []*entry.Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *SetRules) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_internal_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\"\xdf\x01\n" +
+	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\x1a\x1ainternal/entry/entry.proto\"\x93\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -623,7 +710,8 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x14.quarry.roster.GroupR\x06groups\x12&\n" +
 	"\x04keys\x18\n" +
 	" \x03(\v2\x12.quarry.roster.KeyR\x04keys\x12 \n" +
-	"\vrevocations\x18\v \x01(\x04R\vrevocations\"#\n" +
+	"\vrevocations\x18\v \x01(\x04R\vrevocations\x122\n" +
+	"\brulebook\x18\x0f \x01(\v2\x16.quarry.entry.RulebookR\brulebook\"#\n" +
 	"\x05Group\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\x04R\breplicas\"\xbd\x01\n" +
 	"\x04Node\x12\x0e\n" +
@@ -644,15 +732,20 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"created_at\x18\x05 \x01(\x03R\tcreatedAt\"P\n" +
 	"\x06AddKey\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.quarry.roster.KeyR\x03key\x12 \n" +
-	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"\xa9\x01\n" +
+	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"\xe1\x01\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x12\x18\n" +
 	"\x06bucket\x18\x02 \x01(\tH\x00R\x06bucket\x120\n" +
 	"\aadd_key\x18\n" +
 	" \x01(\v2\x15.quarry.roster.AddKeyH\x00R\x06addKey\x12\x1f\n" +
 	"\n" +
-	"revoke_key\x18\v \x01(\tH\x00R\trevokeKeyB\x06\n" +
-	"\x04kind*5\n" +
+	"revoke_key\x18\v \x01(\tH\x00R\trevokeKey\x126\n" +
+	"\tset_rules\x18\x0f \x01(\v2\x17.quarry.roster.SetRulesH\x00R\bsetRulesB\x06\n" +
+	"\x04kind\"h\n" +
+	"\bSetRules\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12(\n" +
+	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision*5\n" +
 	"\x04Disk\x12\r\n" +
 	"\tDISK_FINE\x10\x00\x12\r\n" +
 	"\tDISK_FULL\x10\x01\x12\x0f\n" +
@@ -679,31 +772,37 @@ func file_internal_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_roster_roster_proto_goTypes = []any{
-	(Disk)(0),       // 0: quarry.roster.Disk
-	(Right)(0),      // 1: quarry.roster.Right
-	(*Roster)(nil),  // 2: quarry.roster.Roster
-	(*Group)(nil),   // 3: quarry.roster.Group
-	(*Node)(nil),    // 4: quarry.roster.Node
-	(*Key)(nil),     // 5: quarry.roster.Key
-	(*AddKey)(nil),  // 6: quarry.roster.AddKey
-	(*Command)(nil), // 7: quarry.roster.Command
+	(Disk)(0),              // 0: quarry.roster.Disk
+	(Right)(0),             // 1: quarry.roster.Right
+	(*Roster)(nil),         // 2: quarry.roster.Roster
+	(*Group)(nil),          // 3: quarry.roster.Group
+	(*Node)(nil),           // 4: quarry.roster.Node
+	(*Key)(nil),            // 5: quarry.roster.Key
+	(*AddKey)(nil),         // 6: quarry.roster.AddKey
+	(*Command)(nil),        // 7: quarry.roster.Command
+	(*SetRules)(nil),       // 8: quarry.roster.SetRules
+	(*entry.Rulebook)(nil), // 9: quarry.entry.Rulebook
+	(*entry.Rule)(nil),     // 10: quarry.entry.Rule
 }
 var file_internal_roster_roster_proto_depIdxs = []int32{
-	4, // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
-	3, // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
-	5, // 2: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
-	0, // 3: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
-	1, // 4: quarry.roster.Key.right:type_name -> quarry.roster.Right
-	5, // 5: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
-	4, // 6: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	6, // 7: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
+	3,  // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
+	5,  // 2: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
+	9,  // 3: quarry.roster.Roster.rulebook:type_name -> quarry.entry.Rulebook
+	0,  // 4: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
+	1,  // 5: quarry.roster.Key.right:type_name -> quarry.roster.Right
+	5,  // 6: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	4,  // 7: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	6,  // 8: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	8,  // 9: quarry.roster.Command.set_rules:type_name -> quarry.roster.SetRules
+	10, // 10: quarry.roster.SetRules.rules:type_name -> quarry.entry.Rule
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_roster_roster_proto_init() }
@@ -716,6 +815,7 @@ func file_internal_roster_roster_proto_init() {
 		(*Command_Bucket)(nil),
 		(*Command_AddKey)(nil),
 		(*Command_RevokeKey)(nil),
+		(*Command_SetRules)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -723,7 +823,7 @@ func file_internal_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_roster_roster_proto_rawDesc), len(file_internal_roster_roster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

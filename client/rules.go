@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+)
+
+// Rule says what becomes of a bucket's files whose keys begin with Prefix. Each
+// setting is taken from the rule with the longest prefix that has it.
+type Rule struct {
+	// Name is only a label.
+	Name   string `json:"name,omitempty"`
+	Prefix string `json:"prefix"`
+	// TTLSeconds is the lifetime of files that are made from now on and ask for none.
+	// TTLAnchor is "created", if empty, or "modified".
+	TTLSeconds int64  `json:"ttl_seconds,omitempty"`
+	TTLAnchor  string `json:"ttl_anchor,omitempty"`
+	// ColdAfterSeconds is how long any file stays hot without a write.
+	ColdAfterSeconds int64 `json:"cold_after_seconds,omitempty"`
+}
+
+type bucketSettings struct {
+	Rules []Rule `json:"rules"`
+}
+
+// SetBucketRules replaces a bucket's rules, and makes the bucket if it is missing.
+func (c *Client) SetBucketRules(ctx context.Context, bucket string, rules []Rule) error {
+	body, err := json.Marshal(bucketSettings{append([]Rule{}, rules...)})
+	if err != nil {
+		return err
+	}
+	r := c.adminRequest(http.MethodPut, "/v1/buckets/"+bucket)
+	r.body = bytesPayload(body)
+	return c.confirm(ctx, r)
+}
+
+// BucketRules returns a bucket's rules.
+func (c *Client) BucketRules(ctx context.Context, bucket string) ([]Rule, error) {
+	settings, err := decode[bucketSettings](ctx, c, c.adminRequest(http.MethodGet, "/v1/buckets/"+bucket))
+	return settings.Rules, err
+}

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+)
+
+func (a *app) bucketRuleCommand() *cobra.Command {
+	var ttl, anchor, coldAfter string
+	cmd := &cobra.Command{
+		Use:   "rule BUCKET[/PREFIX]",
+		Short: "Set the default lifetime of new files, and when files go cold",
+		Long: `Set the rule for a bucket's files, or for those whose keys begin with PREFIX.
+It replaces the rule for the same prefix; "none" for both times removes it.
+--ttl counts for files that are made from now on, --cold-after for all.`,
+		Example:           "  quarry bucket rule logs/debug/ --ttl 30d --cold-after 12h\n  quarry bucket rule logs/debug/ --ttl none",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeEach(a.completeName),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			bucket, prefix, _ := strings.Cut(args[0], "/")
+			rule := client.Rule{Prefix: prefix, TTLAnchor: anchor}
+			if rule.TTLSeconds, err = ruleSeconds("--ttl", ttl); err != nil {
+				return err
+			}
+			if rule.ColdAfterSeconds, err = ruleSeconds("--cold-after", coldAfter); err != nil {
+				return err
+			}
+			return a.withClient(func(c *client.Client) error {
+				rules, err := c.BucketRules(cmd.Context(), bucket)
+				if err != nil {
+					return fmt.Errorf("%s: %w", bucket, err)
+				}
+				rules = slices.DeleteFunc(rules, func(r client.Rule) bool { return r.Prefix == prefix })
+				if rule != (client.Rule{Prefix: prefix}) {
+					rules = append(rules, rule)
+				}
+				return c.SetBucketRules(cmd.Context(), bucket, rules)
+			})
+		},
+	}
+	cmd.Flags().StringVar(&ttl, "ttl", "none", "`lifetime` of new files that ask for none, such as 90s, 12h or 30d")
+	cmd.Flags().StringVar(&anchor, "anchor", "", "`time` that --ttl counts from: \"created\" (the default) or \"modified\"")
+	cmd.Flags().StringVar(&coldAfter, "cold-after", "none", "`time` without a write after which a file goes cold")
+	cmd.MarkFlagsOneRequired("ttl", "cold-after")
+	return cmd
+}
+
+// ruleSeconds rounds up, and returns zero for "none".
+func ruleSeconds(flag, text string) (int64, error) {
+	if text == "none" {
+		return 0, nil
+	}
+	span, err := parseLifetime(text)
+	if err != nil || span <= 0 {
+		return 0, usagef("%s %q is not a time like 90s, 12h or 30d", flag, text)
+	}
+	return int64((span + time.Second - 1) / time.Second), nil
+}
+
+func (a *app) bucketRulesCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "rules BUCKET",
+		Short:             "Show a bucket's rules",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withClient(func(c *client.Client) error {
+				rules, err := c.BucketRules(cmd.Context(), args[0])
+				if err != nil {
+					return fmt.Errorf("%s: %w", args[0], err)
+				}
+				return a.print(cmd, rules, func(w io.Writer) { describeRules(w, args[0], rules) })
+			})
+		},
+	}
+}
+
+func describeRules(w io.Writer, bucket string, rules []client.Rule) {
+	const day = 24 * 60 * 60
+	span := func(seconds int64) string {
+		switch {
+		case seconds == 0:
+			return "-"
+		case seconds%day == 0:
+			return fmt.Sprintf("%dd", seconds/day)
+		}
+		return formatSeconds(float64(seconds))
+	}
+	fmt.Fprintln(w, "PREFIX\tTTL\tANCHOR\tCOLD AFTER")
+	for _, r := range rules {
+		fmt.Fprintf(w, "%s/%s\t%s\t%s\t%s\n", bucket, r.Prefix, span(r.TTLSeconds), cmp.Or(r.TTLAnchor, "-"), span(r.ColdAfterSeconds))
+	}
+}

@@ -1,0 +1,82 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/roster"
+)
+
+const maxRuleNameBytes = 255
+
+// BucketRules returns a bucket's rules, which the caller must not change.
+func (s *Service) BucketRules(ctx context.Context, bucket string) ([]*entry.Rule, error) {
+	current, err := s.rosterWith(ctx, bucket)
+	return current.GetRulebook().In(bucket), err
+}
+
+// SetBucketRules replaces a bucket's rules. Once it has returned, every shard
+// applies them. After an error of the cluster they may still take effect.
+func (s *Service) SetBucketRules(ctx context.Context, bucket string, rules []*entry.Rule) error {
+	if err := CheckRules(rules); err != nil {
+		return err
+	}
+	change := &roster.SetRules{Bucket: bucket}
+	for i, rule := range rules {
+		change.Rules = append(change.Rules, rule.CloneVT())
+		change.Rules[i].Bucket = bucket
+	}
+	current, err := s.rosterWith(ctx, bucket)
+	deadline := s.rt.Elapsed() + patience
+	for err == nil && !slices.EqualFunc(current.Rulebook.In(bucket), change.Rules, (*entry.Rule).EqualVT) {
+		if len(current.Rulebook.With(bucket, change.Rules).Rules) > entry.MaxRules {
+			return errManyRules
+		}
+		if s.rt.Elapsed() > deadline {
+			return fmt.Errorf("%w: others keep changing the rules", meta.ErrUnavailable)
+		}
+		change.Revision = current.Rulebook.GetRevision()
+		current, err = s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_SetRules{SetRules: change}})
+	}
+	if err != nil || current.Rulebook == nil {
+		return err
+	}
+	// A shard that this misses gets the rules from its reclaimer.
+	err = s.meta.EachShard(func(shard uint32) error {
+		_, err := s.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.Rulebook}})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %s", ErrUncertain, err.Error())
+	}
+	return nil
+}
+
+var errManyRules = fmt.Errorf("%w: all buckets together have at most %d rules", ErrInvalid, entry.MaxRules)
+
+// CheckRules returns ErrInvalid for rules that no bucket can have.
+func CheckRules(rules []*entry.Rule) error {
+	if len(rules) > entry.MaxRules {
+		return errManyRules
+	}
+	for i, rule := range rules {
+		ttl, flaw := rule.Expiry.GetTtl(), ""
+		switch {
+		case len(rule.Prefix) > MaxKeyBytes || len(rule.Name) > maxRuleNameBytes || !utf8.ValidString(rule.Prefix) || !utf8.ValidString(rule.Name):
+			flaw = fmt.Sprintf("a prefix is at most %d bytes of UTF-8, and a name at most %d", MaxKeyBytes, maxRuleNameBytes)
+		case rule.Expiry == nil && rule.ColdAfter == 0:
+			flaw = "it needs a TTL, a time after which files go cold, or both"
+		case rule.Expiry != nil && (ttl <= 0 || rule.Expiry.At != 0), rule.ColdAfter < 0, max(ttl, rule.ColdAfter) > int64(entry.MaxTTL):
+			flaw = "its times must be spans of more than zero, up to a hundred years"
+		default:
+			continue
+		}
+		return fmt.Errorf("%w: rule %d: %s", ErrInvalid, i+1, flaw)
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
+)
+
+// maxBucketBytes has room for the most rules, with the longest prefixes.
+const maxBucketBytes = 4 << 20
+
+type bucketJSON struct {
+	// Rules are left as they are if a request has none, and removed by an empty list.
+	Rules []ruleJSON `json:"rules"`
+}
+
+type ruleJSON struct {
+	Name             string `json:"name,omitempty"`
+	Prefix           string `json:"prefix"`
+	TTLSeconds       uint32 `json:"ttl_seconds,omitempty"`
+	TTLAnchor        string `json:"ttl_anchor,omitempty"`
+	ColdAfterSeconds uint32 `json:"cold_after_seconds,omitempty"`
+}
+
+var anchorNames = []string{entry.Anchor_ANCHOR_CREATED: "created", entry.Anchor_ANCHOR_MODIFIED: "modified"}
+
+func (x *exchange) putBucket() error {
+	var settings bucketJSON
+	decoder := json.NewDecoder(io.LimitReader(&patientBody{x: x}, maxBucketBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&settings); err != nil && !errors.Is(err, io.EOF) {
+		return invalid("the bucket's settings cannot be read: %v", err)
+	}
+	rules := make([]*entry.Rule, len(settings.Rules))
+	for i, r := range settings.Rules {
+		rules[i] = &entry.Rule{Name: r.Name, Prefix: r.Prefix, ColdAfter: int64(r.ColdAfterSeconds) * int64(time.Second)}
+		anchor := slices.Index(anchorNames, r.TTLAnchor)
+		if r.TTLAnchor != "" && (anchor < 0 || r.TTLSeconds == 0) {
+			return invalid("rule %d: ttl_anchor is created or modified, and goes with ttl_seconds", i+1)
+		}
+		if r.TTLSeconds != 0 {
+			rules[i].Expiry = &entry.Expiry{Ttl: int64(r.TTLSeconds) * int64(time.Second), Anchor: entry.Anchor(max(anchor, 0))}
+		}
+	}
+	if err := files.CheckRules(rules); err != nil {
+		return err
+	}
+	if err := x.Files.CreateBucket(x.r.Context(), x.name); err != nil || settings.Rules == nil {
+		return err
+	}
+	return x.Files.SetBucketRules(x.r.Context(), x.name, rules)
+}
+
+func (x *exchange) getBucket() error {
+	rules, err := x.Files.BucketRules(x.r.Context(), x.name)
+	if err != nil {
+		return err
+	}
+	settings := bucketJSON{Rules: make([]ruleJSON, len(rules))}
+	for i, r := range rules {
+		settings.Rules[i] = ruleJSON{Name: r.Name, Prefix: r.Prefix, ColdAfterSeconds: uint32(r.ColdAfter / int64(time.Second))}
+		if r.Expiry != nil {
+			settings.Rules[i].TTLSeconds, settings.Rules[i].TTLAnchor = uint32(r.Expiry.Ttl/int64(time.Second)), anchorNames[r.Expiry.Anchor]
+		}
+	}
+	return x.answerJSON(http.StatusOK, settings)
+}
