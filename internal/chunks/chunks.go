@@ -14,6 +14,7 @@ import (
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/placement"
+	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
 )
@@ -45,6 +46,7 @@ type Client struct {
 	stores  store.Client
 	picker  *placement.Picker
 	logger  *slog.Logger
+	buffers rpc.BufferPool
 
 	places *lru.Cache[uint64, []*catalog.Copy]
 	// suspected holds when each slab was last reported to repair.

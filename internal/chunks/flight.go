@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/slab"
-	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -23,10 +23,11 @@ type flight struct {
 }
 
 // launch starts the appends, and notifies changed when all have succeeded or one has failed.
-func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, changed task.Signal) *flight {
+func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pace Pace, changed task.Signal) *flight {
 	id, offset := to.record.Id, to.length
 	f := &flight{slab: to, chunks: make([]*catalog.NewChunk, len(payloads))}
-	frames := make([]byte, 0, storedLength(payloads))
+	buffer := c.buffers.Get(int(storedLength(payloads)))
+	frames := (*buffer)[:0]
 	for i, payload := range payloads {
 		chunk := &entry.Chunk{
 			Slab: id, Offset: offset + int64(len(frames)), Length: int64(len(payload)),
@@ -38,9 +39,13 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, ch
 	for _, place := range to.record.Copies {
 		f.waiting = append(f.waiting, place.Store)
 	}
-	for _, place := range to.record.Copies {
+	var sent atomic.Int32
+	for i, place := range to.record.Copies {
 		c.rt.Go(func() {
-			err := c.append(ctx, to.record, place, offset, frames)
+			err := c.append(ctx, to.record, i, offset, frames, pace)
+			if int(sent.Add(1)) == len(to.record.Copies) {
+				c.buffers.Put(buffer)
+			}
 			if err != nil && ctx.Err() == nil {
 				c.picker.Avoid(place.Store)
 			}
@@ -50,27 +55,6 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, ch
 		})
 	}
 	return f
-}
-
-// append sends frames to one copy in slices, so that network and disk work at the
-// same time. A repacker's are small and synced one by one: users' fsyncs queue behind
-// whatever the disk has been given, and so are never behind much.
-func (c *Client) append(ctx context.Context, record *catalog.Slab, place *catalog.Copy, offset int64, frames []byte) error {
-	sliceBytes, durability := 2<<20, store.Durability_DURABILITY_DEFERRED
-	if record.Kind == catalog.SlabKind_SLAB_KIND_PACK {
-		sliceBytes, durability = 512<<10, store.Durability_DURABILITY_SYNCED
-	}
-	for len(frames) > 0 {
-		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: place.Id}, Offset: offset, Durability: durability}
-		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
-			request.Durability = store.Durability_DURABILITY_SYNCED
-		}
-		if err := c.stores.Append(ctx, c.address(place.Store), request); err != nil {
-			return err
-		}
-		offset += int64(len(request.Frames))
-	}
-	return nil
 }
 
 // answered reports whether the flight is now over.

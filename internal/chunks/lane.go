@@ -59,8 +59,13 @@ type Written struct {
 // and then the shards' holds tell what is garbage.
 func (w Written) Release() { w.slab.release() }
 
-// Write makes each payload a chunk.
+// Write makes each payload a chunk. It is done with the payloads when it returns.
 func (l *Lane) Write(ctx context.Context, payloads [][]byte) ([]Written, error) {
+	return l.WriteAtPace(ctx, payloads, Full)
+}
+
+// WriteAtPace is Write for background work.
+func (l *Lane) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pace) ([]Written, error) {
 	c := l.client
 	ctx, cancel := c.rt.WithTimeout(ctx, patience)
 	defer cancel()
@@ -71,7 +76,7 @@ func (l *Lane) Write(ctx context.Context, payloads [][]byte) ([]Written, error) 
 	if l.current != nil && l.worn(l.current) {
 		l.leave()
 	}
-	landed, err := l.race(ctx, payloads)
+	landed, err := l.race(ctx, payloads, pace)
 	if err != nil || landed.slab != l.current {
 		l.leave()
 	}
@@ -129,7 +134,7 @@ func (l *Lane) leave() {
 
 // race returns the first flight to land. It starts with the current slab, and
 // adds a flight to a new slab whenever one fails or a store is slow.
-func (l *Lane) race(ctx context.Context, payloads [][]byte) (landed *flight, err error) {
+func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *flight, err error) {
 	c, changed := l.client, task.NewSignal()
 	var flights []*flight
 	discard := func(f *flight) {
@@ -143,7 +148,7 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte) (landed *flight, err
 		}
 	}()
 	if l.current != nil {
-		flights = append(flights, c.launch(ctx, l.current, payloads, changed))
+		flights = append(flights, c.launch(ctx, l.current, payloads, pace, changed))
 	}
 	backoff := task.Backoff{First: time.Millisecond, Longest: time.Second}
 	fullRefusals := 0
@@ -184,7 +189,7 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte) (landed *flight, err
 				backoff.Sleep(ctx, c.rt)
 				continue
 			}
-			flights = append(flights, c.launch(ctx, slab, payloads, changed))
+			flights = append(flights, c.launch(ctx, slab, payloads, pace, changed))
 		}
 	}
 	if errors.Is(err, store.ErrFull) {

@@ -118,9 +118,9 @@ func (c *Client) locate(ctx context.Context, id uint64) ([]*catalog.Copy, error)
 
 // reply is one store's answer to a read.
 type reply struct {
-	from   string
-	frames []byte
-	err    error
+	from string
+	*store.Loan
+	err error
 }
 
 // readCopies asks one copy after another, the next as soon as the last has failed
@@ -134,7 +134,7 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 	}
 	ctx, cancel := c.rt.WithTimeout(ctx, 100*slowAfter(bytes))
 	defer cancel()
-	copies = c.byPreference(copies)
+	copies = c.byPreference(copies, parts[0].Chunk)
 	replies, arrived := make(chan reply, len(copies)), make(chan struct{}, len(copies))
 	filled := make([]bool, len(parts))
 	for asked, answered := 0, 0; answered < len(copies) && ctx.Err() == nil; {
@@ -144,8 +144,8 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 			asked, timeout = asked+1, slowAfter(bytes)
 			c.rt.Go(func() {
 				request := &store.ReadRequest{Id: &store.CopyID{Slab: id, Copy: place.Id}, Offsets: offsets, Lengths: lengths}
-				frames, err := c.stores.Read(ctx, c.address(place.Store), request)
-				replies <- reply{place.Store, frames, err}
+				loan, err := c.stores.Borrow(ctx, c.address(place.Store), request)
+				replies <- reply{place.Store, loan, err}
 				arrived <- struct{}{}
 			})
 		}
@@ -157,7 +157,8 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 		}
 		answered++
 		r := <-replies
-		if r.err == nil && len(r.frames) == bytes && fillAll(parts, filled, r.frames, lengths) {
+		complete := r.err == nil && fillAll(parts, filled, r.Frames, lengths)
+		if r.Return(); complete {
 			return nil, nil
 		}
 		err = cmp.Or(r.err, store.ErrDamaged)
@@ -180,10 +181,14 @@ func fillAll(parts []Part, filled []bool, frames []byte, lengths []int64) bool {
 	return !slices.Contains(filled, false)
 }
 
-// byPreference spreads reads over the copies, and leaves troubled stores for last.
-func (c *Client) byPreference(copies []*catalog.Copy) []*catalog.Copy {
+// byPreference begins with a copy that its store keeps in memory, and leaves
+// troubled stores for last.
+func (c *Client) byPreference(copies []*catalog.Copy, chunk *entry.Chunk) []*catalog.Copy {
 	var good, troubled []*catalog.Copy
-	first := int(c.rt.Random() % uint64(len(copies)))
+	first := warmCopy
+	if chunk.Staged {
+		first = int(c.rt.Random() % uint64(len(copies)))
+	}
 	for i := range copies {
 		if place := copies[(first+i)%len(copies)]; c.picker.Responsive(place.Store) {
 			good = append(good, place)

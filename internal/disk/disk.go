@@ -50,3 +50,9 @@ type Space struct {
 type EarlyWriter interface {
 	StartWriting(offset, length int64)
 }
+
+// Cached is a File whose bytes stay in memory after they are written.
+type Cached interface {
+	// Evict frees the memory of the synced bytes before end. They can still be read.
+	Evict(end int64)
+}

@@ -30,6 +30,14 @@ func (f systemFile) StartWriting(offset, length int64) {
 	})
 }
 
+func (f systemFile) Evict(end int64) {
+	// The last, partial page stays, or the next append would have to read it back.
+	if end -= end % int64(unix.Getpagesize()); end > 0 {
+		// It is only advice.
+		_ = f.call("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, end, unix.FADV_DONTNEED) })
+	}
+}
+
 // call makes a system call on the file's descriptor, again if a signal interrupts it.
 func (f systemFile) call(operation string, systemCall func(descriptor int) error) error {
 	raw, err := f.SyscallConn()

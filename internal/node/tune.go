@@ -16,7 +16,7 @@ import (
 // The result must be kept alive.
 func tuneRuntime(role config.Role) (ballast []byte) {
 	// Work comes in bursts, and each burst wakes every idle thread that there is.
-	threads := map[config.Role]int{config.Gateway: 10, config.Meta: 8, config.Store: 4, config.Repacker: 4}[role]
+	threads := map[config.Role]int{config.Gateway: 10, config.Meta: 8, config.Store: 4, config.Repacker: 8}[role]
 	if os.Getenv("GOMAXPROCS") == "" && threads < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(threads)
 	}

@@ -27,8 +27,10 @@ type swap struct {
 	request *catalog.Swap
 	// remaining is how long the file has to live.
 	remaining int64
-	data      []byte
-	written   []chunks.Written
+	// data lies in buffer, which is lent for one round.
+	data    []byte
+	buffer  *[]byte
+	written []chunks.Written
 	// result is nil until a shard has refused or made the swap. It stays nil if
 	// nobody knows which; nothing is cleaned up either way.
 	result   *catalog.Result

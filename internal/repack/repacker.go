@@ -17,6 +17,7 @@ import (
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -48,6 +49,7 @@ type Repacker struct {
 	rounds   task.Slots
 	throttle throttle
 	lanes    lanes
+	buffers  rpc.BufferPool
 }
 
 // New returns a Repacker that writes under the session's leases.

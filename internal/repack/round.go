@@ -42,7 +42,8 @@ func (r *Repacker) round(ctx context.Context, shard uint32, swaps []*swap) error
 			for _, w := range s.written {
 				w.Release()
 			}
-			s.data, s.written = nil, nil
+			r.buffers.Put(s.buffer)
+			s.data, s.buffer, s.written = nil, nil, nil
 		}
 	}()
 	swaps, readErr := r.read(ctx, swaps)
@@ -62,9 +63,12 @@ func (r *Repacker) read(ctx context.Context, swaps []*swap) ([]*swap, error) {
 	var parts []chunks.Part
 	var owners []*swap
 	for _, s := range swaps {
-		from := s.extents.From()
-		s.data = make([]byte, s.extents.Length())
+		s.buffer = r.buffers.Get(int(s.extents.Length()))
+		s.data = *s.buffer
+		from, filled := s.extents.From(), int64(0)
 		for _, x := range s.extents {
+			clear(s.data[filled : x.Offset-from]) // A hole.
+			filled = x.End() - from
 			parts, owners = append(parts, chunks.Part{Extent: x, Into: s.data[x.Offset-from : x.End()-from]}), append(owners, s)
 		}
 	}

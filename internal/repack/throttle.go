@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -53,4 +54,11 @@ func (t throttle) observe(shard uint32, state *catalog.Answer) {
 	s.urgency.Store(int32(level))
 }
 
-func (t throttle) slots(shard uint32) task.Slots { return t.writes[t.shards[shard].urgency.Load()] }
+// allowance returns the slots that a write for a shard takes one of, and its pace.
+func (t throttle) allowance(shard uint32) (task.Slots, chunks.Pace) {
+	level := urgency(t.shards[shard].urgency.Load())
+	if level == unhindered {
+		return t.writes[level], chunks.Full
+	}
+	return t.writes[level], chunks.Yielding
+}

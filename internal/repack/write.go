@@ -83,11 +83,11 @@ func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lan
 		for ; count < len(payloads) && bytes+len(payloads[count]) <= chunks.MaxLength; count++ {
 			bytes += len(payloads[count])
 		}
-		turn := r.throttle.slots(shard)
+		turn, pace := r.throttle.allowance(shard)
 		if !turn.Acquire(ctx, task.Forever) {
 			return ctx.Err()
 		}
-		written, err := lane.Write(ctx, payloads[:count])
+		written, err := lane.WriteAtPace(ctx, payloads[:count], pace)
 		turn.Release()
 		if err != nil {
 			return err

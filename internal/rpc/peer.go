@@ -86,16 +86,19 @@ func (p *peer) callBulk(ctx context.Context, record outgoing, response Message) 
 	if err != nil {
 		return notSent(cmp.Or(ctx.Err(), err))
 	}
-	var packet []byte
+	var packet pooledPacket
 	if err = stream.SendMsg(record.alone(p.buffers)); err == nil {
 		err = stream.RecvMsg(&packet)
 	}
 	if err != nil {
 		return bulkError(ctx, err)
 	}
-	reply, _, err := cutRecord(packet)
+	reply, _, err := cutRecord(*packet.buffer)
 	if err != nil {
 		return err
+	}
+	if borrower, ok := response.(Borrower); ok {
+		borrower.Borrow(func() { p.buffers.Put(packet.buffer) })
 	}
 	return reply.outcome(response)
 }

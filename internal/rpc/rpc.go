@@ -20,8 +20,8 @@ type RemoteError struct{ Message string }
 func (e *RemoteError) Error() string { return e.Message }
 
 // Message is a protobuf message with generated marshalling. A decoded message
-// shares memory with the buffer that it came in, and that buffer is never
-// reused: clone what is kept for long.
+// shares memory with the buffer that it came in, and that buffer is not reused
+// unless a Borrower or a Returner says so: clone what is kept for long.
 type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
@@ -31,6 +31,15 @@ type Message interface {
 // Recycler is a response that wants to know when it has been encoded, so that
 // its memory can be used again. It may never be told.
 type Recycler interface{ Recycle() }
+
+// Borrower is a response that can give back the buffer that it came in, so that
+// a stream of large ones makes no garbage. It may be lent none, and need not
+// give it back.
+type Borrower interface{ Borrow(giveBack func()) }
+
+// Returner is a response by which a handler says that it has kept nothing of
+// its request, whose buffer may then be used again.
+type Returner interface{ ReturnsRequest() }
 
 // Lane says how a call travels.
 type Lane int

@@ -58,16 +58,19 @@ func (s *server) serveBulk(_ any, stream grpc.ServerStream) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	var packet []byte
+	var packet pooledPacket
 	if err := stream.RecvMsg(&packet); err != nil {
 		return err
 	}
-	call, _, err := cutRecord(packet)
+	call, _, err := cutRecord(*packet.buffer)
 	if err != nil {
 		return err
 	}
 	reply := s.answer(ctx, call)
 	defer reply.recycle()
+	if _, returned := reply.body.(Returner); returned {
+		s.buffers.Put(packet.buffer)
+	}
 	if err := ctx.Err(); err != nil {
 		return err // The caller should see its own deadline, not the handler's report of it.
 	}

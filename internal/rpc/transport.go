@@ -73,7 +73,8 @@ func serverOptions(config *tls.Config, buffers *BufferPool) []grpc.ServerOption 
 }
 
 // packetCodec passes packets through gRPC as they are, each as a *[]byte. One
-// that is sent goes back to the pool; one that is received is new memory.
+// that is sent goes back to the pool; one that is received is new memory, unless
+// it is received as a *pooledPacket.
 type packetCodec struct{ buffers *BufferPool }
 
 func (packetCodec) Name() string { return "quarry" }
@@ -86,7 +87,15 @@ func (c packetCodec) Marshal(value any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.NewBuffer(packet, c.buffers)}, nil
 }
 
-func (packetCodec) Unmarshal(data mem.BufferSlice, value any) error {
+// pooledPacket is a received packet in a buffer of the pool.
+type pooledPacket struct{ buffer *[]byte }
+
+func (c packetCodec) Unmarshal(data mem.BufferSlice, value any) error {
+	if pooled, ok := value.(*pooledPacket); ok {
+		pooled.buffer = c.buffers.Get(data.Len())
+		data.CopyTo(*pooled.buffer)
+		return nil
+	}
 	packet, ok := value.(*[]byte)
 	if !ok {
 		return fmt.Errorf("%T is not a packet", value)

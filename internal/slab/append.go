@@ -16,6 +16,9 @@ const (
 	Synced Durability = iota
 	// Deferred leaves that to a later append.
 	Deferred
+	// Shelved is Synced for a copy that is not expected to be read, and so leaves
+	// the page cache to those that are.
+	Shelved
 )
 
 // Append adds whole frames at the exact end of a copy; offset zero creates it.
@@ -35,7 +38,11 @@ func (e *Engine) Append(ctx context.Context, id ID, offset int64, frames []byte,
 			startWriting(h.file, offset, frames)
 			return nil
 		}
-		return e.flush(h)
+		err := e.flush(h)
+		if cached, ok := h.file.(disk.Cached); ok && err == nil && durability == Shelved {
+			cached.Evict(offset + int64(len(frames)))
+		}
+		return err
 	})
 }
 

@@ -18,18 +18,42 @@ func (c Client) Append(ctx context.Context, address string, request *AppendReque
 
 // Read returns the requested ranges one after another. The caller verifies them.
 func (c Client) Read(ctx context.Context, address string, request *ReadRequest) ([]byte, error) {
+	loan, err := c.Borrow(ctx, address, request)
+	return loan.GetFrames(), err
+}
+
+// Loan is what a store has read, in memory that can serve another read.
+type Loan struct {
+	ReadResponse
+	giveBack func()
+}
+
+// Borrow implements rpc.Borrower.
+func (l *Loan) Borrow(giveBack func()) { l.giveBack = giveBack }
+
+// Return ends the use of the frames.
+func (l *Loan) Return() {
+	if l.giveBack != nil {
+		l.giveBack()
+	}
+	l.Frames, l.giveBack = nil, nil
+}
+
+// Borrow is Read for a caller that is soon done with the bytes. After an error
+// the loan is empty.
+func (c Client) Borrow(ctx context.Context, address string, request *ReadRequest) (*Loan, error) {
 	total, err := request.totalBytes()
 	if err != nil {
-		return nil, err
+		return &Loan{}, err
 	}
-	var response ReadResponse
-	if err := c.call(ctx, address, routeForSize(readRoute, total), request, &response); err != nil {
-		return nil, err
+	response := &Loan{}
+	if err := c.call(ctx, address, routeForSize(readRoute, total), request, response); err != nil {
+		return &Loan{}, err
 	}
 	if int64(len(response.Frames)) != total {
-		return nil, fmt.Errorf("store %s sent %d bytes for %d: %w", address, len(response.Frames), total, ErrDamaged)
+		return &Loan{}, fmt.Errorf("store %s sent %d bytes for %d: %w", address, len(response.Frames), total, ErrDamaged)
 	}
-	return response.Frames, nil
+	return response, nil
 }
 
 // Seal ends a copy's appends and makes it durable in the given shape.

@@ -55,7 +55,7 @@ func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logge
 
 // Register adds the store's routes.
 func (s *Server) Register(mux rpc.Mux) {
-	rpc.Handle(mux, appendRoute, acknowledged(s.appends, s.append))
+	rpc.Handle(mux, appendRoute, keepingNothing(acknowledged(s.appends, s.append)))
 	rpc.Handle(mux, sealRoute, acknowledged(s.seals, s.seal))
 	rpc.Handle(mux, deleteRoute, acknowledged(s.deletes, s.delete))
 	rpc.Handle(mux, fetchRoute, acknowledged(s.fetches, s.fetch))
@@ -76,6 +76,18 @@ func acknowledged[Request any](g *gate, work func(context.Context, Request) erro
 	return func(ctx context.Context, request Request) (*Ack, error) {
 		refusal, err := asRefusal(g.pass(ctx, func() error { return work(ctx, request) }))
 		return &Ack{Refusal: refusal}, err
+	}
+}
+
+// finalAck acknowledges a request whose bytes are no longer needed.
+type finalAck struct{ *Ack }
+
+func (finalAck) ReturnsRequest() {}
+
+func keepingNothing[Request any](serve func(context.Context, Request) (*Ack, error)) func(context.Context, Request) (finalAck, error) {
+	return func(ctx context.Context, request Request) (finalAck, error) {
+		ack, err := serve(ctx, request)
+		return finalAck{ack}, err
 	}
 }
 

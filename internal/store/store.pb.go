@@ -90,6 +90,8 @@ const (
 	Durability_DURABILITY_SYNCED Durability = 0
 	// A later append will sync.
 	Durability_DURABILITY_DEFERRED Durability = 1
+	// Synced, and then dropped from the store's memory: readers go to another copy.
+	Durability_DURABILITY_SHELVED Durability = 2
 )
 
 // Enum value maps for Durability.
@@ -97,10 +99,12 @@ var (
 	Durability_name = map[int32]string{
 		0: "DURABILITY_SYNCED",
 		1: "DURABILITY_DEFERRED",
+		2: "DURABILITY_SHELVED",
 	}
 	Durability_value = map[string]int32{
 		"DURABILITY_SYNCED":   0,
 		"DURABILITY_DEFERRED": 1,
+		"DURABILITY_SHELVED":  2,
 	}
 )
 
@@ -960,11 +964,12 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"\x0eREFUSAL_CLOSED\x10\x02\x12\x13\n" +
 	"\x0fREFUSAL_DAMAGED\x10\x03\x12\x10\n" +
 	"\fREFUSAL_FULL\x10\x04\x12\x12\n" +
-	"\x0eREFUSAL_FAILED\x10\x05*<\n" +
+	"\x0eREFUSAL_FAILED\x10\x05*T\n" +
 	"\n" +
 	"Durability\x12\x15\n" +
 	"\x11DURABILITY_SYNCED\x10\x00\x12\x17\n" +
-	"\x13DURABILITY_DEFERRED\x10\x01B(Z&fernhill.example/quarry/internal/storeb\x06proto3"
+	"\x13DURABILITY_DEFERRED\x10\x01\x12\x16\n" +
+	"\x12DURABILITY_SHELVED\x10\x02B(Z&fernhill.example/quarry/internal/storeb\x06proto3"
 
 var (
 	file_internal_store_store_proto_rawDescOnce sync.Once

@@ -49,6 +49,8 @@ func (d Durability) parse() (slab.Durability, error) {
 		return slab.Synced, nil
 	case Durability_DURABILITY_DEFERRED:
 		return slab.Deferred, nil
+	case Durability_DURABILITY_SHELVED:
+		return slab.Shelved, nil
 	default:
 		return 0, fmt.Errorf("unknown durability %d", d)
 	}

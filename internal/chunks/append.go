@@ -1,0 +1,48 @@
+package chunks
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/slab"
+	"fernhill.example/quarry/internal/store"
+)
+
+// Pace says how a write presses on the disks.
+type Pace int
+
+const (
+	// Full syncs once, at the end.
+	Full Pace = iota
+	// Yielding syncs small slices one by one. Users' fsyncs queue behind whatever the
+	// disk has been given, and so are never behind much.
+	Yielding
+)
+
+// warmCopy is the copy of a slab that readers ask first, and the only one that stays
+// in its store's memory: three of a kind would cut the cluster's cache to a third.
+// Staging slabs are exempt, being read all over and soon gone.
+const warmCopy = 0
+
+// append sends frames to one copy in slices, so that network and disk work at the same time.
+func (c *Client) append(ctx context.Context, record *catalog.Slab, copyIndex int, offset int64, frames []byte, pace Pace) error {
+	place, synced := record.Copies[copyIndex], store.Durability_DURABILITY_SYNCED
+	if copyIndex != warmCopy && record.Kind != catalog.SlabKind_SLAB_KIND_STAGING {
+		synced = store.Durability_DURABILITY_SHELVED
+	}
+	sliceBytes, durability := 2<<20, store.Durability_DURABILITY_DEFERRED
+	if pace == Yielding {
+		sliceBytes, durability = 512<<10, synced
+	}
+	for len(frames) > 0 {
+		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: place.Id}, Offset: offset, Durability: durability}
+		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
+			request.Durability = synced
+		}
+		if err := c.stores.Append(ctx, c.address(place.Store), request); err != nil {
+			return err
+		}
+		offset += int64(len(request.Frames))
+	}
+	return nil
+}
