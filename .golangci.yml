@@ -12,6 +12,8 @@ linters:
           allow:
             - fernhill.example/quarry/internal/bench/
             - fernhill.example/quarry/internal/httpapi$
+            - fernhill.example/quarry/internal/console$
+            - fernhill.example/quarry/internal/metrics$
             - fernhill.example/quarry/internal/files$
             - fernhill.example/quarry/internal/repack$
             - fernhill.example/quarry/internal/reclaim$
@@ -40,6 +42,7 @@ linters:
           list-mode: lax
           allow:
             - fernhill.example/quarry/internal/files$
+            - fernhill.example/quarry/internal/metrics$
             - fernhill.example/quarry/internal/repack$
             - fernhill.example/quarry/internal/reclaim$
             - fernhill.example/quarry/internal/repair$
@@ -149,7 +152,7 @@ linters:
             - fernhill.example/quarry/internal/rpc$
           deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
         words:
-          files: ["**/internal/entry/*.go", "**/internal/config/*.go", "!$test"]
+          files: ["**/internal/entry/*.go", "**/internal/config/*.go", "**/internal/metrics/*.go", "!$test"]
           list-mode: lax
           allow:
             - fernhill.example/quarry/internal/task$

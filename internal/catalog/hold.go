@@ -39,6 +39,7 @@ func (s *Shard) extendHold(slab uint64, until int64) {
 func (s *Shard) loseBytes(slab uint64, length int64) {
 	hold := s.holds.get(s.r, slab)
 	hold.LiveBytes -= length
+	s.summary.GarbageBytes += length
 	s.holds.put(slab, hold)
 	switch {
 	case hold.LiveBytes == 0:
@@ -65,6 +66,8 @@ func (s *Shard) releaseHold(slab uint64) {
 		return
 	}
 	s.holds.put(slab, nil)
+	// A hold may have lost bytes before the shard began to count them.
+	s.summary.GarbageBytes = max(s.summary.GarbageBytes-hold.WrittenBytes, 0)
 	s.w.Delete(deadQueue.key(slab))
 	if !hold.Staged {
 		s.w.Delete(sparseQueue.key(slab))

@@ -69,6 +69,7 @@ func checkInvariants(t *rapid.T, v *View, slabs []*Slab) {
 		if got := v.holds.get(v.r, slab.Id).GetLiveBytes(); got != live[slab.Id] {
 			t.Fatalf("slab %x is held for %d bytes, and has %d", slab.Id, got, live[slab.Id])
 		}
+		want.GarbageBytes += v.holds.get(v.r, slab.Id).GetWrittenBytes() - live[slab.Id]
 	}
 	v.r.Scan(entrySpace.key(), entrySpace.end(), func(key, value []byte) bool {
 		e := decode[entry.Entry](key, value)
@@ -90,7 +91,7 @@ func checkInvariants(t *rapid.T, v *View, slabs []*Slab) {
 		return true
 	})
 	queued := len(firstKeys(v.r, repackQueue.key(), repackQueue.end(), MaxPage))
-	if got := v.summary; got.Files != want.Files || got.LogicalBytes != want.LogicalBytes || int(got.BacklogFiles) != queued {
+	if got := v.summary; got.Files != want.Files || got.LogicalBytes != want.LogicalBytes || got.GarbageBytes != want.GarbageBytes || int(got.BacklogFiles) != queued {
 		t.Fatalf("summary %v, want %v with %d queued", got, &want, queued)
 	}
 }

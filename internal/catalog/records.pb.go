@@ -151,7 +151,9 @@ type Summary struct {
 	// Refused swaps, indexed by the digest's input that had changed.
 	Refusals []int64 `protobuf:"varint,12,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`
 	// The last slab that the scrub has read in its current round.
-	ScrubbedTo    uint64 `protobuf:"varint,13,opt,name=scrubbed_to,json=scrubbedTo,proto3" json:"scrubbed_to,omitempty"`
+	ScrubbedTo uint64 `protobuf:"varint,13,opt,name=scrubbed_to,json=scrubbedTo,proto3" json:"scrubbed_to,omitempty"`
+	// What the holds have lost: their written bytes less their live ones.
+	GarbageBytes  int64 `protobuf:"varint,20,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,13 @@ func (x *Summary) GetRefusals() []int64 {
 func (x *Summary) GetScrubbedTo() uint64 {
 	if x != nil {
 		return x.ScrubbedTo
+	}
+	return 0
+}
+
+func (x *Summary) GetGarbageBytes() int64 {
+	if x != nil {
+		return x.GarbageBytes
 	}
 	return 0
 }
@@ -1429,7 +1438,7 @@ var File_internal_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\x9b\x03\n" +
+	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\xc0\x03\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -1445,7 +1454,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x0erepacked_bytes\x18\v \x01(\x03R\rrepackedBytes\x12\x1a\n" +
 	"\brefusals\x18\f \x03(\x03R\brefusals\x12\x1f\n" +
 	"\vscrubbed_to\x18\r \x01(\x04R\n" +
-	"scrubbedTo\"=\n" +
+	"scrubbedTo\x12#\n" +
+	"\rgarbage_bytes\x18\x14 \x01(\x03R\fgarbageBytes\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +

@@ -39,6 +39,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.Swaps = m.Swaps
 	r.RepackedBytes = m.RepackedBytes
 	r.ScrubbedTo = m.ScrubbedTo
+	r.GarbageBytes = m.GarbageBytes
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -462,6 +463,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		}
 	}
 	if this.ScrubbedTo != that.ScrubbedTo {
+		return false
+	}
+	if this.GarbageBytes != that.GarbageBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1037,6 +1041,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GarbageBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ScrubbedTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubbedTo))
@@ -2182,6 +2193,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.ScrubbedTo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubbedTo))
 	}
+	if m.GarbageBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2931,6 +2945,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScrubbedTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
+			}
+			m.GarbageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5900,6 +5933,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScrubbedTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
+			}
+			m.GarbageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -37,10 +37,13 @@ func (x *exchange) batch() error {
 	if err != nil {
 		return err
 	}
-	results := make([]batchResult, len(appended))
+	results, landed := make([]batchResult, len(appended)), 0
 	for i, a := range appended {
-		results[i] = resultOf(a)
+		if results[i] = resultOf(a); a.Err == nil {
+			landed++
+		}
 	}
+	x.Metrics.Batched(landed)
 	return x.answerJSON(http.StatusOK, map[string][]batchResult{"results": results})
 }
 

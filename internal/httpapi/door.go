@@ -13,10 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/metrics"
 	"fernhill.example/quarry/internal/repack"
 )
 
@@ -29,24 +28,18 @@ type Config struct {
 	Repacker          *repack.Repacker
 	Inspector         inspect.Inspector
 	Token, AdminToken string
-	Metrics           prometheus.Registerer
+	Metrics           metrics.Door
 	Logger            *slog.Logger
 }
 
 type door struct {
 	Config
-	requests  atomic.Int64
-	durations *prometheus.HistogramVec
+	requests atomic.Int64
 }
 
 // New returns the handler of everything under /v1/.
 func New(c Config) http.Handler {
-	d := &door{Config: c, durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "quarry_gateway_request_duration_seconds", Help: "Time to serve a request, by what it asked for and how it ended.",
-		Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
-	}, []string{"operation", "outcome"})}
-	c.Metrics.MustRegister(d.durations)
-	return d
+	return &door{Config: c}
 }
 
 // exchange is one request and its answer.
@@ -77,11 +70,11 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			err = op.serve(x)
 		}
 	}
-	outcome := "ok"
+	status := http.StatusOK
 	if err != nil {
-		outcome = x.fail(err)
+		status = x.fail(err)
 	}
-	d.durations.WithLabelValues(op.name, outcome).Observe(time.Since(began).Seconds())
+	d.Metrics.Served(r.Context(), op.name, status, time.Since(began))
 	if err != nil && x.answering {
 		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
 	}

@@ -54,14 +54,14 @@ func problemOf(err error) *problem {
 	return &problem{http.StatusServiceUnavailable, "unavailable", err.Error()}
 }
 
-// fail answers with an error if it still can, and returns the error's code.
-func (x *exchange) fail(err error) string {
+// fail answers with an error if it still can, and returns the error's status.
+func (x *exchange) fail(err error) int {
 	p := problemOf(err)
 	if x.answering {
 		if x.r.Context().Err() == nil {
 			x.Logger.Warn("an answer was broken off", "name", x.name, "cause", err)
 		}
-		return p.Code
+		return p.status
 	}
 	switch p.status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
@@ -70,5 +70,5 @@ func (x *exchange) fail(err error) string {
 		x.w.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	x.answering = x.answerJSON(p.status, p) != nil
-	return p.Code
+	return p.status
 }

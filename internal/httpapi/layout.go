@@ -17,6 +17,7 @@ type extentJSON struct {
 	Chunk   string   `json:"chunk"`
 	Stores  []string `json:"stores"`
 	Expires *string  `json:"expires"`
+	Staged  bool     `json:"staged,omitempty"`
 }
 
 // layout streams its JSON, as a layout may have millions of extents.
@@ -29,7 +30,7 @@ func (x *exchange) layout() error {
 		// A failed write fails the later ones too.
 		_, _ = fmt.Fprintf(x.w, `{"tier":%q,"links":%d,"extents":[`, tierNames[e.Tier], len(e.Links))
 	}, func(piece files.Piece) error {
-		line := extentJSON{piece.Offset, piece.Length, fmt.Sprintf("%x-%x", piece.Chunk.Slab, piece.Chunk.Offset), piece.Stores, nil}
+		line := extentJSON{piece.Offset, piece.Length, fmt.Sprintf("%x-%x", piece.Chunk.Slab, piece.Chunk.Offset), piece.Stores, nil, piece.Chunk.Staged}
 		if piece.Until != entry.Never {
 			line.Expires = new(formatTime(piece.Until))
 		}

@@ -66,6 +66,7 @@ type Report struct {
 	StoredBytes   int64                  `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	FreeBytes     int64                  `protobuf:"varint,5,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	Groups        []*GroupReport         `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	Appends       *Appends               `protobuf:"bytes,20,opt,name=appends,proto3" json:"appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +143,85 @@ func (x *Report) GetGroups() []*GroupReport {
 	return nil
 }
 
+func (x *Report) GetAppends() *Appends {
+	if x != nil {
+		return x.Appends
+	}
+	return nil
+}
+
+// Appends is what a gateway has acknowledged since it started.
+type Appends struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long ago that was.
+	Seconds float64 `protobuf:"fixed64,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Count   int64   `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// How many of their requests took up to each bound, and longer than the one
+	// before. A last count is of those beyond all bounds.
+	BoundsSeconds []float64 `protobuf:"fixed64,3,rep,packed,name=bounds_seconds,json=boundsSeconds,proto3" json:"bounds_seconds,omitempty"`
+	Requests      []uint64  `protobuf:"varint,4,rep,packed,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Appends) Reset() {
+	*x = Appends{}
+	mi := &file_internal_inspect_inspect_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Appends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Appends) ProtoMessage() {}
+
+func (x *Appends) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_inspect_inspect_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Appends.ProtoReflect.Descriptor instead.
+func (*Appends) Descriptor() ([]byte, []int) {
+	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Appends) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *Appends) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Appends) GetBoundsSeconds() []float64 {
+	if x != nil {
+		return x.BoundsSeconds
+	}
+	return nil
+}
+
+func (x *Appends) GetRequests() []uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
 // GroupReport is a meta node's account of one of its replicas.
 type GroupReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -161,7 +241,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_internal_inspect_inspect_proto_msgTypes[2]
+	mi := &file_internal_inspect_inspect_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -173,7 +253,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_inspect_inspect_proto_msgTypes[2]
+	mi := &file_internal_inspect_inspect_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -186,7 +266,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{2}
+	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupReport) GetGroup() uint32 {
@@ -250,7 +330,7 @@ var File_internal_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/inspect/inspect.proto\x12\x0equarry.inspect\"\x0f\n" +
-	"\rReportRequest\"\xd7\x01\n" +
+	"\rReportRequest\"\x8a\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x04R\x04boot\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -259,7 +339,13 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x05 \x01(\x03R\tfreeBytes\x123\n" +
-	"\x06groups\x18\x06 \x03(\v2\x1b.quarry.inspect.GroupReportR\x06groups\"\x81\x02\n" +
+	"\x06groups\x18\x06 \x03(\v2\x1b.quarry.inspect.GroupReportR\x06groups\x121\n" +
+	"\aappends\x18\x14 \x01(\v2\x17.quarry.inspect.AppendsR\aappends\"|\n" +
+	"\aAppends\x12\x18\n" +
+	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
+	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\x81\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -282,19 +368,21 @@ func file_internal_inspect_inspect_proto_rawDescGZIP() []byte {
 	return file_internal_inspect_inspect_proto_rawDescData
 }
 
-var file_internal_inspect_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_inspect_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_inspect_inspect_proto_goTypes = []any{
 	(*ReportRequest)(nil), // 0: quarry.inspect.ReportRequest
 	(*Report)(nil),        // 1: quarry.inspect.Report
-	(*GroupReport)(nil),   // 2: quarry.inspect.GroupReport
+	(*Appends)(nil),       // 2: quarry.inspect.Appends
+	(*GroupReport)(nil),   // 3: quarry.inspect.GroupReport
 }
 var file_internal_inspect_inspect_proto_depIdxs = []int32{
-	2, // 0: quarry.inspect.Report.groups:type_name -> quarry.inspect.GroupReport
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: quarry.inspect.Report.groups:type_name -> quarry.inspect.GroupReport
+	2, // 1: quarry.inspect.Report.appends:type_name -> quarry.inspect.Appends
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_inspect_inspect_proto_init() }
@@ -308,7 +396,7 @@ func file_internal_inspect_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_inspect_inspect_proto_rawDesc), len(file_internal_inspect_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

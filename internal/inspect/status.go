@@ -40,21 +40,29 @@ type Status struct {
 	LogicalBytes int64        `json:"logical_bytes"`
 	StoredBytes  int64        `json:"stored_bytes"`
 	WrittenBytes int64        `json:"written_bytes"`
+	GarbageBytes int64        `json:"garbage_bytes"`
+	// SilentShards did not answer, and are missing from the totals.
+	SilentShards int          `json:"silent_shards"`
+	Buckets      []string     `json:"buckets"`
 	Repack       RepackStatus `json:"repack"`
 }
 
 // NodeStatus is one node.
 type NodeStatus struct {
-	Name        string  `json:"name"`
-	Role        string  `json:"role"`
-	Rack        string  `json:"rack"`
-	Up          bool    `json:"up"`
-	Leads       int     `json:"leads"`
-	CPUSeconds  float64 `json:"cpu_seconds"`
-	MemoryBytes int64   `json:"memory_bytes"`
-	StoredBytes int64   `json:"stored_bytes"`
-	FreeBytes   int64   `json:"free_bytes"`
+	Name        string   `json:"name"`
+	Role        string   `json:"role"`
+	Rack        string   `json:"rack"`
+	Up          bool     `json:"up"`
+	Leads       int      `json:"leads"`
+	CPUSeconds  float64  `json:"cpu_seconds"`
+	MemoryBytes int64    `json:"memory_bytes"`
+	StoredBytes int64    `json:"stored_bytes"`
+	FreeBytes   int64    `json:"free_bytes"`
+	Disk        string   `json:"disk,omitempty"`
+	Appends     *Appends `json:"appends,omitempty"`
 }
+
+var diskTrouble = map[roster.Disk]string{roster.Disk_DISK_FULL: "full", roster.Disk_DISK_FAILED: "failed"}
 
 // RepackStatus sums the shards' repack queues and counters.
 type RepackStatus struct {
@@ -83,12 +91,14 @@ func (in Inspector) Status(ctx context.Context) Status {
 	}
 	status := Status{Problems: seen.problems(), Repack: RepackStatus{RefusedByCause: map[string]int64{}}}
 	status.Healthy = len(status.Problems) == 0
+	status.Buckets = seen.roster.Buckets
 	leaders := seen.leaders()
 	for i, node := range seen.roster.Nodes {
 		report := seen.reports[i]
 		line := NodeStatus{
 			Name: node.Name, Role: node.Role, Rack: node.Rack, Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
 			MemoryBytes: report.GetMemoryBytes(), StoredBytes: report.GetStoredBytes(), FreeBytes: report.GetFreeBytes(),
+			Disk: diskTrouble[node.Disk], Appends: report.GetAppends(),
 		}
 		for _, group := range report.GetGroups() {
 			if group.Group != roster.RootGroup && leaders[group.Group] == group {
@@ -100,6 +110,8 @@ func (in Inspector) Status(ctx context.Context) Status {
 	for _, answer := range seen.summaries {
 		if answer != nil {
 			status.add(answer.Summary, time.Duration(answer.Overdue))
+		} else {
+			status.SilentShards++
 		}
 	}
 	return status
@@ -109,6 +121,7 @@ func (s *Status) add(shard *catalog.Summary, overdue time.Duration) {
 	s.Files += shard.Files
 	s.LogicalBytes += shard.LogicalBytes
 	s.WrittenBytes += shard.WrittenBytes
+	s.GarbageBytes += shard.GarbageBytes
 	r := &s.Repack
 	r.Paused = r.Paused || shard.RepackPaused
 	r.BacklogFiles += shard.BacklogFiles

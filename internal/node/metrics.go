@@ -14,36 +14,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/metrics"
 )
 
 // withMetrics serves /metrics and /healthz in front of a door. With QUARRY_PPROF
 // set it serves Go's profiles too, to anyone who can reach the port.
 func (n *Node) withMetrics(door http.Handler, registry *prometheus.Registry) http.Handler {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	gauge := func(name, help string, value func(*inspect.Report) int64) {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "quarry", Name: name, Help: help},
-			func() float64 { return float64(value(n.report())) }))
-	}
-	overLed := func(value func(*inspect.GroupReport) int64) func(*inspect.Report) int64 {
-		return func(report *inspect.Report) (sum int64) {
-			for _, group := range report.Groups {
-				if group.Leads {
-					sum += value(group)
-				}
-			}
-			return sum
-		}
-	}
-	switch n.Config.Role {
-	case config.Store:
-		gauge("store_used_bytes", "Bytes in this store's slabs.", (*inspect.Report).GetStoredBytes)
-		gauge("store_free_bytes", "Free bytes on this store's disk.", (*inspect.Report).GetFreeBytes)
-	case config.Meta:
-		gauge("meta_led_groups", "Raft groups that this node leads.", overLed(func(*inspect.GroupReport) int64 { return 1 }))
-		gauge("meta_endangered_slabs", "Slabs of those groups that lack a good copy.", overLed((*inspect.GroupReport).GetEndangeredSlabs))
-	}
+	registry.MustRegister(n.collectors...)
+	registry.MustRegister(counts("quarry_node_info", "Who this node is.", []string{"node", "role", "rack"},
+		func(yield func(int64, ...string)) { yield(1, n.Config.Name, string(n.Config.Role), n.Config.Rack) }))
 
 	own := http.NewServeMux()
 	own.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
@@ -60,6 +41,12 @@ func (n *Node) withMetrics(door http.Handler, registry *prometheus.Registry) htt
 			own.ServeHTTP(w, r)
 		}
 	})
+}
+
+// counts is a table of one column.
+func counts(name, help string, labels []string, rows func(yield func(int64, ...string))) prometheus.Collector {
+	column := metrics.Number(name, help, func(count int64) int64 { return count })
+	return metrics.Table[int64]{Labels: labels, Rows: rows, Columns: []metrics.Column[int64]{column}}
 }
 
 func reportProcess(report *inspect.Report) {

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"log/slog"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"fernhill.example/quarry/internal/census"
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/config"
@@ -47,6 +49,8 @@ type Node struct {
 	// disk and reporters add what a role has to say about itself.
 	disk      func() roster.Disk
 	reporters []func(*inspect.Report)
+	// collectors are a role's metrics, which only a real process registers.
+	collectors []prometheus.Collector
 }
 
 func newNode(w World) *Node {
@@ -117,6 +121,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	repairer := repair.New(n.census(), server.Leading, w.Logger)
 	n.jobs = append(n.jobs, server.Run)
 	n.always(repairer.Run)
+	n.collectors = metaMetrics{n, server, repairer}.all()
 	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Leading: server.Leading}.Run)
 	n.reporters = append(n.reporters, func(report *inspect.Report) {
 		for _, g := range server.Groups() {
@@ -139,6 +144,7 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 	}
 	server.Register(n.Mux)
 	n.always(reclaim.StoreSweeper{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Address: w.Config.Address}.Run)
+	n.collectors = append(n.collectors, storeMetrics(server))
 	n.disk = func() roster.Disk {
 		switch usage := server.Usage(); {
 		case usage.Failed:

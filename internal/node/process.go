@@ -16,6 +16,7 @@ import (
 	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/httpapi"
 	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/metrics"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
@@ -60,7 +61,9 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		public = tls.NewListener(public, identity.PublicTLSConfig())
 	}
 	n.jobs = append(n.jobs,
-		func(ctx context.Context) error { return rpc.Serve(ctx, peers, identity.PeerTLS(), n.Mux) },
+		func(ctx context.Context) error {
+			return rpc.Serve(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Mux))
+		},
 		func(ctx context.Context) error {
 			return httpapi.Serve(ctx, public, n.withMetrics(door, registry), logger)
 		},
@@ -82,6 +85,7 @@ func assemble(w World, identity *config.Identity, path string, registry *prometh
 	if err != nil {
 		return nil, nil, err
 	}
+	dir = metrics.MeasureDisk(registry, dir)
 	switch w.Config.Role {
 	case config.Meta:
 		state, err := kv.OpenPebble(filepath.Join(path, "state"), w.Logger)
@@ -100,9 +104,10 @@ func assemble(w World, identity *config.Identity, path string, registry *prometh
 		if err != nil {
 			return nil, nil, err
 		}
+		requests := g.measureRequests(registry)
 		return g.Node, httpapi.New(httpapi.Config{
 			Files: g.Files, Repacker: g.Repacker, Inspector: g.Inspector,
-			Token: w.Config.Token, AdminToken: w.Config.AdminToken, Metrics: registry, Logger: w.Logger,
+			Token: w.Config.Token, AdminToken: w.Config.AdminToken, Metrics: requests.Door("http"), Logger: w.Logger,
 		}), nil
 	default:
 		return nil, nil, fmt.Errorf("%q is not a role", w.Config.Role)

@@ -31,6 +31,7 @@ func (r *Repairer) mendAll(ctx context.Context, patients []patient) int64 {
 	task.Each(r.Runtime, len(patients), atOnce, func(i int) {
 		if r.mend(ctx, patients[i]) {
 			mended.Add(1)
+			r.mended.Add(1)
 		}
 	})
 	return mended.Load()

@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/census"
@@ -43,6 +44,7 @@ type Repairer struct {
 	logger  *slog.Logger
 	leading func(shard uint32) (term uint64, ok bool)
 	picker  *placement.Picker
+	mended  atomic.Int64
 
 	mu        sync.Mutex
 	health    map[uint32]Health
@@ -65,6 +67,9 @@ func (r *Repairer) Health(shard uint32) Health {
 	defer r.mu.Unlock()
 	return r.health[shard]
 }
+
+// Mended returns how many slabs this node has mended since it started.
+func (r *Repairer) Mended() int64 { return r.mended.Load() }
 
 func (r *Repairer) setHealth(shard uint32, health Health) {
 	r.mu.Lock()

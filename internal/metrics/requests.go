@@ -1,0 +1,125 @@
+package metrics
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
+)
+
+// The operations that append: one record, or many.
+const (
+	appendOperation = "append"
+	batchOperation  = "batch"
+)
+
+// The outcomes of a request, the same at every door.
+const (
+	ok         = "ok"
+	refused    = "refused"
+	overloaded = "overloaded"
+	failed     = "failed"
+	abandoned  = "abandoned"
+)
+
+// Requests measures what comes in at a gateway's doors.
+type Requests struct {
+	durations *prometheus.HistogramVec
+	appends   atomic.Int64
+
+	mu sync.Mutex
+	// appending holds the histograms of the requests that appended.
+	appending []prometheus.Histogram
+}
+
+// NewRequests registers a gateway's metrics.
+func NewRequests(registry prometheus.Registerer) *Requests {
+	with := promauto.With(registry)
+	r := &Requests{durations: with.NewHistogramVec(latency("quarry_gateway_request_duration_seconds",
+		"Time to serve a request. It ends ok, refused (4xx), overloaded (429), failed (5xx) or abandoned by its client.",
+	), []string{"door", "operation", "outcome"})}
+	with.NewCounterFunc(prometheus.CounterOpts{Name: "quarry_gateway_appends_total", Help: "Appends acknowledged, alone or in batches."},
+		func() float64 { return float64(r.appends.Load()) })
+	return r
+}
+
+// Door measures the requests of one protocol.
+type Door struct {
+	requests *Requests
+	name     string
+	appended prometheus.Histogram
+}
+
+// Door is called once for each door.
+func (r *Requests) Door(name string) Door {
+	histogram := func(operation, outcome string) prometheus.Histogram {
+		return r.durations.WithLabelValues(name, operation, outcome).(prometheus.Histogram)
+	}
+	// A series that began with its first event would hide that event from rate().
+	for _, outcome := range []string{overloaded, failed} {
+		histogram(appendOperation, outcome)
+	}
+	door := Door{r, name, histogram(appendOperation, ok)}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.appending = append(r.appending, door.appended, histogram(batchOperation, ok))
+	return door
+}
+
+// Served records the end of the request whose context is ctx. The operation is one
+// of a fixed set, or empty if the request was turned away before that was known.
+func (d Door) Served(ctx context.Context, operation string, status int, took time.Duration) {
+	outcome := outcomeOf(ctx, status)
+	if operation == appendOperation && outcome == ok {
+		d.requests.appends.Add(1)
+		d.appended.Observe(took.Seconds())
+		return
+	}
+	if operation == "" {
+		operation = "unknown"
+	}
+	d.requests.durations.WithLabelValues(d.name, operation, outcome).Observe(took.Seconds())
+}
+
+// Batched counts the appends that a batch got acknowledged.
+func (d Door) Batched(appends int) { d.requests.appends.Add(int64(appends)) }
+
+func outcomeOf(ctx context.Context, status int) string {
+	switch {
+	case status < http.StatusBadRequest:
+		return ok
+	case ctx.Err() != nil:
+		return abandoned
+	case status == http.StatusTooManyRequests:
+		return overloaded
+	case status < http.StatusInternalServerError, status == http.StatusNotImplemented:
+		return refused
+	default:
+		return failed
+	}
+}
+
+// Appends returns how many appends all doors have acknowledged, and how many of
+// their requests took up to each bound and longer than the one before. A last count
+// is of those beyond all bounds.
+func (r *Requests) Appends() (count int64, boundsSeconds []float64, requests []uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	requests = make([]uint64, len(latencyBounds)+1)
+	for _, histogram := range r.appending {
+		var metric dto.Metric
+		_ = histogram.Write(&metric) // A histogram's never fails.
+		var below uint64
+		for i, bucket := range metric.Histogram.Bucket {
+			requests[i] += bucket.GetCumulativeCount() - below
+			below = bucket.GetCumulativeCount()
+		}
+		requests[len(latencyBounds)] += metric.Histogram.GetSampleCount() - below
+	}
+	return r.appends.Load(), latencyBounds, requests
+}

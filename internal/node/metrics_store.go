@@ -1,0 +1,21 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"fernhill.example/quarry/internal/metrics"
+	"fernhill.example/quarry/internal/store"
+)
+
+func storeMetrics(server *store.Server) prometheus.Collector {
+	return metrics.Table[store.Usage]{
+		Rows: func(yield func(store.Usage, ...string)) { yield(server.Usage()) },
+		Columns: []metrics.Column[store.Usage]{
+			metrics.Number("quarry_store_used_bytes", "Bytes in this store's slabs.", func(u store.Usage) int64 { return u.StoredBytes }),
+			metrics.Number("quarry_store_free_bytes", "Free bytes on this store's disk.", func(u store.Usage) int64 { return u.FreeBytes }),
+			metrics.Number("quarry_store_copies", "Copies of slabs on this store.", func(u store.Usage) int64 { return u.Copies }),
+			metrics.Flag("quarry_store_full", "Whether the store refuses new bytes.", func(u store.Usage) bool { return u.Full }),
+			metrics.Flag("quarry_store_failed", "Whether its disk has failed a write, and is out of service.", func(u store.Usage) bool { return u.Failed }),
+		},
+	}
+}
