@@ -47,14 +47,13 @@ func (s *Shard) change(c *Change) *Result {
 		s.markRewritten(e, 0)
 		s.write(e, 0, c)
 	case Verb_VERB_OVERWRITE:
-		s.cut(e, c.Offset, c.Offset+totalLength(c.Chunks))
 		s.markRewritten(e, min(c.Offset, e.Size))
 		s.write(e, c.Offset, c)
 	case Verb_VERB_TRUNCATE:
 		if c.Offset == 0 {
 			s.dropLayout(e)
 		}
-		s.cut(e, c.Offset, e.Size)
+		s.cut(e, c.Offset)
 		s.markRewritten(e, min(c.Offset, e.Size))
 		s.resize(e, c.Offset)
 		s.write(e, c.Offset, c)
@@ -172,13 +171,17 @@ func (s *Shard) setTier(e *entry.Entry, tier entry.Tier) {
 	e.Tier = tier
 }
 
-// write records a change of content, and lays its chunks over a range that has
-// no extents.
+// write records a change of content, and lays its chunks over what was there.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 	e.ContentVersion, e.ModifiedAt = e.Version, s.summary.Now
 	s.coverExpiry(e)
 	if len(c.Chunks) > 0 {
-		end := s.lay(e, offset, c.Writer, c.Chunks, s.summary.Now)
+		laid, end := s.lay(e, offset, c.Writer, c.Chunks, s.summary.Now), offset+totalLength(c.Chunks)
+		if offset >= e.Size {
+			s.extend(e, laid)
+		} else {
+			s.splice(e, s.window(e, offset, end), laid)
+		}
 		s.resize(e, max(e.Size, end))
 		s.summary.WrittenBytes += end - offset
 	}

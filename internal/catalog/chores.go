@@ -79,31 +79,40 @@ func (v *View) holdsOn(ids []uint64) *Answer {
 
 // audit counts from the extents themselves, trusting no hold's sums.
 func (v *View) audit(q *Audit) *Answer {
-	const mostExtents = 4 * MaxPage
+	const mostVisited = 4 * MaxPage
 	a, uses, visited := &Answer{}, map[uint64]*Use{}, 0
-	v.r.Scan(append(extentSpace.key(), q.GetCursor()...), extentSpace.end(), func(key, value []byte) bool {
-		if a.More = visited == mostExtents; a.More {
-			a.Cursor = slices.Clone(key[1:])
-			return false
+	full := func(file uint64, offset int64) bool {
+		if visited++; visited > mostVisited && !a.More {
+			a.More, a.NextAudit = true, &Audit{File: file, Offset: offset}
 		}
-		visited++
-		e := v.liveEntry(number(key, 0))
-		if e == nil || e.Layout != number(key, 1) {
+		return a.More
+	}
+	v.r.Scan(entrySpace.key(q.GetFile()), entrySpace.end(), func(key, value []byte) bool {
+		e, from := decode[entry.Entry](key, value), int64(0)
+		if e.Id == q.GetFile() {
+			from = q.GetOffset()
+		}
+		if full(e.Id, from) || e.ExpiresAt() <= v.summary.Now {
+			return !a.More
+		}
+		v.scanExtents(e, from, entry.MaxSize, func(x *entry.Extent) bool {
+			if full(e.Id, x.Offset) {
+				return false
+			}
+			use := uses[x.Chunk.Slab]
+			if use == nil {
+				use = &Use{Slab: x.Chunk.Slab}
+				uses[use.Slab] = use
+				a.Uses = append(a.Uses, use)
+			}
+			use.Extents++
+			use.Bytes += x.Length
+			if v.holds.get(v.r, use.Slab).GetUntil() < e.ExpiresAt() {
+				use.ShortLived++
+			}
 			return true
-		}
-		x := decode[entry.Extent](key, value)
-		use := uses[x.Chunk.Slab]
-		if use == nil {
-			use = &Use{Slab: x.Chunk.Slab}
-			uses[use.Slab] = use
-			a.Uses = append(a.Uses, use)
-		}
-		use.Extents++
-		use.Bytes += x.Length
-		if v.holds.get(v.r, use.Slab).GetUntil() < e.ExpiresAt() {
-			use.ShortLived++
-		}
-		return true
+		})
+		return !a.More
 	})
 	return a
 }

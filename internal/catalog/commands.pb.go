@@ -257,6 +257,7 @@ type Command struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Change
+	//	*Command_Replay
 	//	*Command_Lock
 	//	*Command_Freeze
 	//	*Command_Decide
@@ -333,6 +334,15 @@ func (x *Command) GetChange() *Change {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Change); ok {
 			return x.Change
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReplay() *Replay {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Replay); ok {
+			return x.Replay
 		}
 	}
 	return nil
@@ -617,6 +627,10 @@ type Command_Change struct {
 	Change *Change `protobuf:"bytes,1,opt,name=change,proto3,oneof"`
 }
 
+type Command_Replay struct {
+	Replay *Replay `protobuf:"bytes,60,opt,name=replay,proto3,oneof"`
+}
+
 type Command_Lock struct {
 	// Links and renames.
 	Lock *Lock `protobuf:"bytes,2,opt,name=lock,proto3,oneof"`
@@ -744,6 +758,8 @@ type Command_Reconsider struct {
 }
 
 func (*Command_Change) isCommand_Kind() {}
+
+func (*Command_Replay) isCommand_Kind() {}
 
 func (*Command_Lock) isCommand_Kind() {}
 
@@ -1025,6 +1041,59 @@ func (x *Change) GetAttempt() uint64 {
 	return 0
 }
 
+// Replay returns the answer that a change got in this shard, or NOT_FOUND. It changes nothing.
+type Replay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replay) Reset() {
+	*x = Replay{}
+	mi := &file_internal_catalog_commands_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replay) ProtoMessage() {}
+
+func (x *Replay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_commands_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replay.ProtoReflect.Descriptor instead.
+func (*Replay) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Replay) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Replay) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
 // Lock keeps a transaction's destination as it is, and returns where it leads.
 type Lock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1036,7 +1105,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[4]
+	mi := &file_internal_catalog_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1117,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[4]
+	mi := &file_internal_catalog_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1130,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -1089,7 +1158,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_catalog_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1170,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_catalog_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1183,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -1146,7 +1215,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_catalog_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1227,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_catalog_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1240,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -1214,7 +1283,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_catalog_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1295,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_catalog_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1308,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -1267,7 +1336,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_catalog_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1348,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_catalog_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1361,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -1330,7 +1399,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1411,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1424,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -1397,7 +1466,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1478,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1491,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unbind) GetName() string {
@@ -1460,7 +1529,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1541,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1554,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -1577,7 +1646,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1658,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1671,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Review) GetFile() uint64 {
@@ -1686,7 +1755,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1767,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1780,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -1738,7 +1807,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1819,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1832,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -1793,7 +1862,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1874,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1887,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -1854,7 +1923,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1935,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1948,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -1912,7 +1981,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1993,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2006,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -1957,7 +2026,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2038,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2051,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -2009,7 +2078,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2090,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2103,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -2062,7 +2131,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2143,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2156,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -2122,7 +2191,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2203,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2216,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -2173,7 +2242,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2254,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2267,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 // Reconsider has a file checked against the rules, once they have reached this revision.
@@ -2212,7 +2281,7 @@ type Reconsider struct {
 
 func (x *Reconsider) Reset() {
 	*x = Reconsider{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2293,7 @@ func (x *Reconsider) String() string {
 func (*Reconsider) ProtoMessage() {}
 
 func (x *Reconsider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2306,7 @@ func (x *Reconsider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconsider.ProtoReflect.Descriptor instead.
 func (*Reconsider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reconsider) GetFile() uint64 {
@@ -2266,7 +2335,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2347,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2360,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Notice) GetId() uint64 {
@@ -2327,7 +2396,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2408,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2421,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -2399,7 +2468,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2480,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2493,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -2513,7 +2582,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2594,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2607,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -2554,9 +2623,10 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xa4\f\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xd6\f\n" +
 	"\aCommand\x120\n" +
-	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x12*\n" +
+	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
+	"\x06replay\x18< \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x12*\n" +
 	"\x04lock\x18\x02 \x01(\v2\x14.quarry.catalog.LockH\x00R\x04lock\x120\n" +
 	"\x06freeze\x18\x03 \x01(\v2\x16.quarry.catalog.FreezeH\x00R\x06freeze\x120\n" +
 	"\x06decide\x18\x04 \x01(\v2\x16.quarry.catalog.DecideH\x00R\x06decide\x123\n" +
@@ -2619,6 +2689,9 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	" \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12 \n" +
 	"\vdestination\x18\v \x01(\tR\vdestination\x12\x18\n" +
 	"\aattempt\x18\f \x01(\x06R\aattempt\"<\n" +
+	"\x06Replay\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"<\n" +
 	"\x04Lock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"]\n" +
@@ -2780,7 +2853,7 @@ func file_internal_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),              // 0: quarry.catalog.Verb
 	(Outcome)(0),           // 1: quarry.catalog.Outcome
@@ -2788,96 +2861,98 @@ var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),        // 3: quarry.catalog.Command
 	(*Target)(nil),         // 4: quarry.catalog.Target
 	(*Change)(nil),         // 5: quarry.catalog.Change
-	(*Lock)(nil),           // 6: quarry.catalog.Lock
-	(*Freeze)(nil),         // 7: quarry.catalog.Freeze
-	(*Decide)(nil),         // 8: quarry.catalog.Decide
-	(*Resolve)(nil),        // 9: quarry.catalog.Resolve
-	(*Thaw)(nil),           // 10: quarry.catalog.Thaw
-	(*Unlock)(nil),         // 11: quarry.catalog.Unlock
-	(*Unbind)(nil),         // 12: quarry.catalog.Unbind
-	(*Swap)(nil),           // 13: quarry.catalog.Swap
-	(*Review)(nil),         // 14: quarry.catalog.Review
-	(*Renew)(nil),          // 15: quarry.catalog.Renew
-	(*ExpireLease)(nil),    // 16: quarry.catalog.ExpireLease
-	(*Fence)(nil),          // 17: quarry.catalog.Fence
-	(*CloseSlab)(nil),      // 18: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),     // 19: quarry.catalog.MarkSealed
-	(*Released)(nil),       // 20: quarry.catalog.Released
-	(*ReserveCopy)(nil),    // 21: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),    // 22: quarry.catalog.ReplaceCopy
-	(*AbandonCopy)(nil),    // 23: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),          // 24: quarry.catalog.Sweep
-	(*Reconsider)(nil),     // 25: quarry.catalog.Reconsider
-	(*Notice)(nil),         // 26: quarry.catalog.Notice
-	(*Blocker)(nil),        // 27: quarry.catalog.Blocker
-	(*Result)(nil),         // 28: quarry.catalog.Result
-	(*Results)(nil),        // 29: quarry.catalog.Results
-	(*Slab)(nil),           // 30: quarry.catalog.Slab
-	(*entry.Rulebook)(nil), // 31: quarry.entry.Rulebook
-	(*Pointer)(nil),        // 32: quarry.catalog.Pointer
-	(*Conditions)(nil),     // 33: quarry.catalog.Conditions
-	(*NewChunk)(nil),       // 34: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),   // 35: quarry.entry.Expiry
-	(entry.Tier)(0),        // 36: quarry.entry.Tier
-	(*Lease)(nil),          // 37: quarry.catalog.Lease
-	(*Info)(nil),           // 38: quarry.catalog.Info
-	(*Binding)(nil),        // 39: quarry.catalog.Binding
-	(*Transaction)(nil),    // 40: quarry.catalog.Transaction
-	(*Hold)(nil),           // 41: quarry.catalog.Hold
+	(*Replay)(nil),         // 6: quarry.catalog.Replay
+	(*Lock)(nil),           // 7: quarry.catalog.Lock
+	(*Freeze)(nil),         // 8: quarry.catalog.Freeze
+	(*Decide)(nil),         // 9: quarry.catalog.Decide
+	(*Resolve)(nil),        // 10: quarry.catalog.Resolve
+	(*Thaw)(nil),           // 11: quarry.catalog.Thaw
+	(*Unlock)(nil),         // 12: quarry.catalog.Unlock
+	(*Unbind)(nil),         // 13: quarry.catalog.Unbind
+	(*Swap)(nil),           // 14: quarry.catalog.Swap
+	(*Review)(nil),         // 15: quarry.catalog.Review
+	(*Renew)(nil),          // 16: quarry.catalog.Renew
+	(*ExpireLease)(nil),    // 17: quarry.catalog.ExpireLease
+	(*Fence)(nil),          // 18: quarry.catalog.Fence
+	(*CloseSlab)(nil),      // 19: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),     // 20: quarry.catalog.MarkSealed
+	(*Released)(nil),       // 21: quarry.catalog.Released
+	(*ReserveCopy)(nil),    // 22: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),    // 23: quarry.catalog.ReplaceCopy
+	(*AbandonCopy)(nil),    // 24: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),          // 25: quarry.catalog.Sweep
+	(*Reconsider)(nil),     // 26: quarry.catalog.Reconsider
+	(*Notice)(nil),         // 27: quarry.catalog.Notice
+	(*Blocker)(nil),        // 28: quarry.catalog.Blocker
+	(*Result)(nil),         // 29: quarry.catalog.Result
+	(*Results)(nil),        // 30: quarry.catalog.Results
+	(*Slab)(nil),           // 31: quarry.catalog.Slab
+	(*entry.Rulebook)(nil), // 32: quarry.entry.Rulebook
+	(*Pointer)(nil),        // 33: quarry.catalog.Pointer
+	(*Conditions)(nil),     // 34: quarry.catalog.Conditions
+	(*NewChunk)(nil),       // 35: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),   // 36: quarry.entry.Expiry
+	(entry.Tier)(0),        // 37: quarry.entry.Tier
+	(*Lease)(nil),          // 38: quarry.catalog.Lease
+	(*Info)(nil),           // 39: quarry.catalog.Info
+	(*Binding)(nil),        // 40: quarry.catalog.Binding
+	(*Transaction)(nil),    // 41: quarry.catalog.Transaction
+	(*Hold)(nil),           // 42: quarry.catalog.Hold
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
 	5,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
-	6,  // 2: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	7,  // 3: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	8,  // 4: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	9,  // 5: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	10, // 6: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	11, // 7: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	12, // 8: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	13, // 9: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	14, // 10: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
-	15, // 11: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	16, // 12: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	17, // 13: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	30, // 14: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	18, // 15: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	19, // 16: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	20, // 17: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	21, // 18: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	22, // 19: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	23, // 20: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	24, // 21: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	31, // 22: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
-	25, // 23: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
-	32, // 24: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 25: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 26: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	33, // 27: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	34, // 28: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	35, // 29: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	36, // 30: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	32, // 31: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	32, // 32: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	32, // 33: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	34, // 34: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	37, // 35: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 36: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
-	32, // 37: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 38: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	38, // 39: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	32, // 40: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	27, // 41: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	39, // 42: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	40, // 43: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	30, // 44: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	41, // 45: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	28, // 46: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	6,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
+	7,  // 3: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	8,  // 4: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	9,  // 5: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	10, // 6: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	11, // 7: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	12, // 8: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	13, // 9: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	14, // 10: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	15, // 11: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
+	16, // 12: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	17, // 13: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	18, // 14: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	31, // 15: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	19, // 16: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	20, // 17: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	21, // 18: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	22, // 19: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	23, // 20: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	24, // 21: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	25, // 22: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	32, // 23: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
+	26, // 24: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
+	33, // 25: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	0,  // 26: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 27: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	34, // 28: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	35, // 29: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	36, // 30: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	37, // 31: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	33, // 32: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	33, // 33: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	33, // 34: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	35, // 35: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	38, // 36: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 37: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
+	33, // 38: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 39: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	39, // 40: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	33, // 41: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	28, // 42: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	40, // 43: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	41, // 44: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	31, // 45: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	42, // 46: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	29, // 47: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -2888,6 +2963,7 @@ func file_internal_catalog_commands_proto_init() {
 	file_internal_catalog_records_proto_init()
 	file_internal_catalog_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Change)(nil),
+		(*Command_Replay)(nil),
 		(*Command_Lock)(nil),
 		(*Command_Freeze)(nil),
 		(*Command_Decide)(nil),
@@ -2919,14 +2995,14 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_AdoptRules)(nil),
 		(*Command_Reconsider)(nil),
 	}
-	file_internal_catalog_commands_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_catalog_commands_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_commands_proto_rawDesc), len(file_internal_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,7 +9,7 @@ func (s *Shard) coverExpiry(e *entry.Entry) {
 	expiry := e.ExpiresAt()
 	if expiry > e.Horizon {
 		e.Horizon = e.NextHorizon(s.Granularity)
-		s.scanExtents(e.Id, e.Layout, 0, e.Size, func(x *entry.Extent) bool {
+		s.scanExtents(e, 0, e.Size, func(x *entry.Extent) bool {
 			s.extendHold(x.Chunk.Slab, e.Horizon)
 			return true
 		})

@@ -60,11 +60,14 @@ func TestHoldsCoverTheirFiles(t *testing.T) {
 
 func checkInvariants(t *rapid.T, v *View, slabs []*Slab) {
 	live, want := map[uint64]int64{}, Summary{}
-	v.r.Scan(extentSpace.key(), extentSpace.end(), func(key, value []byte) bool {
-		x := decode[entry.Extent](key, value)
-		live[x.Chunk.Slab] += x.Length
+	count := func(extents []*entry.Extent) bool {
+		for _, x := range extents {
+			live[x.Chunk.Slab] += x.Length
+		}
 		return true
-	})
+	}
+	v.r.Scan(pageSpace.key(), pageSpace.end(), func(key, value []byte) bool { return count(decode[ExtentPage](key, value).Extents) })
+	v.r.Scan(entrySpace.key(), entrySpace.end(), func(key, value []byte) bool { return count(lastPage(decode[entry.Entry](key, value))) })
 	for _, slab := range slabs {
 		if got := v.holds.get(v.r, slab.Id).GetLiveBytes(); got != live[slab.Id] {
 			t.Fatalf("slab %x is held for %d bytes, and has %d", slab.Id, got, live[slab.Id])

@@ -10,8 +10,8 @@ const (
 	summarySpace space = 'A' //                        → Summary
 	bindingSpace space = 'n' // name                   → Binding
 	entrySpace   space = 'e' // file                   → Entry
-	extentSpace  space = 'x' // file, layout, end      → Extent
-	receiptSpace space = 'i' // period, key            → Receipt
+	pageSpace    space = 'x' // file, layout, end      → ExtentPage
+	receiptSpace space = 'i' // period, log index      → a page of Receipts
 	txnSpace     space = 't' // transaction            → Transaction
 	leaseSpace   space = 'l' // holder                 → Lease
 	holdSpace    space = 'h' // slab                   → Hold
@@ -55,8 +55,8 @@ func bindingKey(name string) []byte {
 	return append(append(make([]byte, 0, 1+len(name)), byte(bindingSpace)), name...)
 }
 
-// extentKey sorts by the extent's end, so that one seek finds the first extent
-// that reaches past an offset.
-func extentKey(file, layout uint64, end int64) []byte {
-	return extentSpace.key(file, layout, uint64(end))
+// pageKey sorts by the page's end, so that one seek finds the first page that
+// reaches past an offset.
+func pageKey(file, layout uint64, end int64) []byte {
+	return pageSpace.key(file, layout, uint64(end))
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"fernhill.example/quarry/internal/entry"
 )
 
@@ -25,57 +27,51 @@ func chunksWellFormed(chunks []*NewChunk) bool {
 	return true
 }
 
-// scanExtents visits the extents that overlap [from, to), in order.
-func (s *state) scanExtents(file, layout uint64, from, to int64, visit func(*entry.Extent) bool) {
-	if from >= to {
-		return
-	}
-	s.r.Scan(extentKey(file, layout, from+1), extentKey(file, layout+1, 0), func(key, value []byte) bool {
-		x := decode[entry.Extent](key, value)
-		return x.Offset < to && visit(x) && x.End() < to
-	})
-}
-
 func (s *state) extentsIn(e *entry.Entry, from, to int64) (extents []*entry.Extent) {
-	s.scanExtents(e.Id, e.Layout, from, min(to, e.Size), func(x *entry.Extent) bool {
+	s.scanExtents(e, from, min(to, e.Size), func(x *entry.Extent) bool {
 		extents = append(extents, x)
 		return true
 	})
 	return extents
 }
 
-// lay puts new chunks one after another from an offset on, and returns their end.
-func (s *Shard) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewChunk, writtenAt int64) int64 {
-	for _, c := range chunks {
+// lay turns new chunks into extents, one after another from an offset on, and takes
+// holds for them. The caller stores them.
+func (s *Shard) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewChunk, writtenAt int64) []*entry.Extent {
+	extents := make([]*entry.Extent, len(chunks))
+	for i, c := range chunks {
 		s.takeHold(writer, c, e, offset)
-		s.addExtent(e, &entry.Extent{Offset: offset, Length: c.Chunk.Length, Chunk: c.Chunk, WrittenAt: writtenAt})
+		extents[i] = &entry.Extent{Offset: offset, Length: c.Chunk.Length, Chunk: c.Chunk, WrittenAt: writtenAt}
+		countExtent(e, extents[i], +1)
 		offset += c.Chunk.Length
 	}
-	return offset
+	return extents
 }
 
-// cut removes [from, to) from a layout. What an extent has outside it stays, so
-// the garbage is exactly the old references minus the remaining ones.
-func (s *Shard) cut(e *entry.Entry, from, to int64) {
-	for _, x := range s.extentsIn(e, from, to) {
-		s.removeExtent(e, x)
-		for _, rest := range []*entry.Extent{x.Clip(0, from), x.Clip(to, entry.MaxSize)} {
-			if rest != nil {
-				s.addExtent(e, rest)
-			}
+// splice makes laid extents, or a gap, of a window's range. What an old extent has
+// outside the range stays, so the garbage is exactly the old references minus the
+// remaining ones.
+func (s *Shard) splice(e *entry.Entry, w window, laid []*entry.Extent) {
+	for _, x := range w.inside {
+		countExtent(e, x, -1)
+		s.loseBytes(x.Chunk.Slab, x.Clip(w.from, w.to).Length)
+		if x.Offset < w.from {
+			countExtent(e, x.Clip(0, w.from), +1)
+			laid = slices.Insert(laid, 0, x.Clip(0, w.from))
 		}
-		s.loseBytes(x.Chunk.Slab, x.Clip(from, to).Length)
+		if x.End() > w.to {
+			countExtent(e, x.Clip(w.to, x.End()), +1)
+			laid = append(laid, x.Clip(w.to, x.End()))
+		}
 	}
+	s.rewrite(e, w, laid)
 }
 
-func (s *Shard) addExtent(e *entry.Entry, x *entry.Extent) {
-	save(s.w, extentKey(e.Id, e.Layout, x.End()), x)
-	countExtent(e, x, +1)
-}
-
-func (s *Shard) removeExtent(e *entry.Entry, x *entry.Extent) {
-	s.w.Delete(extentKey(e.Id, e.Layout, x.End()))
-	countExtent(e, x, -1)
+// cut removes a file's extents from an offset on.
+func (s *Shard) cut(e *entry.Entry, from int64) {
+	if from < e.Size {
+		s.splice(e, s.window(e, from, entry.MaxSize), nil)
+	}
 }
 
 func countExtent(e *entry.Entry, x *entry.Extent, sign int64) {
@@ -89,33 +85,34 @@ func countExtent(e *entry.Entry, x *entry.Extent, sign int64) {
 // dropLayout empties a file.
 func (s *Shard) dropLayout(e *entry.Entry) {
 	if e.Extents > inlineDropExtents {
+		if len(e.LastPage) > 0 {
+			s.closeLastPage(e, e.Size)
+		}
 		s.w.Set(droppedQueue.key(e.Id, e.Layout), nil)
-		e.Layout++
+		e.Layout, e.LastPageFrom = e.Layout+1, 0
 		e.Extents, e.Progress.StagedExtents, e.Progress.StagedBytes = 0, 0, 0
 	} else {
-		s.cut(e, 0, e.Size)
+		s.cut(e, 0)
 	}
 	s.resize(e, 0)
 }
 
-// sweepLayout lets go of up to limit extents of a dropped layout, and returns how many.
-func (s *Shard) sweepLayout(file, layout uint64, limit int) int {
+// sweepLayout lets go of about limit extents of a dropped layout, and returns how many.
+func (s *Shard) sweepLayout(file, layout uint64, limit int) (swept int) {
 	key := droppedQueue.key(file, layout)
 	from := s.loadOffset(key)
-	var extents []*entry.Extent
-	s.scanExtents(file, layout, from, entry.MaxSize, func(x *entry.Extent) bool {
-		extents = append(extents, x)
-		return len(extents) < limit
+	s.scanPages(file, layout, from, func(end int64, extents []*entry.Extent) bool {
+		for _, x := range extents {
+			s.loseBytes(x.Chunk.Slab, x.Length)
+		}
+		s.w.Delete(pageKey(file, layout, end))
+		from, swept = end, swept+len(extents)
+		return swept < limit
 	})
-	for _, x := range extents {
-		s.w.Delete(extentKey(file, layout, x.End()))
-		s.loseBytes(x.Chunk.Slab, x.Length)
-		from = x.End()
-	}
-	if len(extents) < limit {
+	if swept < limit {
 		s.w.Delete(key)
 	} else {
 		s.saveOffset(key, from)
 	}
-	return len(extents)
+	return swept
 }

@@ -29,7 +29,6 @@ type Query struct {
 	//
 	//	*Query_Look
 	//	*Query_List
-	//	*Query_Receipt
 	//	*Query_Check
 	//	*Query_Slabs
 	//	*Query_Holds
@@ -94,15 +93,6 @@ func (x *Query) GetList() *List {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_List); ok {
 			return x.List
-		}
-	}
-	return nil
-}
-
-func (x *Query) GetReceipt() *Change {
-	if x != nil {
-		if x, ok := x.Kind.(*Query_Receipt); ok {
-			return x.Receipt
 		}
 	}
 	return nil
@@ -201,11 +191,6 @@ type Query_List struct {
 	List *List `protobuf:"bytes,2,opt,name=list,proto3,oneof"`
 }
 
-type Query_Receipt struct {
-	// The receipt of this change, if the shard has one.
-	Receipt *Change `protobuf:"bytes,3,opt,name=receipt,proto3,oneof"`
-}
-
 type Query_Check struct {
 	// Would this swap's digest hold?
 	Check *Swap `protobuf:"bytes,4,opt,name=check,proto3,oneof"`
@@ -252,8 +237,6 @@ type Query_Unscrubbed struct {
 func (*Query_Look) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
-
-func (*Query_Receipt) isQuery_Kind() {}
 
 func (*Query_Check) isQuery_Kind() {}
 
@@ -521,7 +504,8 @@ func (x *Page) GetAfter() uint64 {
 // Audit walks the extents of all files, a page at a time.
 type Audit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,11 +540,18 @@ func (*Audit) Descriptor() ([]byte, []int) {
 	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Audit) GetCursor() []byte {
+func (x *Audit) GetFile() uint64 {
 	if x != nil {
-		return x.Cursor
+		return x.File
 	}
-	return nil
+	return 0
+}
+
+func (x *Audit) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
 }
 
 type Answer struct {
@@ -579,14 +570,14 @@ type Answer struct {
 	Pinned  []uint64 `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Deleted []uint64 `protobuf:"varint,10,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
 	// The answer was cut short. One of the next three says where to go on.
-	More     bool      `protobuf:"varint,11,opt,name=more,proto3" json:"more,omitempty"`
-	LastName string    `protobuf:"bytes,12,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
-	LastId   uint64    `protobuf:"varint,13,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
-	Cursor   []byte    `protobuf:"bytes,14,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Listed   []*Listed `protobuf:"bytes,15,rep,name=listed,proto3" json:"listed,omitempty"`
-	Chores   *Chores   `protobuf:"bytes,16,opt,name=chores,proto3" json:"chores,omitempty"`
-	Uses     []*Use    `protobuf:"bytes,17,rep,name=uses,proto3" json:"uses,omitempty"`
-	Summary  *Summary  `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
+	More      bool      `protobuf:"varint,11,opt,name=more,proto3" json:"more,omitempty"`
+	LastName  string    `protobuf:"bytes,12,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
+	LastId    uint64    `protobuf:"varint,13,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	NextAudit *Audit    `protobuf:"bytes,14,opt,name=next_audit,json=nextAudit,proto3" json:"next_audit,omitempty"`
+	Listed    []*Listed `protobuf:"bytes,15,rep,name=listed,proto3" json:"listed,omitempty"`
+	Chores    *Chores   `protobuf:"bytes,16,opt,name=chores,proto3" json:"chores,omitempty"`
+	Uses      []*Use    `protobuf:"bytes,17,rep,name=uses,proto3" json:"uses,omitempty"`
+	Summary   *Summary  `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
 	// How long the oldest file in the repack queue has been due.
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// To a Look with detail: the shard's time.
@@ -716,9 +707,9 @@ func (x *Answer) GetLastId() uint64 {
 	return 0
 }
 
-func (x *Answer) GetCursor() []byte {
+func (x *Answer) GetNextAudit() *Audit {
 	if x != nil {
-		return x.Cursor
+		return x.NextAudit
 	}
 	return nil
 }
@@ -986,11 +977,10 @@ var File_internal_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/queries.proto\x12\x0equarry.catalog\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"\xdd\x04\n" +
+	"\x1einternal/catalog/queries.proto\x12\x0equarry.catalog\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"\xa9\x04\n" +
 	"\x05Query\x12*\n" +
 	"\x04look\x18\x01 \x01(\v2\x14.quarry.catalog.LookH\x00R\x04look\x12*\n" +
-	"\x04list\x18\x02 \x01(\v2\x14.quarry.catalog.ListH\x00R\x04list\x122\n" +
-	"\areceipt\x18\x03 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\areceipt\x12,\n" +
+	"\x04list\x18\x02 \x01(\v2\x14.quarry.catalog.ListH\x00R\x04list\x12,\n" +
 	"\x05check\x18\x04 \x01(\v2\x14.quarry.catalog.SwapH\x00R\x05check\x12/\n" +
 	"\x05slabs\x18\x05 \x01(\v2\x17.quarry.catalog.SlabIDsH\x00R\x05slabs\x12/\n" +
 	"\x05holds\x18\x06 \x01(\v2\x17.quarry.catalog.SlabIDsH\x00R\x05holds\x123\n" +
@@ -1019,9 +1009,10 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\aSlabIDs\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\x1c\n" +
 	"\x04Page\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"\x1f\n" +
-	"\x05Audit\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"\xa3\x05\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"3\n" +
+	"\x05Audit\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xc1\x05\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1036,8 +1027,9 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	" \x03(\x04R\adeleted\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x12\x1b\n" +
 	"\tlast_name\x18\f \x01(\tR\blastName\x12\x17\n" +
-	"\alast_id\x18\r \x01(\x04R\x06lastId\x12\x16\n" +
-	"\x06cursor\x18\x0e \x01(\fR\x06cursor\x12.\n" +
+	"\alast_id\x18\r \x01(\x04R\x06lastId\x124\n" +
+	"\n" +
+	"next_audit\x18\x0e \x01(\v2\x15.quarry.catalog.AuditR\tnextAudit\x12.\n" +
 	"\x06listed\x18\x0f \x03(\v2\x16.quarry.catalog.ListedR\x06listed\x12.\n" +
 	"\x06chores\x18\x10 \x01(\v2\x16.quarry.catalog.ChoresR\x06chores\x12'\n" +
 	"\x04uses\x18\x11 \x03(\v2\x13.quarry.catalog.UseR\x04uses\x121\n" +
@@ -1089,43 +1081,42 @@ var file_internal_catalog_queries_proto_goTypes = []any{
 	(*Listed)(nil),       // 7: quarry.catalog.Listed
 	(*Chores)(nil),       // 8: quarry.catalog.Chores
 	(*Use)(nil),          // 9: quarry.catalog.Use
-	(*Change)(nil),       // 10: quarry.catalog.Change
-	(*Swap)(nil),         // 11: quarry.catalog.Swap
-	(*Target)(nil),       // 12: quarry.catalog.Target
-	(*Result)(nil),       // 13: quarry.catalog.Result
-	(*entry.Extent)(nil), // 14: quarry.entry.Extent
-	(*entry.Entry)(nil),  // 15: quarry.entry.Entry
-	(*Hold)(nil),         // 16: quarry.catalog.Hold
-	(*Slab)(nil),         // 17: quarry.catalog.Slab
-	(*Summary)(nil),      // 18: quarry.catalog.Summary
-	(*Lease)(nil),        // 19: quarry.catalog.Lease
-	(*Notice)(nil),       // 20: quarry.catalog.Notice
+	(*Swap)(nil),         // 10: quarry.catalog.Swap
+	(*Target)(nil),       // 11: quarry.catalog.Target
+	(*Result)(nil),       // 12: quarry.catalog.Result
+	(*entry.Extent)(nil), // 13: quarry.entry.Extent
+	(*entry.Entry)(nil),  // 14: quarry.entry.Entry
+	(*Hold)(nil),         // 15: quarry.catalog.Hold
+	(*Slab)(nil),         // 16: quarry.catalog.Slab
+	(*Summary)(nil),      // 17: quarry.catalog.Summary
+	(*Lease)(nil),        // 18: quarry.catalog.Lease
+	(*Notice)(nil),       // 19: quarry.catalog.Notice
 }
 var file_internal_catalog_queries_proto_depIdxs = []int32{
 	1,  // 0: quarry.catalog.Query.look:type_name -> quarry.catalog.Look
 	2,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
-	10, // 2: quarry.catalog.Query.receipt:type_name -> quarry.catalog.Change
-	11, // 3: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
-	3,  // 4: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
-	3,  // 5: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
-	4,  // 6: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
-	4,  // 7: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
-	4,  // 8: quarry.catalog.Query.chores:type_name -> quarry.catalog.Page
-	5,  // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
-	4,  // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
-	4,  // 11: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
-	12, // 12: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
-	13, // 13: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	14, // 14: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	15, // 15: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	16, // 16: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	17, // 17: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	10, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
+	3,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
+	3,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
+	4,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
+	4,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
+	4,  // 7: quarry.catalog.Query.chores:type_name -> quarry.catalog.Page
+	5,  // 8: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
+	4,  // 9: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
+	4,  // 10: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
+	11, // 11: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
+	12, // 12: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	13, // 13: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	14, // 14: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	15, // 15: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	16, // 16: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	5,  // 17: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
 	7,  // 18: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
 	8,  // 19: quarry.catalog.Answer.chores:type_name -> quarry.catalog.Chores
 	9,  // 20: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	18, // 21: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	19, // 22: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
-	20, // 23: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
+	17, // 21: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	18, // 22: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
+	19, // 23: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
@@ -1143,7 +1134,6 @@ func file_internal_catalog_queries_proto_init() {
 	file_internal_catalog_queries_proto_msgTypes[0].OneofWrappers = []any{
 		(*Query_Look)(nil),
 		(*Query_List)(nil),
-		(*Query_Receipt)(nil),
 		(*Query_Check)(nil),
 		(*Query_Slabs)(nil),
 		(*Query_Holds)(nil),

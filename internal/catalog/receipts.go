@@ -1,12 +1,15 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/binary"
+	"iter"
 	"time"
 )
 
-// Receipts are filed by period, so that old ones go with one range deletion,
-// and so that their random keys churn only the newest part of the store.
+// Receipts are stored in the order of the log, a page for each log entry, and found
+// through an index in memory. Filed under their random keys, they would be the
+// dearest part of an append. Old ones go a period at a time, with one range deletion.
 const (
 	// KeyBytes is the length of a hashed idempotency key.
 	KeyBytes = 16
@@ -27,30 +30,75 @@ func oldestReceiptPeriod(now int64) uint32 {
 	return max(receiptPeriod(now), pastReceiptPeriods) - pastReceiptPeriods
 }
 
-func receiptKey(period uint32, key []byte) []byte {
-	full := append(make([]byte, 0, 5+KeyBytes), byte(receiptSpace))
-	return append(binary.BigEndian.AppendUint32(full, period), key...)
+// receiptPage names the receipts that one log entry gave out. Each is stored as its
+// key, the length of its record, and the record.
+type receiptPage struct {
+	period uint32
+	index  uint64
 }
 
-// findReceipt returns the answer that a key got before, or nil. It looks only in
-// the periods that mayHold allows.
-func (s *state) findReceipt(key []byte, fingerprint uint64, mayHold func(period uint32, key []byte) bool) *Result {
-	for period := oldestReceiptPeriod(s.summary.Now); period <= receiptPeriod(s.summary.Now); period++ {
-		if !mayHold(period, key) {
-			continue
-		}
-		if receipt := load[Receipt](s.r, receiptKey(period, key)); receipt != nil {
-			if receipt.Fingerprint != fingerprint {
-				return ended(Outcome_OUTCOME_KEY_REUSED)
+func (p receiptPage) key() []byte { return receiptSpace.key(uint64(p.period), p.index) }
+
+func (s *Shard) openReceiptPage() receiptPage {
+	return receiptPage{receiptPeriod(s.summary.Now), s.index}
+}
+
+// receiptsIn yields each key of a page, with its encoded record.
+func receiptsIn(page []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, record []byte) bool) {
+		for rest := page; len(rest) > 0; {
+			length, width := binary.Uvarint(rest[KeyBytes:])
+			from := KeyBytes + width
+			if !yield(rest[:KeyBytes], rest[from:][:length]) {
+				return
 			}
-			return &Result{Outcome: Outcome(receipt.Refusal), Info: receipt.Info}
+			rest = rest[from:][length:]
 		}
 	}
-	return nil
 }
 
+func (s *Shard) indexReceipts() {
+	s.r.Scan(receiptSpace.key(uint64(oldestReceiptPeriod(s.summary.Now))), receiptSpace.end(), func(key, value []byte) bool {
+		page := receiptPage{uint32(number(key, 0)), number(key, 1)}
+		for key := range receiptsIn(value) {
+			s.receipts.add(key, page)
+		}
+		return true
+	})
+}
+
+func (s *Shard) findReceipt(key []byte) (receipt *Receipt) {
+	search := func(page []byte) {
+		for other, record := range receiptsIn(page) {
+			if bytes.Equal(other, key) {
+				receipt = decode[Receipt](key, record)
+			}
+		}
+	}
+	for page := range s.receipts.pages(key) {
+		switch {
+		case page == s.openReceiptPage():
+			search(s.newReceipts)
+		case page.period >= oldestReceiptPeriod(s.summary.Now):
+			s.r.Get(page.key(), search)
+		}
+		if receipt != nil {
+			break
+		}
+	}
+	return receipt
+}
+
+// replay returns the answer that a key got before, or nil.
 func (s *Shard) replay(key []byte, fingerprint uint64) *Result {
-	return s.findReceipt(key, fingerprint, s.receipts.mayHold)
+	switch receipt := s.findReceipt(key); {
+	case receipt == nil:
+		return nil
+	case receipt.Fingerprint != fingerprint:
+		return ended(Outcome_OUTCOME_KEY_REUSED)
+	default:
+		return &Result{Outcome: Outcome(receipt.Refusal), Info: receipt.Info}
+	}
 }
 
 func (s *Shard) issueReceipt(key []byte, fingerprint uint64, info *Info) *Result {
@@ -59,9 +107,16 @@ func (s *Shard) issueReceipt(key []byte, fingerprint uint64, info *Info) *Result
 }
 
 func (s *Shard) saveReceipt(key []byte, receipt *Receipt) {
-	period := receiptPeriod(s.summary.Now)
-	save(s.w, receiptKey(period, key), receipt)
-	s.receipts.add(period, key)
+	s.newReceipts = binary.AppendUvarint(append(s.newReceipts, key...), uint64(receipt.SizeVT()))
+	s.newReceipts = appendEncoded(s.newReceipts, receipt)
+	s.receipts.add(key, s.openReceiptPage())
+}
+
+func (s *Shard) closeReceiptPage() {
+	if len(s.newReceipts) > 0 {
+		s.w.Set(s.openReceiptPage().key(), s.newReceipts)
+		s.newReceipts = s.newReceipts[:0]
+	}
 }
 
 // attemptKey is the key of one attempt at a change. The next attempt is judged anew.
@@ -90,7 +145,8 @@ func (s *state) hasOldReceipts() bool {
 func (s *Shard) dropOldReceipts() {
 	if s.hasOldReceipts() {
 		oldest := oldestReceiptPeriod(s.summary.Now)
-		s.w.DeleteRange(receiptKey(s.summary.FirstReceiptPeriod, nil), receiptKey(oldest, nil))
+		s.w.DeleteRange(receiptSpace.key(uint64(s.summary.FirstReceiptPeriod)), receiptSpace.key(uint64(oldest)))
+		s.receipts.dropBefore(oldest)
 		s.summary.FirstReceiptPeriod = oldest
 	}
 }

@@ -574,6 +574,51 @@ func (x *Info) GetOffset() int64 {
 	return 0
 }
 
+// ExtentPage is some neighbouring extents of a layout, in order.
+type ExtentPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Extents       []*entry.Extent        `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtentPage) Reset() {
+	*x = ExtentPage{}
+	mi := &file_internal_catalog_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentPage) ProtoMessage() {}
+
+func (x *ExtentPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
+func (*ExtentPage) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ExtentPage) GetExtents() []*entry.Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
 // Receipt is the answer that an idempotency key got.
 type Receipt struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -587,7 +632,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_catalog_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +644,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_catalog_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +657,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -650,7 +695,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +707,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +720,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -728,7 +773,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +785,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +798,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -854,7 +899,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +911,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +924,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -956,7 +1001,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1013,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1026,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -1075,7 +1120,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1132,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1145,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tenant) GetFile() uint64 {
@@ -1141,7 +1186,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1198,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1211,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Copy) GetStore() string {
@@ -1194,7 +1239,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1251,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1264,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -1259,7 +1304,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1316,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1329,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -1385,7 +1430,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1442,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1455,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -1480,7 +1525,10 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12\x18\n" +
 	"\aextents\x18\b \x01(\x03R\aextents\x12\x16\n" +
-	"\x06offset\x18\t \x01(\x03R\x06offset\"o\n" +
+	"\x06offset\x18\t \x01(\x03R\x06offset\"<\n" +
+	"\n" +
+	"ExtentPage\x12.\n" +
+	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"o\n" +
 	"\aReceipt\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x12\x18\n" +
@@ -1586,45 +1634,48 @@ func file_internal_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_catalog_records_proto_goTypes = []any{
-	(SlabKind)(0),       // 0: quarry.catalog.SlabKind
-	(SlabState)(0),      // 1: quarry.catalog.SlabState
-	(*Summary)(nil),     // 2: quarry.catalog.Summary
-	(*Pointer)(nil),     // 3: quarry.catalog.Pointer
-	(*Former)(nil),      // 4: quarry.catalog.Former
-	(*Binding)(nil),     // 5: quarry.catalog.Binding
-	(*Info)(nil),        // 6: quarry.catalog.Info
-	(*Receipt)(nil),     // 7: quarry.catalog.Receipt
-	(*Conditions)(nil),  // 8: quarry.catalog.Conditions
-	(*Transaction)(nil), // 9: quarry.catalog.Transaction
-	(*Lease)(nil),       // 10: quarry.catalog.Lease
-	(*Hold)(nil),        // 11: quarry.catalog.Hold
-	(*Tenant)(nil),      // 12: quarry.catalog.Tenant
-	(*Copy)(nil),        // 13: quarry.catalog.Copy
-	(*Gap)(nil),         // 14: quarry.catalog.Gap
-	(*Slab)(nil),        // 15: quarry.catalog.Slab
-	(*NewChunk)(nil),    // 16: quarry.catalog.NewChunk
-	(*entry.Chunk)(nil), // 17: quarry.entry.Chunk
+	(SlabKind)(0),        // 0: quarry.catalog.SlabKind
+	(SlabState)(0),       // 1: quarry.catalog.SlabState
+	(*Summary)(nil),      // 2: quarry.catalog.Summary
+	(*Pointer)(nil),      // 3: quarry.catalog.Pointer
+	(*Former)(nil),       // 4: quarry.catalog.Former
+	(*Binding)(nil),      // 5: quarry.catalog.Binding
+	(*Info)(nil),         // 6: quarry.catalog.Info
+	(*ExtentPage)(nil),   // 7: quarry.catalog.ExtentPage
+	(*Receipt)(nil),      // 8: quarry.catalog.Receipt
+	(*Conditions)(nil),   // 9: quarry.catalog.Conditions
+	(*Transaction)(nil),  // 10: quarry.catalog.Transaction
+	(*Lease)(nil),        // 11: quarry.catalog.Lease
+	(*Hold)(nil),         // 12: quarry.catalog.Hold
+	(*Tenant)(nil),       // 13: quarry.catalog.Tenant
+	(*Copy)(nil),         // 14: quarry.catalog.Copy
+	(*Gap)(nil),          // 15: quarry.catalog.Gap
+	(*Slab)(nil),         // 16: quarry.catalog.Slab
+	(*NewChunk)(nil),     // 17: quarry.catalog.NewChunk
+	(*entry.Extent)(nil), // 18: quarry.entry.Extent
+	(*entry.Chunk)(nil),  // 19: quarry.entry.Chunk
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	4,  // 1: quarry.catalog.Binding.formers:type_name -> quarry.catalog.Former
-	6,  // 2: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	3,  // 3: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	8,  // 4: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	3,  // 5: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	0,  // 6: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 7: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	13, // 8: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	13, // 9: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	14, // 10: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	17, // 11: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	18, // 2: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	6,  // 3: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	3,  // 4: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	9,  // 5: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	3,  // 6: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	0,  // 7: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 8: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	14, // 9: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	14, // 10: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	15, // 11: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	19, // 12: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_records_proto_init() }
@@ -1632,14 +1683,14 @@ func file_internal_catalog_records_proto_init() {
 	if File_internal_catalog_records_proto != nil {
 		return
 	}
-	file_internal_catalog_records_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_catalog_records_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_records_proto_rawDesc), len(file_internal_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@
 package catalog
 
 import (
+	"cmp"
 	"time"
 
 	"fernhill.example/quarry/internal/entry"
@@ -49,13 +50,15 @@ type Shard struct {
 	state
 	w        kv.Writer
 	index    uint64
-	receipts receiptFilters
+	receipts receiptIndex
+	// newReceipts is the page of the log entry that is being applied.
+	newReceipts []byte
 }
 
 // NewShard resumes from a shard's stored state, which may be empty.
 func NewShard(settings Settings, stored kv.Reader) *Shard {
 	s := &Shard{state: newState(settings, stored)}
-	s.receipts.firstPeriod = receiptPeriod(s.summary.Now) + 1
+	s.indexReceipts()
 	return s
 }
 
@@ -67,6 +70,7 @@ func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []
 	for i, command := range batch.Commands {
 		results[i] = s.apply(command)
 	}
+	s.closeReceiptPage()
 	return results
 }
 
@@ -87,6 +91,8 @@ func (s *Shard) apply(command *Command) *Result {
 	switch c := command.GetKind().(type) {
 	case *Command_Change:
 		return s.change(c.Change)
+	case *Command_Replay:
+		return cmp.Or(s.replay(c.Replay.GetKey(), c.Replay.GetFingerprint()), ended(Outcome_OUTCOME_NOT_FOUND))
 	case *Command_Lock:
 		return s.lock(c.Lock)
 	case *Command_Freeze:

@@ -6,22 +6,22 @@ import (
 	"fernhill.example/quarry/internal/entry"
 )
 
-// compare recomputes a swap's digest. It returns the entry and the range's
-// extents, and a refusal if any input has changed.
-func (s *state) compare(c *Swap) (*entry.Entry, []*entry.Extent, *Result) {
+// compare recomputes a swap's digest. It returns the entry and the window on the
+// range, and a refusal if any input has changed.
+func (s *state) compare(c *Swap) (*entry.Entry, window, *Result) {
 	e := s.liveEntry(c.File)
 	if e == nil {
-		return nil, nil, inputsChanged(entry.InputFile)
+		return nil, window{}, inputsChanged(entry.InputFile)
 	}
-	extents := s.extentsIn(e, max(c.From, 0), c.To)
-	input, changed := entry.DigestOf(e, c.To, extents).Changed(c.Digest)
+	w := s.window(e, max(c.From, 0), c.To)
+	input, changed := entry.DigestOf(e, c.To, w.inside).Changed(c.Digest)
 	switch {
 	case !changed:
-		return e, extents, nil
+		return e, w, nil
 	case input == entry.InputExtents && e.RewriteVersion == c.RewriteVersion:
-		return e, extents, ended(Outcome_OUTCOME_OVERTAKEN)
+		return e, w, ended(Outcome_OUTCOME_OVERTAKEN)
 	default:
-		return e, extents, inputsChanged(input)
+		return e, w, inputsChanged(input)
 	}
 }
 
@@ -35,7 +35,8 @@ func (s *Shard) swap(c *Swap) *Result {
 	if c.From < 0 || len(c.Chunks) == 0 || !chunksWellFormed(c.Chunks) || totalLength(c.Chunks) != c.To-c.From {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
-	e, extents, refusal := s.compare(c)
+	e, w, refusal := s.compare(c)
+	extents := w.inside
 	first := func(x *entry.Extent) bool { return x.Chunk.EqualVT(c.Chunks[0].Chunk) }
 	switch {
 	case slices.ContainsFunc(extents, first):
@@ -57,10 +58,8 @@ func (s *Shard) swap(c *Swap) *Result {
 	var writtenAt int64
 	for _, x := range extents {
 		writtenAt = max(writtenAt, x.WrittenAt)
-		s.removeExtent(e, x)
-		s.loseBytes(x.Chunk.Slab, x.Length)
 	}
-	s.lay(e, c.From, c.Writer, c.Chunks, writtenAt)
+	s.splice(e, w, s.lay(e, c.From, c.Writer, c.Chunks, writtenAt))
 	s.entries.put(e.Id, e)
 	s.summary.Swaps++
 	s.summary.RepackedBytes += c.To - c.From

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 
 	"fernhill.example/quarry/internal/kv"
 )
@@ -12,8 +13,13 @@ const cachedRecords = 8192
 // message is a pointer to a generated record type.
 type message[V any] interface {
 	*V
+	encodable
 	UnmarshalVT([]byte) error
-	MarshalVT() ([]byte, error)
+}
+
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
 // table caches the decoded records of one space, and writes the changed ones
@@ -24,6 +30,7 @@ type table[K comparable, V any, P message[V]] struct {
 	young, old map[K]P // A nil record is known to be absent.
 	changed    map[K]struct{}
 	order      []K
+	encoded    []byte
 }
 
 func (t *table[K, V, P]) get(r kv.Reader, id K) P {
@@ -60,7 +67,8 @@ func (t *table[K, V, P]) put(id K, record P) {
 func (t *table[K, V, P]) flush(w kv.Writer) {
 	for _, id := range t.order {
 		if record := t.young[id]; record != nil {
-			save(w, t.key(id), record)
+			t.encoded = appendEncoded(t.encoded[:0], record)
+			w.Set(t.key(id), t.encoded)
 		} else {
 			w.Delete(t.key(id))
 		}
@@ -88,13 +96,16 @@ func decode[V any, P message[V]](key, value []byte) P {
 	return record
 }
 
-func save(w kv.Writer, key []byte, record interface{ MarshalVT() ([]byte, error) }) {
-	value, err := record.MarshalVT()
-	if err != nil {
+func appendEncoded(buffer []byte, record encodable) []byte {
+	size := record.SizeVT()
+	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
+	if _, err := record.MarshalToSizedBufferVT(buffer); err != nil {
 		panic(err) // Generated proto3 marshalling has no way to fail.
 	}
-	w.Set(key, value)
+	return buffer
 }
+
+func save(w kv.Writer, key []byte, record encodable) { w.Set(key, appendEncoded(nil, record)) }
 
 // firstKeys returns copies of up to limit keys in [from, to).
 func firstKeys(r kv.Reader, from, to []byte, limit int) (keys [][]byte) {

@@ -34,12 +34,6 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.look(q.Look)
 	case *Query_List:
 		return v.list(q.List)
-	case *Query_Receipt:
-		everywhere := func(uint32, []byte) bool { return true }
-		if replayed := v.findReceipt(q.Receipt.GetKey(), q.Receipt.GetFingerprint(), everywhere); replayed != nil {
-			return &Answer{Result: replayed}
-		}
-		return answered(Outcome_OUTCOME_NOT_FOUND)
 	case *Query_Check:
 		return v.check(q.Check)
 	case *Query_Slabs:
@@ -100,7 +94,7 @@ func (v *View) look(q *Look) *Answer {
 		a.From = max(e.Size+q.From, 0)
 	}
 	if limit := min(int(q.Limit), MaxPage); limit > 0 {
-		v.scanExtents(e.Id, e.Layout, a.From, a.To, func(x *entry.Extent) bool {
+		v.scanExtents(e, a.From, a.To, func(x *entry.Extent) bool {
 			if a.More = len(a.Extents) == limit; !a.More {
 				a.Extents = append(a.Extents, x)
 			}

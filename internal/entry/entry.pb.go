@@ -519,7 +519,7 @@ func (x *Progress) GetStagedBytes() int64 {
 	return 0
 }
 
-// Entry is a file's record. Its extents are stored apart, one key each.
+// Entry is a file's record. All but its last few extents are stored apart, in pages.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -542,6 +542,9 @@ type Entry struct {
 	Links       []*Link   `protobuf:"bytes,13,rep,name=links,proto3" json:"links,omitempty"`
 	Tier        Tier      `protobuf:"varint,14,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
 	Progress    *Progress `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The extents from last_page_from on, encoded. Those before it are in closed pages.
+	LastPage     []byte `protobuf:"bytes,60,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
+	LastPageFrom int64  `protobuf:"varint,61,opt,name=last_page_from,json=lastPageFrom,proto3" json:"last_page_from,omitempty"`
 	// The file's place in the cooling queue, or zero. It is at or before the moment at which a rule makes it cold.
 	CoolingCheck int64 `protobuf:"varint,20,opt,name=cooling_check,json=coolingCheck,proto3" json:"cooling_check,omitempty"`
 	// When a user last set the tier. A rule counts from then, as from a write.
@@ -683,6 +686,20 @@ func (x *Entry) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Entry) GetLastPage() []byte {
+	if x != nil {
+		return x.LastPage
+	}
+	return nil
+}
+
+func (x *Entry) GetLastPageFrom() int64 {
+	if x != nil {
+		return x.LastPageFrom
+	}
+	return 0
 }
 
 func (x *Entry) GetCoolingCheck() int64 {
@@ -873,7 +890,7 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"pass_marks\x18\x06 \x01(\x04R\tpassMarks\x12\x1a\n" +
 	"\brefusals\x18\a \x01(\rR\brefusals\x12%\n" +
 	"\x0estaged_extents\x18\b \x01(\x03R\rstagedExtents\x12!\n" +
-	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\"\xbc\x04\n" +
+	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\"\xff\x04\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -892,7 +909,9 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\fexpiry_check\x18\f \x01(\x03R\vexpiryCheck\x12(\n" +
 	"\x05links\x18\r \x03(\v2\x12.quarry.entry.LinkR\x05links\x12&\n" +
 	"\x04tier\x18\x0e \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x122\n" +
-	"\bprogress\x18\x0f \x01(\v2\x16.quarry.entry.ProgressR\bprogress\x12#\n" +
+	"\bprogress\x18\x0f \x01(\v2\x16.quarry.entry.ProgressR\bprogress\x12\x1b\n" +
+	"\tlast_page\x18< \x01(\fR\blastPage\x12$\n" +
+	"\x0elast_page_from\x18= \x01(\x03R\flastPageFrom\x12#\n" +
 	"\rcooling_check\x18\x14 \x01(\x03R\fcoolingCheck\x12\x1b\n" +
 	"\twarmed_at\x18\x15 \x01(\x03R\bwarmedAt\"\x97\x01\n" +
 	"\x04Rule\x12\x16\n" +

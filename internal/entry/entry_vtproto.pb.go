@@ -146,6 +146,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.ExpiryCheck = m.ExpiryCheck
 	r.Tier = m.Tier
 	r.Progress = m.Progress.CloneVT()
+	r.LastPageFrom = m.LastPageFrom
 	r.CoolingCheck = m.CoolingCheck
 	r.WarmedAt = m.WarmedAt
 	if rhs := m.Links; rhs != nil {
@@ -154,6 +155,11 @@ func (m *Entry) CloneVT() *Entry {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Links = tmpContainer
+	}
+	if rhs := m.LastPage; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LastPage = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -438,6 +444,12 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if this.WarmedAt != that.WarmedAt {
+		return false
+	}
+	if string(this.LastPage) != string(that.LastPage) {
+		return false
+	}
+	if this.LastPageFrom != that.LastPageFrom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -854,6 +866,22 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastPageFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPageFrom))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.LastPage) > 0 {
+		i -= len(m.LastPage)
+		copy(dAtA[i:], m.LastPage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastPage)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.WarmedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WarmedAt))
@@ -1274,6 +1302,13 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.WarmedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WarmedAt))
+	}
+	l = len(m.LastPage)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastPageFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastPageFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2495,6 +2530,59 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WarmedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPage", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastPage = append(m.LastPage[:0], dAtA[iNdEx:postIndex]...)
+			if m.LastPage == nil {
+				m.LastPage = []byte{}
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPageFrom", wireType)
+			}
+			m.LastPageFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastPageFrom |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3999,6 +4087,56 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WarmedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPage", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastPage = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPageFrom", wireType)
+			}
+			m.LastPageFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastPageFrom |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

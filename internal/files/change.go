@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
@@ -139,11 +140,11 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 			result, err = s.transact(ctx, w, result.Transaction)
 		}
 		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_FORMERS {
-			binding := result.Binding
-			if result, err = s.findReceipt(ctx, w, binding.Formers); err == nil && result == nil {
-				w.route.target = &catalog.Target{Name: w.request.Name, CheckedRevision: binding.Revision}
+			var replayed []*catalog.Result
+			if replayed, err = s.checkFormers(ctx, &w.route, result.Binding, w); err == nil && replayed[0] == nil {
 				continue
 			}
+			result = replayed[0]
 		}
 		if err != nil {
 			return nil, err
@@ -163,15 +164,31 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 	}
 }
 
-// findReceipt asks the shards that a name has lately led to whether one of them
-// has made this change already. They can no longer make it, so a no is final.
-func (s *Service) findReceipt(ctx context.Context, w *write, formers []*catalog.Former) (*catalog.Result, error) {
-	query := &catalog.Query{Kind: &catalog.Query_Receipt{Receipt: &catalog.Change{Key: w.key, Fingerprint: w.body.fingerprint}}}
-	for _, former := range formers {
-		answer, err := s.meta.Ask(ctx, former.Shard, query)
-		if err != nil || answer.Outcome() != catalog.Outcome_OUTCOME_NOT_FOUND {
-			return answer.GetResult(), err
+// checkFormers asks the shards that a name has lately led to whether one of them has
+// made these changes already. They can no longer make them, so a no is final. It
+// returns each write's first answer or nil, and routes the latter back to the name.
+func (s *Service) checkFormers(ctx context.Context, r *route, binding *catalog.Binding, writes ...*write) ([]*catalog.Result, error) {
+	replayed, commands := make([]*catalog.Result, len(writes)), make([]*catalog.Command, len(writes))
+	if s.rt.Elapsed() > r.deadline {
+		return replayed, fmt.Errorf("%w: the name keeps being given to other files", meta.ErrUnavailable)
+	}
+	for i, w := range writes {
+		commands[i] = &catalog.Command{Kind: &catalog.Command_Replay{Replay: &catalog.Replay{Key: w.key, Fingerprint: w.body.fingerprint}}}
+	}
+	for _, former := range binding.Formers {
+		results, err := s.meta.DoAll(ctx, former.Shard, commands)
+		if err != nil {
+			return replayed, err
+		}
+		for i, result := range results {
+			if replayed[i] == nil && result.Outcome != catalog.Outcome_OUTCOME_NOT_FOUND {
+				replayed[i] = result
+			}
+		}
+		if !slices.Contains(replayed, nil) {
+			break
 		}
 	}
-	return nil, nil
+	r.target = &catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision}
+	return replayed, nil
 }

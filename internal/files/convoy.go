@@ -1,12 +1,10 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/task"
 )
 
 // member is an append in a batch, and in the end its result.
@@ -66,7 +64,7 @@ func (s *Service) escort(ctx context.Context, c *convoy) {
 	for len(c.members) > 0 {
 		var err error
 		if c.turn.Outcome == catalog.Outcome_OUTCOME_CHECK_FORMERS {
-			err = s.findReceipts(ctx, c)
+			err = s.dropReplayed(ctx, c)
 		} else {
 			err = s.detour(ctx, &c.route, c.turn)
 		}
@@ -83,24 +81,23 @@ func (s *Service) escort(ctx context.Context, c *convoy) {
 	}
 }
 
-// findReceipts lets the members go that a former shard of the name has decided.
-func (s *Service) findReceipts(ctx context.Context, c *convoy) error {
-	const questions = 16
-	binding := c.turn.Binding
-	receipts, errs := make([]*catalog.Result, len(c.members)), make([]error, len(c.members))
-	task.Each(s.rt, len(c.members), questions, func(i int) {
-		receipts[i], errs[i] = s.findReceipt(ctx, &c.members[i].write, binding.Formers)
-	})
+// dropReplayed lets the members go that a former shard of the name has decided.
+func (s *Service) dropReplayed(ctx context.Context, c *convoy) error {
+	writes := make([]*write, len(c.members))
+	for i, m := range c.members {
+		writes[i] = &m.write
+	}
+	replayed, err := s.checkFormers(ctx, &c.route, c.turn.Binding, writes...)
 	var undecided []*member
 	for i, m := range c.members {
-		if receipts[i] != nil {
-			m.conclude(receipts[i], nil)
+		if replayed[i] != nil {
+			m.conclude(replayed[i], nil)
 		} else {
 			undecided = append(undecided, m)
 		}
 	}
-	c.members, c.route.target = undecided, &catalog.Target{Name: c.route.target.Name, CheckedRevision: binding.Revision}
-	return cmp.Or(errs...)
+	c.members = undecided
+	return err
 }
 
 func (s *Service) attemptTogether(ctx context.Context, c *convoy) {

@@ -65,8 +65,8 @@ func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
 
 func (c *check) audit(ctx context.Context, shard uint32) error {
 	summary := catalog.SummaryQuery()
-	for cursor := []byte(nil); ; {
-		answers, err := c.Meta.AskAll(ctx, shard, []*catalog.Query{{Kind: &catalog.Query_Audit{Audit: &catalog.Audit{Cursor: cursor}}}, summary})
+	for cursor := (&catalog.Audit{}); ; {
+		answers, err := c.Meta.AskAll(ctx, shard, []*catalog.Query{{Kind: &catalog.Query_Audit{Audit: cursor}}, summary})
 		if err != nil {
 			return err
 		}
@@ -75,11 +75,11 @@ func (c *check) audit(ctx context.Context, shard uint32) error {
 			c.extents[use.Slab] += use.Extents
 			c.result.ShortLivedChunks += use.ShortLived
 		}
-		if cursor == nil {
+		if cursor.File == 0 {
 			c.result.Files += answers[1].Summary.Files
 		}
 		c.mu.Unlock()
-		if cursor = answers[0].Cursor; !answers[0].More {
+		if cursor = answers[0].NextAudit; !answers[0].More {
 			return nil
 		}
 	}

@@ -43,6 +43,12 @@ func Open(config Config) (*Host, error) {
 	for _, id := range slices.Sorted(maps.Keys(states)) {
 		h.recoverGroup(id, cmp.Or(logs[id], &replicaLog{}), states[id])
 	}
+	const machinesAtOnce = 8 // A machine may have much to read before it can start.
+	task.Each(h.rt, len(h.groups), machinesAtOnce, func(i int) {
+		if a := h.groups[i].applier; a.state.Index > 0 {
+			a.startMachine()
+		}
+	})
 	sweepSlots(config.Store, states)
 	config.Store.Flush()
 	// A fresh segment records what recovery decided, and leaves any torn tail behind.
@@ -60,9 +66,6 @@ func (h *Host) recoverGroup(id uint32, log *replicaLog, state *State) {
 	log.reconcile(state)
 	g := newGroup(h, id, log, state)
 	g.flushed = state.Index
-	if state.Index > 0 {
-		g.applier.startMachine()
-	}
 	h.lastSlot.Store(max(h.lastSlot.Load(), state.Slot))
 	h.groups = append(h.groups, g)
 }

@@ -1,0 +1,86 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// receiptIndex tells which pages may hold a key's receipt. Nearly every key is new,
+// and that is then known without a look at the store. It lives in memory only, at
+// about six bytes a receipt, and is rebuilt from the pages.
+type receiptIndex struct {
+	layers   []*indexLayer // Oldest first.
+	receipts int
+}
+
+// indexLayer is a hash table of fixed size, for a run of pages of one period. A slot
+// holds some bits of a key's hash, and its page's distance from the first.
+type indexLayer struct {
+	first    receiptPage
+	slots    []uint32
+	receipts int
+}
+
+const (
+	distanceBits = 18
+	distanceMask = 1<<distanceBits - 1
+
+	fewestSlots = 1 << 10
+	mostSlots   = 1 << 19
+)
+
+// place returns where a hash's probing starts, and its tag, which is never zero.
+func (l *indexLayer) place(hash uint64) (slot int, tag uint32) {
+	return int(hash >> 32 * uint64(len(l.slots)) >> 32), max(uint32(hash)>>distanceBits, 1) << distanceBits
+}
+
+func (l *indexLayer) next(slot int) int {
+	if slot++; slot == len(l.slots) {
+		return 0
+	}
+	return slot
+}
+
+func (l *indexLayer) takes(page receiptPage) bool {
+	return 4*l.receipts < 3*len(l.slots) && page.period == l.first.period && page.index-l.first.index <= distanceMask
+}
+
+// add notes a receipt. Pages must come in the order of the log.
+func (x *receiptIndex) add(key []byte, page receiptPage) {
+	if len(x.layers) == 0 || !x.layers[len(x.layers)-1].takes(page) {
+		// Each layer is in proportion to all before it, so that a lookup probes few.
+		x.layers = append(x.layers, &indexLayer{first: page, slots: make([]uint32, min(max(x.receipts/2, fewestSlots), mostSlots))})
+	}
+	l := x.layers[len(x.layers)-1]
+	slot, tag := l.place(xxhash.Sum64(key))
+	for l.slots[slot] != 0 {
+		slot = l.next(slot)
+	}
+	l.slots[slot] = tag | uint32(page.index-l.first.index)
+	l.receipts++
+	x.receipts++
+}
+
+// pages yields every page that has the key, and now and then one that has not.
+func (x *receiptIndex) pages(key []byte) iter.Seq[receiptPage] {
+	return func(yield func(receiptPage) bool) {
+		hash := xxhash.Sum64(key)
+		for _, l := range x.layers {
+			for slot, tag := l.place(hash); l.slots[slot] != 0; slot = l.next(slot) {
+				if found := l.slots[slot]; found&^distanceMask == tag &&
+					!yield(receiptPage{l.first.period, l.first.index + uint64(found&distanceMask)}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (x *receiptIndex) dropBefore(period uint32) {
+	for len(x.layers) > 0 && x.layers[0].first.period < period {
+		x.receipts -= x.layers[0].receipts
+		x.layers = slices.Delete(x.layers, 0, 1)
+	}
+}

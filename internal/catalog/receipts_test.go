@@ -1,0 +1,48 @@
+package catalog
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// Across layers of the index, periods, far-apart log entries and a restart, every key
+// within the window gets its first answer; and in the end the index lets go of them all.
+func TestEveryReceiptIsFound(t *testing.T) {
+	const entries, keysAnEntry = 400, 50
+	h := newHarness(time.Minute)
+	put := func(entry, key int) *Command {
+		return &Command{Kind: &Command_Change{&Change{Verb: Verb_VERB_PUT, Target: &Target{Name: "f"}, Key: h.key(fmt.Sprint(entry, "/", key))}}}
+	}
+	putAll := func(entry int) {
+		var commands []*Command
+		for key := range 2 * keysAnEntry {
+			commands = append(commands, put(entry, key%keysAnEntry))
+		}
+		for key, result := range h.apply(commands...) {
+			if got, want := result.Info.GetVersion(), uint64(1+entry*keysAnEntry+key%keysAnEntry); got != want {
+				t.Fatalf("key %d of entry %d got version %d, want %d", key, entry, got, want)
+			}
+		}
+	}
+	for entry := range entries {
+		putAll(entry)
+		h.now = h.now.Add(IdempotencyWindow / entries)
+		if entry%97 == 0 {
+			h.index += distanceMask
+		}
+	}
+	for range 2 {
+		h.do(&Command_Sweep{&Sweep{}})
+		for entry := range entries {
+			putAll(entry)
+		}
+		h.restart()
+	}
+
+	h.now = h.now.Add(receiptsKeptAtMost)
+	h.do(&Command_Sweep{&Sweep{}})
+	if pages := firstKeys(h.store, receiptSpace.key(), receiptSpace.end(), 1); len(pages) > 0 || h.shard.receipts.receipts > 0 {
+		t.Fatalf("%d receipts are still indexed, and pages %x stored", h.shard.receipts.receipts, pages)
+	}
+}
