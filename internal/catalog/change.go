@@ -25,6 +25,9 @@ func (s *Shard) change(c *Change) *Result {
 	if detour != nil {
 		return detour
 	}
+	if c.Confined && link.GetGuest() && c.Verb != Verb_VERB_DELETE {
+		return s.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
+	}
 	if refusal := s.refuse(c, e); refusal != Outcome_OUTCOME_DONE {
 		return s.issueRefusal(c, refusal)
 	}

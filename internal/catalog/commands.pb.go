@@ -124,6 +124,8 @@ const (
 	Outcome_OUTCOME_PAUSED      Outcome = 20
 	// The answer rests on a time that is not in the log yet.
 	Outcome_OUTCOME_TIME_UNCOMMITTED Outcome = 21
+	// The request is confined to a bucket, and the file belongs to another.
+	Outcome_OUTCOME_OTHER_BUCKET Outcome = 30
 )
 
 // Enum value maps for Outcome.
@@ -151,6 +153,7 @@ var (
 		19: "OUTCOME_SHORT_LIVED",
 		20: "OUTCOME_PAUSED",
 		21: "OUTCOME_TIME_UNCOMMITTED",
+		30: "OUTCOME_OTHER_BUCKET",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_DONE":             0,
@@ -175,6 +178,7 @@ var (
 		"OUTCOME_SHORT_LIVED":      19,
 		"OUTCOME_PAUSED":           20,
 		"OUTCOME_TIME_UNCOMMITTED": 21,
+		"OUTCOME_OTHER_BUCKET":     30,
 	}
 )
 
@@ -922,7 +926,9 @@ type Change struct {
 	Destination string        `protobuf:"bytes,11,opt,name=destination,proto3" json:"destination,omitempty"`
 	// If set, a refusal is remembered for this attempt: were its log entry repeated, the
 	// change might otherwise succeed after those behind it, which must not overtake it.
-	Attempt       uint64 `protobuf:"fixed64,12,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt uint64 `protobuf:"fixed64,12,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The sender has a right to the name's bucket only, so none to a guest's file.
+	Confined      bool `protobuf:"varint,15,opt,name=confined,proto3" json:"confined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1045,13 @@ func (x *Change) GetAttempt() uint64 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *Change) GetConfined() bool {
+	if x != nil {
+		return x.Confined
+	}
+	return false
 }
 
 // Replay returns the answer that a change got in this shard, or NOT_FOUND. It changes nothing.
@@ -2672,7 +2685,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\x04R\aretired\x12)\n" +
 	"\x10checked_revision\x18\x04 \x01(\x04R\x0fcheckedRevision\x12\x16\n" +
-	"\x06origin\x18\x05 \x01(\x04R\x06origin\"\xc6\x03\n" +
+	"\x06origin\x18\x05 \x01(\x04R\x06origin\"\xe2\x03\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -2688,7 +2701,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x04tier\x18\n" +
 	" \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12 \n" +
 	"\vdestination\x18\v \x01(\tR\vdestination\x12\x18\n" +
-	"\aattempt\x18\f \x01(\x06R\aattempt\"<\n" +
+	"\aattempt\x18\f \x01(\x06R\aattempt\x12\x1a\n" +
+	"\bconfined\x18\x0f \x01(\bR\bconfined\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"<\n" +
@@ -2814,7 +2828,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x0fVERB_SET_EXPIRY\x10\x05\x12\x11\n" +
 	"\rVERB_SET_TIER\x10\x06\x12\r\n" +
 	"\tVERB_LINK\x10\a\x12\x0f\n" +
-	"\vVERB_RENAME\x10\b*\x93\x04\n" +
+	"\vVERB_RENAME\x10\b*\xad\x04\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -2838,7 +2852,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x11OUTCOME_OVERTAKEN\x10\x12\x12\x17\n" +
 	"\x13OUTCOME_SHORT_LIVED\x10\x13\x12\x12\n" +
 	"\x0eOUTCOME_PAUSED\x10\x14\x12\x1c\n" +
-	"\x18OUTCOME_TIME_UNCOMMITTED\x10\x15B*Z(fernhill.example/quarry/internal/catalogb\x06proto3"
+	"\x18OUTCOME_TIME_UNCOMMITTED\x10\x15\x12\x18\n" +
+	"\x14OUTCOME_OTHER_BUCKET\x10\x1eB*Z(fernhill.example/quarry/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_commands_proto_rawDescOnce sync.Once

@@ -115,6 +115,9 @@ func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 	e.Links = slices.DeleteFunc(e.Links, func(l *entry.Link) bool { return l == link })
 	s.notify(entry.ShardOfName(link.Name, s.Shards),
 		&Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation}}})
+	if len(e.Links) == 1 {
+		e.Links[0].Guest = false // The file has moved.
+	}
 	if len(e.Links) > 0 {
 		s.entries.put(e.Id, e)
 		return

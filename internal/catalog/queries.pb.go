@@ -269,7 +269,9 @@ type Look struct {
 	// Start where the repacker left off, not at from.
 	Resume bool `protobuf:"varint,6,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Add the entry, and the holds on the extents' slabs.
-	Detail        bool `protobuf:"varint,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail bool `protobuf:"varint,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	// If set, the file must belong to this bucket.
+	ConfinedTo    string `protobuf:"bytes,15,opt,name=confined_to,json=confinedTo,proto3" json:"confined_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *Look) GetDetail() bool {
 		return x.Detail
 	}
 	return false
+}
+
+func (x *Look) GetConfinedTo() string {
+	if x != nil {
+		return x.ConfinedTo
+	}
+	return ""
 }
 
 type List struct {
@@ -993,7 +1002,7 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\n" +
 	"unscrubbed\x18\f \x01(\v2\x14.quarry.catalog.PageH\x00R\n" +
 	"unscrubbedB\x06\n" +
-	"\x04kind\"\xb8\x01\n" +
+	"\x04kind\"\xd9\x01\n" +
 	"\x04Look\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x04R\x06reader\x12\x14\n" +
@@ -1001,7 +1010,9 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x16\n" +
 	"\x06resume\x18\x06 \x01(\bR\x06resume\x12\x16\n" +
-	"\x06detail\x18\a \x01(\bR\x06detail\"J\n" +
+	"\x06detail\x18\a \x01(\bR\x06detail\x12\x1f\n" +
+	"\vconfined_to\x18\x0f \x01(\tR\n" +
+	"confinedTo\"J\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +

@@ -151,6 +151,7 @@ func (m *Look) CloneVT() *Look {
 	r.To = m.To
 	r.Resume = m.Resume
 	r.Detail = m.Detail
+	r.ConfinedTo = m.ConfinedTo
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -728,6 +729,9 @@ func (this *Look) EqualVT(that *Look) bool {
 		return false
 	}
 	if this.Detail != that.Detail {
+		return false
+	}
+	if this.ConfinedTo != that.ConfinedTo {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1448,6 +1452,13 @@ func (m *Look) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ConfinedTo) > 0 {
+		i -= len(m.ConfinedTo)
+		copy(dAtA[i:], m.ConfinedTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfinedTo)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.Detail {
 		i--
@@ -2366,6 +2377,10 @@ func (m *Look) SizeVT() (n int) {
 	}
 	if m.Detail {
 		n += 2
+	}
+	l = len(m.ConfinedTo)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3316,6 +3331,38 @@ func (m *Look) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Detail = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfinedTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfinedTo = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5735,6 +5782,42 @@ func (m *Look) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Detail = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfinedTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ConfinedTo = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

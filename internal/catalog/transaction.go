@@ -96,7 +96,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return ended(Outcome_OUTCOME_TOO_MANY_LINKS)
 	}
 	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
-	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id}
+	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true}
 	e.Links = append(e.Links, link)
 	e.Version++
 	s.entries.put(e.Id, e)
@@ -108,6 +108,9 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		if replaced := e.Link(c.Replaced.Generation); replaced != nil {
 			s.retire(e, replaced)
 		}
+	}
+	if own := e.Bucket(); own == "" || own == entry.BucketOf(link.Name) {
+		link.Guest = false
 	}
 	return s.issueReceipt(t.Key, t.Fingerprint, describe(e))
 }

@@ -81,6 +81,8 @@ func (v *View) look(q *Look) *Answer {
 	case e.ExpiresAt() <= v.now:
 		// Saying "gone" now would let a leader with a slower clock bring it back.
 		return answered(Outcome_OUTCOME_TIME_UNCOMMITTED)
+	case q.ConfinedTo != "" && q.ConfinedTo != e.Bucket():
+		return answered(Outcome_OUTCOME_OTHER_BUCKET)
 	case q.Limit > 0 && v.leases.get(v.r, q.Reader) == nil:
 		return answered(Outcome_OUTCOME_NO_LEASE)
 	}

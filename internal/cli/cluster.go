@@ -14,11 +14,21 @@ import (
 
 const (
 	clusterVariable = "QUARRY_CLUSTER"
-	defaultDir      = "quarry-data"
+	// tokenVariable has no flag, as a command line is open to all users of a machine.
+	tokenVariable = "QUARRY_TOKEN"
+	defaultDir    = "quarry-data"
 )
 
-// cluster finds and reads the cluster.json that the user means.
+// cluster says where the cluster is that the user means, and with which key to go there.
 func (a *app) cluster() (client.Cluster, error) {
+	cluster, err := a.loadCluster()
+	if token := os.Getenv(tokenVariable); token != "" {
+		cluster.Token, cluster.AdminToken = token, token
+	}
+	return cluster, err
+}
+
+func (a *app) loadCluster() (client.Cluster, error) {
 	if path := cmp.Or(a.clusterPath, os.Getenv(clusterVariable)); path != "" {
 		if info, err := os.Stat(path); err == nil && info.IsDir() {
 			path = filepath.Join(path, launch.ClusterFile)

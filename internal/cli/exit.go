@@ -58,7 +58,7 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 	case is(client.ErrExists, client.ErrPreconditionFailed, client.ErrIdempotencyConflict):
 		return exitConflict, ""
 	case is(client.ErrUnauthorized, client.ErrForbidden):
-		return exitDenied, "Check that the tokens in cluster.json are this cluster's."
+		return exitDenied, "Check that the token is this cluster's; \"quarry key list\" says what each key may do."
 	case is(client.ErrNoSpace):
 		return exitUnavailable, "Delete files or add stores."
 	case is(syscall.ECONNREFUSED):

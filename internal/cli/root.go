@@ -81,7 +81,7 @@ lies in the bucket "default".
 	group("Read and write", a.putCommand(), a.getCommand(), a.catCommand(), a.appendCommand(), a.tailCommand(), a.truncateCommand())
 	group("Manage files", a.lsCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
 		a.expireCommand(), a.tierCommand(), a.bucketCommand())
-	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.benchCommand())
+	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())
 	group("Run a cluster", a.upCommand(), a.initCommand())
 	group("Run one node", nodeCommands()...)
 	return root

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -25,6 +26,7 @@ func TestMain(m *testing.M) { testcluster.Main(m, shared) }
 //
 //	exits CODE ARG...   runs quarry, and requires that exit code
 //	await FILE TEXT     waits until a local file contains the text
+//	remember NAME REGEXP   sets a variable to what the group matches in stdout
 func TestScripts(t *testing.T) {
 	cluster, program := shared.Get(t), testcluster.Binary(t)
 	testscript.Run(t, testscript.Params{
@@ -37,7 +39,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("B", "test-"+strings.ToLower(rand.Text()))
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "await": await},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "await": await, "remember": remember},
 	})
 }
 
@@ -55,4 +57,12 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 		}
 	}
 	ts.Fatalf("%s never held %q", args[0], args[1])
+}
+
+func remember(ts *testscript.TestScript, _ bool, args []string) {
+	match := regexp.MustCompile(args[1]).FindStringSubmatch(ts.ReadFile("stdout"))
+	if match == nil {
+		ts.Fatalf("stdout has no %q", args[1])
+	}
+	ts.Setenv(args[0], match[1])
 }

@@ -339,7 +339,10 @@ type Link struct {
 	// The generation that the link was made with. A rename keeps it.
 	Origin uint64 `protobuf:"varint,3,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The transaction that is about to put another file under this name.
-	FrozenBy      uint64 `protobuf:"varint,4,opt,name=frozen_by,json=frozenBy,proto3" json:"frozen_by,omitempty"`
+	FrozenBy uint64 `protobuf:"varint,4,opt,name=frozen_by,json=frozenBy,proto3" json:"frozen_by,omitempty"`
+	// The name lies in another bucket than the file's own, so a right to this name's
+	// bucket is no right to the file. All names that are not guests share one bucket.
+	Guest         bool `protobuf:"varint,5,opt,name=guest,proto3" json:"guest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +403,13 @@ func (x *Link) GetFrozenBy() uint64 {
 		return x.FrozenBy
 	}
 	return 0
+}
+
+func (x *Link) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
 }
 
 // Progress is what the repacker still owes a file. It looks a file over in
@@ -871,14 +881,15 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\x06Expiry\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12,\n" +
-	"\x06anchor\x18\x03 \x01(\x0e2\x14.quarry.entry.AnchorR\x06anchor\"o\n" +
+	"\x06anchor\x18\x03 \x01(\x0e2\x14.quarry.entry.AnchorR\x06anchor\"\x85\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06origin\x18\x03 \x01(\x04R\x06origin\x12\x1b\n" +
-	"\tfrozen_by\x18\x04 \x01(\x04R\bfrozenBy\"\x84\x02\n" +
+	"\tfrozen_by\x18\x04 \x01(\x04R\bfrozenBy\x12\x14\n" +
+	"\x05guest\x18\x05 \x01(\bR\x05guest\"\x84\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +

@@ -91,6 +91,7 @@ func (m *Link) CloneVT() *Link {
 	r.Generation = m.Generation
 	r.Origin = m.Origin
 	r.FrozenBy = m.FrozenBy
+	r.Guest = m.Guest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -320,6 +321,9 @@ func (this *Link) EqualVT(that *Link) bool {
 		return false
 	}
 	if this.FrozenBy != that.FrozenBy {
+		return false
+	}
+	if this.Guest != that.Guest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -733,6 +737,16 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Guest {
+		i--
+		if m.Guest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.FrozenBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrozenBy))
@@ -1199,6 +1213,9 @@ func (m *Link) SizeVT() (n int) {
 	}
 	if m.FrozenBy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FrozenBy))
+	}
+	if m.Guest {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1889,6 +1906,26 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3446,6 +3483,26 @@ func (m *Link) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -69,6 +70,9 @@ func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64,
 	case len(data) > MaxBatchBytes:
 		return nil, errLongBatch
 	}
+	if err := keyring.From(ctx).Check(ctx); err != nil {
+		return nil, err
+	}
 	appends, err := decode(data)
 	if err != nil {
 		return nil, err
@@ -108,7 +112,7 @@ func (s *Service) appendAll(ctx context.Context, appends []Append) []Appended {
 // enlist makes each append a member of its name's convoy, or gives it its refusal.
 func (s *Service) enlist(ctx context.Context, appends []Append, members []member) (convoys []*convoy, writes []*write) {
 	byName, requests := make(map[string]*convoy, len(appends)), make([]Request, len(appends))
-	attempt := s.rt.Random()>>1 + 1
+	attempt, sender := s.rt.Random()>>1+1, keyring.From(ctx)
 	leaseless := make([]error, s.meta.Shards()+1)
 	for i, a := range appends {
 		m, c := &members[i], byName[a.Name]
@@ -129,6 +133,7 @@ func (s *Service) enlist(ctx context.Context, appends []Append, members []member
 		}
 		requests[i] = Request{
 			Verb: catalog.Verb_VERB_APPEND, Name: a.Name, IdempotencyKey: a.IdempotencyKey, Conditions: a.Conditions, Expiry: a.Expiry,
+			sender: sender,
 		}
 		m.request, m.key, m.route = &requests[i], s.hashKey(&requests[i]), c.route
 		m.attempt = attempt

@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/meta"
 )
 
@@ -32,6 +33,9 @@ type Request struct {
 	// Body is for append, put and overwrite. Its Length is -1 if unknown.
 	Body   io.Reader
 	Length int64
+
+	// sender is the key that the request came with, if that is one of the roster's.
+	sender *keyring.Key
 }
 
 // Change carries a request out, atomically and durably, and describes the
@@ -40,6 +44,7 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 	if err := s.check(ctx, request); err != nil {
 		return nil, err
 	}
+	request.sender = keyring.From(ctx)
 	w := write{request: request, route: s.newRoute(&catalog.Target{Name: request.Name})}
 	defer w.body.release()
 	if request.Body != nil {
@@ -48,6 +53,9 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 		}
 		if err := s.receive(ctx, request, &w.body); err != nil {
 			return nil, err
+		}
+		if err := request.sender.Check(ctx); err != nil {
+			return nil, err // A body can be kept open for longer than a revocation may take.
 		}
 		w.route = s.newRoute(w.route.target) // An upload's time is not the commit's.
 	}
@@ -70,8 +78,8 @@ func (s *Service) check(ctx context.Context, request *Request) error {
 	return s.checkName(ctx, request.Name)
 }
 
-// hashKey ties an idempotency key to all that a URL says. A request without one
-// gets a random key, which makes the gateway's own retries safe.
+// hashKey ties an idempotency key to its sender and to all that a URL says. A request
+// without one gets a random key, which makes the gateway's own retries safe.
 func (s *Service) hashKey(request *Request) []byte {
 	if request.IdempotencyKey == "" {
 		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.rt.Random()), s.rt.Random())
@@ -81,7 +89,7 @@ func (s *Service) hashKey(request *Request) []byte {
 	for _, field := range [...]string{request.Name, request.Destination, request.IdempotencyKey} {
 		text = append(binary.AppendUvarint(text, uint64(len(field))), field...)
 	}
-	sum := sha256.Sum256(text)
+	sum := sha256.Sum256(append(text, request.sender.Namespace()...))
 	return sum[:catalog.KeyBytes]
 }
 
@@ -104,7 +112,7 @@ func (w *write) command(writer uint64) *catalog.Command {
 	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
 		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.body.fingerprint, Conditions: r.Conditions,
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
-		Attempt: w.attempt,
+		Attempt: w.attempt, Confined: r.sender.Scoped(),
 	}}}
 }
 

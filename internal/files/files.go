@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/roster"
@@ -44,6 +45,8 @@ var (
 	ErrTooLarge        = errors.New("too large")
 	ErrOverloaded      = errors.New("the cluster is overloaded")
 )
+
+var errOtherBucket = fmt.Errorf("%w: the name is a link to a file of another bucket, which only a key for all buckets may use", keyring.ErrForbidden)
 
 // ErrUncertain is a refusal that proves nothing, because an earlier attempt at the
 // same write got no answer.
@@ -171,6 +174,8 @@ func refusal(outcome catalog.Outcome) error {
 		return ErrKeyReused
 	case catalog.Outcome_OUTCOME_EXPIRY_IN_PAST:
 		return ErrExpiryInPast
+	case catalog.Outcome_OUTCOME_OTHER_BUCKET:
+		return errOtherBucket
 	case catalog.Outcome_OUTCOME_TOO_LARGE:
 		return fmt.Errorf("%w: a file has at most %d bytes", ErrTooLarge, entry.MaxSize)
 	case catalog.Outcome_OUTCOME_TOO_MANY_LINKS:

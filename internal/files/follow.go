@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -34,6 +35,10 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 	last := r.Info
 	target := &catalog.Target{Pointer: &catalog.Pointer{File: last.File}, Origin: r.version.first.Origin}
 	watch := func(ctx context.Context, _ uint32, look *catalog.Look) (*catalog.Answer, error) {
+		if err := keyring.From(ctx).Check(ctx); err != nil {
+			return nil, err
+		}
+		look.ConfinedTo = confinement(ctx, name)
 		return s.meta.Watch(ctx, look, last.Version)
 	}
 	begin(last)
@@ -47,6 +52,8 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 		switch {
 		case errors.Is(err, ErrNotFound):
 			return s.whyGone(ctx, last), nil
+		case errors.Is(err, errOtherBucket):
+			return Deleted, nil // As far as this key can see.
 		case err != nil:
 			return "", err
 		case r.Info.RewriteVersion != last.RewriteVersion:

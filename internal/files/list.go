@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -80,6 +81,7 @@ func (s *Service) resolve(ctx context.Context, names []*catalog.Listed) ([]*cata
 	resolved := func(l *catalog.Listed) bool { return !l.Unresolved }
 	open := slices.DeleteFunc(slices.Clone(names), resolved)
 	errs := make([]error, len(open))
+	ctx = keyring.Without(ctx) // A link to a file of another bucket is listed like any name.
 	task.Each(s.rt, len(open), 64, func(i int) {
 		if info, err := s.Stat(ctx, open[i].Name); err == nil {
 			open[i].Size, open[i].Unresolved = info.Size, false

@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -92,6 +93,9 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 		}
 		r.windows = r.windows[1:]
 		if err := r.fetchAhead(); err != nil {
+			return written, err
+		}
+		if err := keyring.From(r.ctx).Check(r.ctx); err != nil {
 			return written, err
 		}
 		count, err := w.Write(data)

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, 
 
 	for total := int64(0); ; turn++ {
 		lane := &lanes[turn%len(lanes)]
-		if err := lane.collect(b); err != nil {
+		if err := cmp.Or(lane.collect(b), request.sender.Check(ctx)); err != nil {
 			return err
 		}
 		if lane.buffer == nil {

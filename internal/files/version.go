@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
 )
@@ -48,11 +49,21 @@ func (s *Service) ask(ctx context.Context, shard uint32, look *catalog.Look) (*c
 	return s.meta.Ask(ctx, shard, look.Query())
 }
 
+// confinement returns the bucket that a name's file must belong to, or "" if the
+// request's key is for all buckets.
+func confinement(ctx context.Context, name string) string {
+	if keyring.From(ctx).Scoped() {
+		return entry.BucketOf(name)
+	}
+	return ""
+}
+
 // find follows a look to its file, and fetches all of the layout that it asks for.
 func (s *Service) find(ctx context.Context, look *catalog.Look, ask asker) (*version, error) {
-	r := s.newRoute(look.Target)
+	r, confinedTo := s.newRoute(look.Target), confinement(ctx, look.Target.Name)
 	for {
 		look = &catalog.Look{Target: r.target, Reader: s.session.Holder(), Limit: look.Limit, From: look.From, To: look.To, Detail: look.Detail}
+		look.ConfinedTo = confinedTo
 		shard := s.shardOf(r.target)
 		v := &version{cover: s.session.BeginRead(shard)}
 		var err error

@@ -33,7 +33,8 @@ func (x *exchange) batch() error {
 			return invalid("%s belongs to each append of a batch, not to the request", name)
 		}
 	}
-	appended, err := x.Files.AppendBatch(x.r.Context(), &patientBody{x: x}, x.r.ContentLength, decodeBatch)
+	decode := func(body []byte) ([]files.Append, error) { return decodeBatch(body, x.key) }
+	appended, err := x.Files.AppendBatch(x.r.Context(), &patientBody{x: x}, x.r.ContentLength, decode)
 	if err != nil {
 		return err
 	}

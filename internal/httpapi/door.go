@@ -3,7 +3,6 @@
 package httpapi
 
 import (
-	"crypto/subtle"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/metrics"
 	"fernhill.example/quarry/internal/repack"
 )
@@ -24,12 +24,12 @@ const maxRequests = 16 << 10
 
 // Config is what the door leads to.
 type Config struct {
-	Files             *files.Service
-	Repacker          *repack.Repacker
-	Inspector         inspect.Inspector
-	Token, AdminToken string
-	Metrics           metrics.Door
-	Logger            *slog.Logger
+	Files     *files.Service
+	Repacker  *repack.Repacker
+	Inspector inspect.Inspector
+	Keys      *keyring.Ring
+	Metrics   metrics.Door
+	Logger    *slog.Logger
 }
 
 type door struct {
@@ -49,6 +49,7 @@ type exchange struct {
 	w     http.ResponseWriter
 	r     *http.Request
 	query url.Values
+	key   *keyring.Key
 	// name is "bucket/key", or a bucket.
 	name string
 	// answering is set once the status line is out, and an error can only break the connection.
@@ -80,10 +81,10 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// route returns what the request asks for, if its key allows that.
 func (x *exchange) route() (op operation, err error) {
-	admin := x.bears(x.AdminToken)
-	if !admin && !x.bears(x.Token) {
-		return op, &problem{http.StatusUnauthorized, "unauthorized", "send Authorization: Bearer TOKEN, with a token from cluster.json"}
+	if err := x.authenticate(); err != nil {
+		return op, err
 	}
 	if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
 		return op, invalid("the query cannot be read: %v", err)
@@ -95,15 +96,7 @@ func (x *exchange) route() (op operation, err error) {
 	if x.r.URL.Path == "/v1/appends" {
 		return x.routeBatch()
 	}
-	if op, err = x.routeCluster(); err == nil && !admin {
-		err = &problem{http.StatusForbidden, "forbidden", "this request needs the admin token"}
-	}
-	return op, err
-}
-
-func (x *exchange) bears(token string) bool {
-	scheme, given, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
-	return token != "" && strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(given), []byte(token)) == 1
+	return x.routeCluster()
 }
 
 // number returns a parameter that is a whole number, or otherwise if it is absent.

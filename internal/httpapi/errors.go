@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/repack"
 )
 
@@ -30,6 +31,10 @@ var knownErrors = []struct {
 }{
 	{files.ErrInvalid, http.StatusBadRequest, "bad_request"},
 	{files.ErrExpiryInPast, http.StatusBadRequest, "expiry_in_past"},
+	{keyring.ErrInvalid, http.StatusBadRequest, "bad_request"},
+	{keyring.ErrUnknown, http.StatusUnauthorized, "unauthorized"},
+	{keyring.ErrForbidden, http.StatusForbidden, "forbidden"},
+	{keyring.ErrNoSuchKey, http.StatusNotFound, "not_found"},
 	{files.ErrNotFound, http.StatusNotFound, "not_found"},
 	{files.ErrNoSuchBucket, http.StatusNotFound, "no_such_bucket"},
 	{files.ErrExists, http.StatusConflict, "exists"},

@@ -4,6 +4,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 )
 
 // fileRoute is a method and a query parameter that together ask for an operation.
@@ -11,32 +14,34 @@ type fileRoute struct {
 	method, parameter string
 	// options are the other parameters that it takes.
 	options []string
+	// right is what it takes in the file's bucket.
+	right keyring.Right
 	operation
 }
 
 var fileRoutes = []fileRoute{
-	{http.MethodPost, "append", nil, operation{"append", (*exchange).append}},
-	{http.MethodPut, "", nil, operation{"put", (*exchange).put}},
-	{http.MethodPatch, "offset", nil, operation{"overwrite", (*exchange).overwrite}},
-	{http.MethodPost, "truncate", nil, operation{"truncate", (*exchange).truncate}},
-	{http.MethodDelete, "", nil, operation{"delete", (*exchange).delete}},
-	{http.MethodPost, "expiry", nil, operation{"expiry", (*exchange).setExpiry}},
-	{http.MethodPost, "tier", nil, operation{"tier", (*exchange).setTier}},
-	{http.MethodPost, "link", nil, operation{"link", (*exchange).link}},
-	{http.MethodPost, "rename", nil, operation{"rename", (*exchange).rename}},
-	{http.MethodPost, "repack", nil, operation{"repack", (*exchange).repack}},
-	{http.MethodGet, "", nil, operation{"get", (*exchange).get}},
-	{http.MethodHead, "", nil, operation{"head", (*exchange).head}},
-	{http.MethodGet, "follow", []string{"from"}, operation{"follow", (*exchange).follow}},
-	{http.MethodGet, "layout", nil, operation{"layout", (*exchange).layout}},
-	{http.MethodGet, "list", []string{"prefix", "after", "limit"}, operation{"list", (*exchange).list}},
+	{http.MethodPost, "append", nil, keyring.Append, operation{"append", (*exchange).append}},
+	{http.MethodPut, "", nil, keyring.Write, operation{"put", (*exchange).put}},
+	{http.MethodPatch, "offset", nil, keyring.Write, operation{"overwrite", (*exchange).overwrite}},
+	{http.MethodPost, "truncate", nil, keyring.Write, operation{"truncate", (*exchange).truncate}},
+	{http.MethodDelete, "", nil, keyring.Write, operation{"delete", (*exchange).delete}},
+	{http.MethodPost, "expiry", nil, keyring.Write, operation{"expiry", (*exchange).setExpiry}},
+	{http.MethodPost, "tier", nil, keyring.Write, operation{"tier", (*exchange).setTier}},
+	{http.MethodPost, "link", nil, keyring.Write, operation{"link", (*exchange).link}},
+	{http.MethodPost, "rename", nil, keyring.Write, operation{"rename", (*exchange).rename}},
+	{http.MethodPost, "repack", nil, keyring.Write, operation{"repack", (*exchange).repack}},
+	{http.MethodGet, "", nil, keyring.Read, operation{"get", (*exchange).get}},
+	{http.MethodHead, "", nil, keyring.Read, operation{"head", (*exchange).head}},
+	{http.MethodGet, "follow", []string{"from"}, keyring.Read, operation{"follow", (*exchange).follow}},
+	{http.MethodGet, "layout", nil, keyring.Read, operation{"layout", (*exchange).layout}},
+	{http.MethodGet, "list", []string{"prefix", "after", "limit"}, keyring.Read, operation{"list", (*exchange).list}},
 }
 
 // routeFile ignores no parameter: a misspelt ?append must not become something else.
 func (x *exchange) routeFile() (operation, error) {
 	for _, route := range fileRoutes {
 		if route.method == x.r.Method && x.asksFor(route) {
-			return route.operation, nil
+			return route.operation, x.key.Allow(route.right, entry.BucketOf(x.name))
 		}
 	}
 	if !slices.ContainsFunc(fileRoutes, func(route fileRoute) bool { return route.method == x.r.Method }) {
@@ -54,6 +59,8 @@ func (x *exchange) asksFor(route fileRoute) bool {
 	return route.parameter == "" || x.query.Has(route.parameter)
 }
 
+var batchOperation = operation{"batch", (*exchange).batch}
+
 func (x *exchange) routeBatch() (operation, error) {
 	switch {
 	case x.r.Method != http.MethodPost:
@@ -61,27 +68,41 @@ func (x *exchange) routeBatch() (operation, error) {
 	case len(x.query) > 0:
 		return operation{}, invalid("a batch takes no parameters")
 	}
-	return operation{"batch", (*exchange).batch}, nil
+	return batchOperation, x.key.AllowSomewhere(keyring.Append)
+}
+
+// clusterRoute is a request that is not about a file. A path that ends in a slash
+// is followed by a name.
+type clusterRoute struct {
+	method, path string
+	operation
+}
+
+// bucketsPath is for the admin of the bucket. All other paths are for the admin of the cluster.
+const bucketsPath = "/v1/buckets/"
+
+var clusterRoutes = []clusterRoute{
+	{http.MethodPut, bucketsPath, operation{"create_bucket", (*exchange).putBucket}},
+	{http.MethodGet, bucketsPath, operation{"get_bucket", (*exchange).getBucket}},
+	{http.MethodGet, "/v1/status", operation{"status", (*exchange).status}},
+	{http.MethodPost, "/v1/fsck", operation{"fsck", (*exchange).fsck}},
+	{http.MethodPost, "/v1/repack/pause", operation{"pause", func(x *exchange) error { return x.Repacker.SetPaused(x.r.Context(), true) }}},
+	{http.MethodPost, "/v1/repack/resume", operation{"resume", func(x *exchange) error { return x.Repacker.SetPaused(x.r.Context(), false) }}},
+	{http.MethodPost, "/v1/keys", operation{"create_key", (*exchange).createKey}},
+	{http.MethodGet, "/v1/keys", operation{"list_keys", (*exchange).listKeys}},
+	{http.MethodDelete, "/v1/keys/", operation{"revoke_key", (*exchange).revokeKey}},
 }
 
 func (x *exchange) routeCluster() (operation, error) {
-	if bucket, ok := strings.CutPrefix(x.r.URL.Path, "/v1/buckets/"); ok {
-		switch x.name = bucket; x.r.Method {
-		case http.MethodPut:
-			return operation{"create_bucket", (*exchange).putBucket}, nil
-		case http.MethodGet:
-			return operation{"get_bucket", (*exchange).getBucket}, nil
+	for _, route := range clusterRoutes {
+		name, found := strings.CutPrefix(x.r.URL.Path, route.path)
+		if !found || route.method != x.r.Method || name != "" && !strings.HasSuffix(route.path, "/") {
+			continue
 		}
-	}
-	switch x.r.Method + " " + x.r.URL.Path {
-	case "GET /v1/status":
-		return operation{"status", (*exchange).status}, nil
-	case "POST /v1/fsck":
-		return operation{"fsck", (*exchange).fsck}, nil
-	case "POST /v1/repack/pause":
-		return operation{"pause", func(x *exchange) error { return x.Repacker.SetPaused(x.r.Context(), true) }}, nil
-	case "POST /v1/repack/resume":
-		return operation{"resume", func(x *exchange) error { return x.Repacker.SetPaused(x.r.Context(), false) }}, nil
+		if x.name = name; route.path == bucketsPath {
+			return route.operation, x.key.Allow(keyring.Admin, name)
+		}
+		return route.operation, x.key.AllowCluster()
 	}
 	return operation{}, &problem{http.StatusNotFound, "not_found", "there is no " + x.r.Method + " " + x.r.URL.Path}
 }

@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/keyring"
 )
 
 // change completes a request from what all writes share, and carries it out.
@@ -48,7 +49,12 @@ func (x *exchange) create(verb catalog.Verb) (err error) {
 	return x.change(request)
 }
 
-func (x *exchange) append() error { return x.create(catalog.Verb_VERB_APPEND) }
+func (x *exchange) append() error {
+	if err := x.allowAppend(x.key, x.name); err != nil {
+		return err
+	}
+	return x.create(catalog.Verb_VERB_APPEND)
+}
 
 func (x *exchange) put() error {
 	if _, partial := x.header("Content-Range"); partial {
@@ -97,11 +103,18 @@ func (x *exchange) setTier() error {
 }
 
 func (x *exchange) link() error {
-	return x.change(&files.Request{Verb: catalog.Verb_VERB_LINK, Destination: x.query.Get("link")})
+	return x.giveName(catalog.Verb_VERB_LINK, x.query.Get("link"))
 }
 
 func (x *exchange) rename() error {
-	return x.change(&files.Request{Verb: catalog.Verb_VERB_RENAME, Destination: x.query.Get("rename")})
+	return x.giveName(catalog.Verb_VERB_RENAME, x.query.Get("rename"))
+}
+
+func (x *exchange) giveName(verb catalog.Verb, destination string) error {
+	if err := x.key.Allow(keyring.Write, entry.BucketOf(destination)); err != nil {
+		return err
+	}
+	return x.change(&files.Request{Verb: verb, Destination: destination})
 }
 
 func (x *exchange) repack() error {

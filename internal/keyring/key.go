@@ -51,11 +51,16 @@ func (k *Key) Covers(bucket string) bool {
 // Allow returns ErrForbidden unless the key has a right in a bucket. It does not
 // look whether the bucket exists, so a refusal tells nothing about that.
 func (k *Key) Allow(needed Right, bucket string) error {
-	switch {
-	case !k.right.includes(needed):
-		return fmt.Errorf("%w: this needs the right to %v, and the key may only %v", ErrForbidden, needed, k.right)
-	case !k.Covers(bucket):
+	if !k.Covers(bucket) {
 		return fmt.Errorf("%w: the key is not for the bucket %.80q", ErrForbidden, bucket)
+	}
+	return k.AllowSomewhere(needed)
+}
+
+// AllowSomewhere is Allow for a request whose buckets are not known yet.
+func (k *Key) AllowSomewhere(needed Right) error {
+	if !k.right.includes(needed) {
+		return fmt.Errorf("%w: this needs the right %q, and the key has %q", ErrForbidden, needed, k.right)
 	}
 	return nil
 }
@@ -102,6 +107,9 @@ func With(ctx context.Context, key *Key) context.Context {
 	}
 	return context.WithValue(ctx, contextKey{}, key)
 }
+
+// Without returns a context whose work is the cluster's own.
+func Without(ctx context.Context) context.Context { return context.WithValue(ctx, contextKey{}, nil) }
 
 // From returns the key that With recorded, or nil.
 func From(ctx context.Context) *Key {

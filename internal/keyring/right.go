@@ -36,7 +36,7 @@ func (r Right) known() bool { return r >= Read && r <= Admin }
 
 func (r Right) String() string {
 	if !r.known() {
-		return "do nothing"
+		return "none"
 	}
 	return rightNames[r]
 }

@@ -107,7 +107,7 @@ func assemble(w World, identity *config.Identity, path string, registry *prometh
 		requests := g.measureRequests(registry)
 		return g.Node, httpapi.New(httpapi.Config{
 			Files: g.Files, Repacker: g.Repacker, Inspector: g.Inspector,
-			Token: w.Config.Token, AdminToken: w.Config.AdminToken, Metrics: requests.Door("http"), Logger: w.Logger,
+			Keys: g.Keys, Metrics: requests.Door("http"), Logger: w.Logger,
 		}), nil
 	default:
 		return nil, nil, fmt.Errorf("%q is not a role", w.Config.Role)

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+)
+
+// Right is what a key may do in its buckets.
+type Right string
+
+const (
+	// RightRead is to get, follow and list.
+	RightRead Right = "read"
+	// RightAppend is to add to files and create them, but neither to read them nor to set an expiry.
+	RightAppend Right = "append"
+	// RightWrite is everything that can be done with files.
+	RightWrite Right = "write"
+	// RightAdmin is also to create and configure buckets, and in all buckets to run the cluster.
+	RightAdmin Right = "admin"
+)
+
+// Scope is what a key may do, and where.
+type Scope struct {
+	Right Right `json:"right"`
+	// Buckets is empty for all, those made later too.
+	Buckets []string `json:"buckets"`
+}
+
+// Key describes an access key.
+type Key struct {
+	// ID is also its S3 access key.
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	Scope
+	Created time.Time `json:"created"`
+}
+
+// NewKey is a key with its secrets, which the cluster shows only once.
+type NewKey struct {
+	Key
+	// Token is for [Cluster.Token], and Secret is the S3 secret key.
+	Token  string `json:"token"`
+	Secret string `json:"secret"`
+}
+
+// CreateKey makes a key. The name is for people, and need not be unique. An attempt
+// whose answer was lost may leave a second key, whose secret nobody was told.
+func (c *Client) CreateKey(ctx context.Context, name string, scope Scope) (NewKey, error) {
+	body, err := json.Marshal(struct {
+		Name string `json:"name"`
+		Scope
+	}{name, scope})
+	if err != nil {
+		return NewKey{}, err
+	}
+	r := c.adminRequest(http.MethodPost, "/v1/keys")
+	r.body = bytesPayload(body)
+	return decode[NewKey](ctx, c, r)
+}
+
+// Keys lists the keys that were created and not revoked.
+func (c *Client) Keys(ctx context.Context) ([]Key, error) {
+	list, err := decode[struct{ Keys []Key }](ctx, c, c.adminRequest(http.MethodGet, "/v1/keys"))
+	return list.Keys, err
+}
+
+// RevokeKey ends a key, on every gateway within ten seconds. It is [ErrNotFound]
+// if there is no such key, which may be the work of an attempt whose answer was lost.
+func (c *Client) RevokeKey(ctx context.Context, id string) error {
+	return c.confirm(ctx, c.adminRequest(http.MethodDelete, "/v1/keys/"+id))
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+)
+
+func (a *app) keyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "key",
+		Short: "Create, list and revoke access keys",
+		Long: `Create, list and revoke access keys. Each works as a bearer token and as an S3 key.
+To use one with this program, put its token in $` + tokenVariable + `.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(a.keyCreateCommand(), a.keyListCommand(), a.keyRevokeCommand())
+	return cmd
+}
+
+func (a *app) keyCreateCommand() *cobra.Command {
+	var scope client.Scope
+	cmd := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Create a key, and show its secret this once",
+		Long: `Create a key, and show its secret this once. The rights are:
+
+  read     get, follow and list
+  append   add to files and create them, but neither read them nor set an expiry
+  write    everything with files
+  admin    also create and configure buckets; with --all-buckets, the whole cluster`,
+		Example:           "  quarry key create shipper --right append --bucket logs",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if all, _ := cmd.Flags().GetBool("all-buckets"); !all && len(scope.Buckets) == 0 {
+				return usagef("say which buckets the key is for, with --bucket or --all-buckets")
+			}
+			return a.withClient(func(c *client.Client) error {
+				key, err := c.CreateKey(cmd.Context(), args[0], scope)
+				if err != nil {
+					return err
+				}
+				return a.print(cmd, key, func(w io.Writer) {
+					fmt.Fprintf(w, "id\t%s\nright\t%s\nbuckets\t%s\n", key.ID, key.Right, formatBuckets(key.Buckets))
+					fmt.Fprintf(w, "token\t%s\nS3 access key\t%s\nS3 secret key\t%s\n", key.Token, key.ID, key.Secret)
+				})
+			})
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar((*string)(&scope.Right), "right", "", "read, append, write or admin")
+	flags.StringSliceVar(&scope.Buckets, "bucket", nil, "a `bucket` that the key is for; may be repeated")
+	flags.Bool("all-buckets", false, "make the key for all buckets, those made later too")
+	cmd.MarkFlagsOneRequired("right")
+	cmd.MarkFlagsMutuallyExclusive("bucket", "all-buckets")
+	return cmd
+}
+
+func (a *app) keyListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the keys, without their secrets",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.withClient(func(c *client.Client) error {
+				keys, err := c.Keys(cmd.Context())
+				if err != nil {
+					return err
+				}
+				return a.print(cmd, keys, func(w io.Writer) {
+					fmt.Fprintln(w, "ID\tNAME\tRIGHT\tBUCKETS\tCREATED")
+					for _, key := range keys {
+						fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", key.ID, key.Name, key.Right, formatBuckets(key.Buckets), formatTime(key.Created))
+					}
+				})
+			})
+		},
+	}
+}
+
+func (a *app) keyRevokeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "revoke ID",
+		Short:             "End a key, on every gateway within seconds",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withClient(func(c *client.Client) error { return c.RevokeKey(cmd.Context(), args[0]) })
+		},
+	}
+}
+
+func formatBuckets(buckets []string) string { return cmp.Or(strings.Join(buckets, ","), "(all)") }

@@ -1,0 +1,80 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"time"
+
+	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/roster"
+)
+
+const maxKeyRequestBytes = 16 << 10
+
+// keyScope is what an administrator says about a new key.
+type keyScope struct {
+	Name    string   `json:"name"`
+	Right   string   `json:"right"`
+	Buckets []string `json:"buckets"`
+}
+
+// listedKey has no field for a secret.
+type listedKey struct {
+	ID string `json:"id"`
+	keyScope
+	Created time.Time `json:"created"`
+}
+
+func listKey(record *roster.Key) listedKey {
+	scope := keyScope{record.Name, keyring.Right(record.Right).String(), append([]string{}, record.Buckets...)}
+	return listedKey{record.Id, scope, time.Unix(record.CreatedAt, 0).UTC()}
+}
+
+func (x *exchange) createKey() error {
+	decoder := json.NewDecoder(io.LimitReader(&patientBody{x: x}, maxKeyRequestBytes))
+	decoder.DisallowUnknownFields() // A misspelt "buckets" must not make a key for all of them.
+	var scope keyScope
+	if err := decoder.Decode(&scope); err != nil {
+		return invalid(`the body must be {"name", "right", "buckets"}: %v`, err)
+	}
+	right, err := keyring.ParseRight(scope.Right)
+	if err != nil {
+		return err
+	}
+	if err := x.key.Check(x.r.Context()); err != nil {
+		return err // Or a body kept open would let a revoked key make its successor.
+	}
+	record, key, err := x.Keys.Create(x.r.Context(), scope.Name, right, scope.Buckets)
+	if err != nil {
+		return err
+	}
+	x.Logger.Info("a key was made", "id", record.Id, "name", record.Name, "right", right, "buckets", record.Buckets)
+	x.w.Header().Set("Cache-Control", "no-store")
+	return x.answerJSON(http.StatusOK, struct {
+		listedKey
+		Token  string `json:"token"`
+		Secret string `json:"secret"`
+	}{listKey(record), key.Token(), key.Secret()})
+}
+
+func (x *exchange) listKeys() error {
+	records, err := x.Keys.List(x.r.Context())
+	if err != nil {
+		return err
+	}
+	keys := make([]listedKey, len(records))
+	for i, record := range records {
+		keys[i] = listKey(record)
+	}
+	return x.answerJSON(http.StatusOK, map[string][]listedKey{"keys": keys})
+}
+
+func (x *exchange) revokeKey() error {
+	if err := x.Keys.Revoke(x.r.Context(), x.name); err != nil {
+		return err
+	}
+	x.Logger.Info("a key was revoked", "id", x.name)
+	x.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
