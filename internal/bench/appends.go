@@ -21,6 +21,9 @@ type Appends struct {
 	Size     ledger.Size
 	// Batch, if set, is how many appends fall due together and share a request.
 	Batch int
+	// Burst, if set, replaces Zipf's law: all files are made first, and then take
+	// turns to get this many appends between two repacks.
+	Burst int
 	// ReadShare is the number of reads for each append.
 	ReadShare float64
 	// Rotation is how long a file is written. A disk must hold the traffic of
@@ -32,13 +35,22 @@ type Appends struct {
 }
 
 func (a Appends) run(ctx context.Context, s *session) error {
-	s.report.Title = fmt.Sprintf("%.0f appends a second of %s for %v, to %d files by Zipf %g",
-		a.Rate, describe(a.Size), a.Duration, a.Files, a.Skew)
+	s.report.Title = fmt.Sprintf("%.0f appends a second of %s for %v, to %d files", a.Rate, describe(a.Size), a.Duration, a.Files)
 	files := newArchive(s, a)
+	if a.Burst == 0 {
+		s.report.Title += fmt.Sprintf(" by Zipf %g", a.Skew)
+	} else {
+		s.report.Title += fmt.Sprintf(" in bursts of %d", a.Burst)
+		if err := files.openAll(ctx); err != nil {
+			return err
+		}
+	}
 	perRequest, send := 1, files.append
 	if a.Batch > 0 {
 		s.report.Title += fmt.Sprintf(", in batches of %d", a.Batch)
-		perRequest, send = a.Batch, func(ctx context.Context) (time.Time, error) { return files.appendBatch(ctx, a.Batch) }
+		perRequest, send = a.Batch, func(ctx context.Context) (time.Time, error) {
+			return s.appendBatch(ctx, a.Batch, inDoubt, files.beginWrite)
+		}
 	}
 	requestRate := a.Rate / float64(perRequest)
 	s.prepareFor(requestRate)
@@ -51,6 +63,7 @@ func (a Appends) run(ctx context.Context, s *session) error {
 	group, running := errgroup.WithContext(ctx)
 	drained := make(chan struct{})
 	group.Go(func() error { return keeper.tend(running, drained) })
+	group.Go(func() error { return files.watchBursts(running, drained) })
 	group.Go(func() error {
 		reads.offer(running, a.Rate*a.ReadShare, a.Duration, files.read)
 		return nil
@@ -76,22 +89,21 @@ func (a Appends) run(ctx context.Context, s *session) error {
 		s.Progress("verifying and deleting the remaining files")
 		err = keeper.finish(ctx)
 	}
-	a.publish(s.report, appends, reads.total(), used)
+	a.publish(s.report, appends, reads, used)
 	keeper.publish(s.report)
+	if a.Burst > 0 {
+		s.report.figure(gatheredFigure, float64(keeper.gathered.Load())/a.Duration.Minutes())
+	}
 	return err
 }
 
-func (a Appends) publish(r *Report, appends *meter, reads Interval, used *usage) {
-	total := appends.publish(r, "append")
-	r.figure("read_requests", float64(reads.Requests))
-	r.figure("read_failures", float64(reads.Failed))
-	r.figure("read_first_byte_p50_ms", reads.P50)
-	r.figure("read_first_byte_p99_ms", reads.P99)
+func (a Appends) publish(r *Report, appends, reads *meter, used *usage) {
+	total, read := appends.publish(r, "append"), reads.publishReads(r)
 	r.publishMemoryTrend(used.samples, a.Duration)
 	used.publish(r, "append", total.Requests-total.Failed)
 	r.figure("bytes_repacked_per_byte_written", used.amplification())
 	r.figure("appends_per_second", float64(total.Requests-total.Failed)/a.Duration.Seconds())
-	r.requireResponsive(total, reads)
+	r.requireResponsive(total, read)
 	r.requireSteadyBacklog(used.samples, a.Duration)
 }
 

@@ -21,6 +21,8 @@ type archive struct {
 	cumulative []float64 // the producers' weights, summed by rank
 	producers  []producer
 	created    atomic.Int64
+	// bursts, if set, takes the place of Zipf's law.
+	bursts *bursts
 }
 
 type producer struct {
@@ -35,12 +37,16 @@ type archivedLog struct {
 	users     atomic.Int64
 	lastWrite atomic.Int64 // when an append last began or ended, in Unix nanoseconds
 	inspected atomic.Int64 // the lastWrite whose outcome was inspected
+	scattered atomic.Bool  // a burst has left it in scatteredPieces or more
 }
 
 func newArchive(s *session, settings Appends) *archive {
 	a := &archive{
 		session: s, size: settings.Size, rotation: settings.Rotation,
 		cumulative: make([]float64, settings.Files), producers: make([]producer, settings.Files),
+	}
+	if settings.Burst > 0 {
+		a.bursts = newBursts(settings)
 	}
 	sum, now := 0.0, time.Now()
 	for rank := range a.producers {
@@ -52,7 +58,11 @@ func newArchive(s *session, settings Appends) *archive {
 	return a
 }
 
+// skewed returns a producer, as likely as it is to write.
 func (a *archive) skewed() *producer {
+	if a.bursts != nil {
+		return &a.producers[a.bursts.anyBusy()]
+	}
 	rank, _ := slices.BinarySearch(a.cumulative, rand.Float64()*a.cumulative[len(a.cumulative)-1])
 	return &a.producers[rank]
 }
@@ -67,7 +77,13 @@ func (a *archive) append(ctx context.Context) (time.Time, error) {
 
 // beginWrite chooses the log for an append, and keeps it in use until endWrite.
 func (a *archive) beginWrite() *archivedLog {
-	p := a.skewed()
+	if a.bursts != nil {
+		return a.beginWriteBy(&a.producers[a.bursts.next()])
+	}
+	return a.beginWriteBy(a.skewed())
+}
+
+func (a *archive) beginWriteBy(p *producer) *archivedLog {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.current == nil {

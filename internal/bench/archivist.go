@@ -27,23 +27,28 @@ type archivist struct {
 
 	counted, verifiedBytes atomic.Int64
 	fragmented             incidents
+	// gathered counts the files that were seen scattered after a burst, and then settled.
+	gathered atomic.Int64
 }
 
 // tend works until stop is closed, and finishes the files that it has in hand.
 func (a *archivist) tend(ctx context.Context, stop <-chan struct{}) error {
 	jobs := []func(context.Context) error{a.sweep, a.dispose}
-	return each(ctx, len(jobs), len(jobs), func(ctx context.Context, i int) error {
-		for {
-			select {
-			case <-stop:
-				return nil
-			case <-time.After(sweepInterval):
-			}
-			if err := jobs[i](ctx); err != nil {
-				return err
-			}
+	return each(ctx, len(jobs), len(jobs), func(ctx context.Context, i int) error { return repeat(ctx, stop, jobs[i]) })
+}
+
+// repeat does a job every sweepInterval, until it fails or stop is closed.
+func repeat(ctx context.Context, stop <-chan struct{}, job func(context.Context) error) error {
+	for {
+		select {
+		case <-stop:
+			return nil
+		case <-time.After(sweepInterval):
 		}
-	})
+		if err := job(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 func (a *archivist) sweep(ctx context.Context) error {
@@ -93,6 +98,8 @@ func (a *archivist) inspect(ctx context.Context, logs []*archivedLog) error {
 				return nil // it was written again, or still has time
 			}
 			a.fragmented.add(fmt.Errorf("%s has %d pieces for %d bytes", log.path, pieces, size))
+		} else if log.scattered.Swap(false) {
+			a.gathered.Add(1)
 		}
 		log.inspected.Store(lastWrite)
 		a.counted.Add(1)
@@ -114,7 +121,9 @@ func (a *archivist) dispose(ctx context.Context) error {
 			return err
 		}
 		_, size := logs[i].Length()
-		a.verifiedBytes.Add(size)
+		if a.verifiedBytes.Add(size); s.Keep {
+			return nil
+		}
 		return s.remove(ctx, logs[i].path)
 	})
 }

@@ -23,17 +23,21 @@ type batchedRecord struct {
 	fate         ledger.Failure
 }
 
-// appendBatch is the operation that adds count records in one request. Like a
-// single append, a batch of unknown fate is repeated, and then counts as failed:
-// all of it, even if only one record was in doubt.
-func (a *archive) appendBatch(ctx context.Context, count int) (time.Time, error) {
-	body, _ := a.session.buffers.Get().(*[]byte)
-	defer a.session.buffers.Put(body)
+// These say for which of its records a batch is sent again.
+func inDoubt(r batchedRecord) bool    { return !r.acknowledged && r.fate == ledger.Unknown }
+func anyFailure(r batchedRecord) bool { return !r.acknowledged }
+
+// appendBatch is the operation that adds count records in one request, each to the
+// log that begin gives. Like a single append, a batch that had to be repeated counts
+// as failed: all of it, even if only one record was in doubt.
+func (s *session) appendBatch(ctx context.Context, count int, repeatAfter func(batchedRecord) bool, begin func() *archivedLog) (time.Time, error) {
+	body, _ := s.buffers.Get().(*[]byte)
+	defer s.buffers.Put(body)
 	*body = (*body)[:0]
 	records := make([]batchedRecord, count)
 	var text []byte
 	for i := range records {
-		log := a.beginWrite()
+		log := begin()
 		sequence := log.Issue()
 		text = log.Record(text[:0], sequence)
 		records[i] = batchedRecord{log: log, sequence: sequence, length: len(text), fate: ledger.Refused}
@@ -48,10 +52,9 @@ func (a *archive) appendBatch(ctx context.Context, count int) (time.Time, error)
 			r.log.endWrite()
 		}
 	}()
-	failure := a.session.attemptBatch(*body, records)
-	for err, giveUp := failure, time.Now().Add(retryPatience); err != nil; err = a.session.attemptBatch(*body, records) {
-		inDoubt := slices.ContainsFunc(records, func(r batchedRecord) bool { return !r.acknowledged && r.fate == ledger.Unknown })
-		if !inDoubt || errors.Is(err, ledger.ErrWrong) || time.Now().After(giveUp) || sleep(ctx, retryPause) != nil {
+	failure := s.attemptBatch(*body, records)
+	for err, giveUp := failure, time.Now().Add(retryPatience); err != nil; err = s.attemptBatch(*body, records) {
+		if !slices.ContainsFunc(records, repeatAfter) || errors.Is(err, ledger.ErrWrong) || time.Now().After(giveUp) || sleep(ctx, retryPause) != nil {
 			return time.Time{}, err
 		}
 	}

@@ -1,6 +1,7 @@
 // Package bench measures a running cluster through its public HTTP interface,
 // as any client would see it. Every scenario verifies all that it reads, and
-// removes all that it wrote.
+// removes all that it wrote. Each run has files of its own, so many drivers can
+// load one cluster, and Merge adds their reports up.
 package bench
 
 import (
@@ -24,6 +25,8 @@ type Scenario interface {
 // Bench runs scenarios against one cluster.
 type Bench struct {
 	Cluster client.Cluster
+	// Keep leaves the files in the cluster.
+	Keep bool
 	// Progress is told, a line at a time, what a long run is doing.
 	Progress func(format string, arguments ...any)
 }

@@ -7,7 +7,10 @@ import (
 	"fernhill.example/quarry/internal/bench/ledger"
 )
 
-const maxExamples = 5
+const (
+	maxExamples    = 5
+	rightCondition = "every answer is right"
+)
 
 // incidents counts errors and keeps the first few.
 type incidents struct {
@@ -48,8 +51,8 @@ func (s *session) conclude(outcome error) {
 	}
 	s.report.WrongAnswers = s.wrong.count
 	if outcome == nil {
-		s.report.require("every answer is right", s.wrong.count == 0, "%d wrong", s.wrong.count)
+		s.report.require(rightCondition, s.wrong.count == 0, "%d wrong", s.wrong.count)
 	} else {
-		s.report.require("every answer is right", false, "%d wrong, and the run did not finish", s.wrong.count)
+		s.report.require(rightCondition, false, "%d wrong, and the run did not finish", s.wrong.count)
 	}
 }

@@ -10,7 +10,10 @@ import (
 // histogram holds durations of up to two minutes, to within one percent.
 type histogram struct{ micros *hdrhistogram.Histogram }
 
-const longestLatency = 2 * time.Minute
+const (
+	longestLatency = 2 * time.Minute
+	latenessFigure = "driver_lateness_p99_ms"
+)
 
 func newHistogram() histogram {
 	return histogram{hdrhistogram.New(1, longestLatency.Microseconds(), 2)}
@@ -52,6 +55,8 @@ type Interval struct {
 	P99      float64 `json:"p99_ms"`
 	P999     float64 `json:"p999_ms"`
 	Max      float64 `json:"max_ms"`
+	// Histogram is a single second's microseconds, in HdrHistogram's compressed form.
+	Histogram string `json:"histogram,omitempty"`
 }
 
 func newMeter(observe func(error)) *meter {
@@ -68,10 +73,7 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 	second := int(due.Sub(m.start) / time.Second)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for len(m.seconds) <= second {
-		m.seconds = append(m.seconds, &tally{latency: newHistogram()})
-	}
-	at := m.seconds[second]
+	at := m.at(second)
 	at.requests += m.weight
 	if err != nil {
 		at.failed += m.weight
@@ -80,6 +82,13 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 		at.latency.add(answered.Sub(due))
 	}
 	m.lateness.add(lateness)
+}
+
+func (m *meter) at(second int) *tally {
+	for len(m.seconds) <= second {
+		m.seconds = append(m.seconds, &tally{latency: newHistogram()})
+	}
+	return m.seconds[second]
 }
 
 func (m *meter) interval(from, seconds int) Interval {
@@ -102,13 +111,33 @@ func (m *meter) interval(from, seconds int) Interval {
 // total may be called once the requests have ended, as may publish.
 func (m *meter) total() Interval { return m.interval(0, len(m.seconds)) }
 
+func (m *meter) timeline() []Interval {
+	timeline := make([]Interval, len(m.seconds))
+	for second, at := range m.seconds {
+		encoded, _ := at.latency.micros.Encode(hdrhistogram.V2CompressedEncodingCookieBase) // it fails only for another version
+		timeline[second] = m.interval(second, 1)
+		timeline[second].Histogram = string(encoded)
+	}
+	return timeline
+}
+
+// publishReads adds the reads that went alongside the report's timeline.
+func (m *meter) publishReads(r *Report) Interval {
+	total := m.total()
+	r.Reads = m.timeline()
+	r.figure("read_requests", float64(total.Requests))
+	r.figure("read_failures", float64(total.Failed))
+	r.figure("read_first_byte_p50_ms", total.P50)
+	r.figure("read_first_byte_p99_ms", total.P99)
+	return total
+}
+
 // publish makes these requests the report's timeline, adds their latencies under
 // the given name, and returns their total.
 func (m *meter) publish(r *Report, name string) Interval {
-	r.Started = m.start
+	r.Started, r.Timeline = m.start, m.timeline()
 	worst := 0.0
 	for second := range m.seconds {
-		r.Timeline = append(r.Timeline, m.interval(second, 1))
 		window := m.interval(second, 10)
 		if second%10 == 0 {
 			r.Overview = append(r.Overview, window)
@@ -122,7 +151,7 @@ func (m *meter) publish(r *Report, name string) Interval {
 		r.note("the driver itself was late, by %.1f ms at p99, which counts against the cluster: give the driver cores of its own", lateness)
 	}
 	total := m.total()
-	r.figure("driver_lateness_p99_ms", lateness)
+	r.figure(latenessFigure, lateness)
 	r.figure(name+"_requests", float64(total.Requests))
 	r.figure(name+"_failures", float64(total.Failed))
 	r.figure(name+"_p50_ms", total.P50)

@@ -11,12 +11,14 @@ import (
 
 // Sample is the cluster's state at one moment of a run.
 type Sample struct {
-	Second         float64 `json:"second"`
-	BacklogFiles   int64   `json:"backlog_files"`
-	OverdueSeconds float64 `json:"overdue_seconds"`
-	MemoryBytes    int64   `json:"memory_bytes"`
-	StoredBytes    int64   `json:"stored_bytes"`
-	CPUSeconds     float64 `json:"cpu_seconds"` // of all nodes, since the run began
+	Second         float64            `json:"second"`
+	BacklogFiles   int64              `json:"backlog_files"`
+	OverdueSeconds float64            `json:"overdue_seconds"`
+	MemoryBytes    int64              `json:"memory_bytes"`
+	StoredBytes    int64              `json:"stored_bytes"`
+	CPUSeconds     float64            `json:"cpu_seconds"` // of all nodes, since the run began
+	CPUByRole      map[string]float64 `json:"cpu_seconds_by_role"`
+	Swaps          int64              `json:"swaps"`
 }
 
 // usage is what the cluster did while a monitor watched.
@@ -28,7 +30,12 @@ type usage struct {
 	driverCPU   time.Duration
 }
 
-// monitor samples the cluster's status every second, until the function that it
+// samplePause keeps a driver from asking for more than a hundred nodes' reports a second.
+func (u *usage) samplePause() time.Duration {
+	return max(time.Second, time.Duration(len(u.last.Nodes))*10*time.Millisecond)
+}
+
+// monitor samples the cluster's status, until the function that it
 // returns is called. That may be called again, for the same result.
 func (s *session) monitor(ctx context.Context) (stop func() *usage) {
 	used := &usage{cpuByRole: map[string]float64{}, cpuByNode: map[string]float64{}}
@@ -43,7 +50,7 @@ func (s *session) monitor(ctx context.Context) (stop func() *usage) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for sleep(ctx, time.Second) == nil {
+		for sleep(ctx, used.samplePause()) == nil {
 			sample()
 		}
 		sample()
@@ -77,7 +84,7 @@ func (u *usage) add(elapsed time.Duration, now client.Status) {
 		}
 		u.cpuByNode[node.Name] = node.CPUSeconds
 	}
-	sample.CPUSeconds = u.cpuSeconds()
+	sample.CPUSeconds, sample.CPUByRole, sample.Swaps = u.cpuSeconds(), maps.Clone(u.cpuByRole), now.Repack.Committed
 	u.samples = append(u.samples, sample)
 }
 

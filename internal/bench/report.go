@@ -13,6 +13,7 @@ type Report struct {
 	Title      string      `json:"title"`
 	Started    time.Time   `json:"started"`
 	Timeline   []Interval  `json:"timeline,omitempty"`     // by second
+	Reads      []Interval  `json:"reads,omitempty"`        // by second
 	Overview   []Interval  `json:"timeline_10s,omitempty"` // by ten seconds
 	Samples    []Sample    `json:"cluster,omitempty"`      // by second
 	Trials     []Trial     `json:"trials,omitempty"`       // of a search

@@ -96,6 +96,9 @@ func (s *session) remove(ctx context.Context, path string) error {
 // removeAll goes by the cluster's listing, so that no scenario has to remember
 // what it made, however it ended.
 func (s *session) removeAll(ctx context.Context) error {
+	if s.Keep {
+		return nil
+	}
 	for after := ""; ; {
 		var page struct {
 			Files []struct{ Key string }

@@ -17,6 +17,7 @@ import (
 type benchVerbs struct {
 	*app
 	limitsDir string
+	keep      bool
 }
 
 // measurement is the work of one scenario.
@@ -35,6 +36,8 @@ Without a scenario, this is "bench appends".
 ` + cmd.Long
 	cmd.PersistentFlags().StringVar(&b.limitsDir, "limits", "",
 		"first measure this machine and the disk under this `folder`, and give the figures against that")
+	cmd.PersistentFlags().BoolVar(&b.keep, "keep", false, "do not delete the files afterwards")
+	cmd.AddCommand(b.entriesCommand(), b.mergeCommand())
 	cmd.AddCommand(b.appendsCommand(), b.hotFileCommand(), b.repackCommand(), b.readCommand(), b.largeCommand(),
 		b.followCommand(), b.mediaCommand(), b.churnCommand(), b.agingCommand(), b.limitsCommand(), nullServerCommand())
 	return cmd
@@ -55,7 +58,7 @@ func (b *benchVerbs) command(use, short string, measure measurement) *cobra.Comm
 		}
 		ctx, stop := beginBench(cmd)
 		defer stop()
-		runner := bench.Bench{Cluster: cluster, Progress: func(format string, arguments ...any) {
+		runner := bench.Bench{Cluster: cluster, Keep: b.keep, Progress: func(format string, arguments ...any) {
 			fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", arguments...)
 		}}
 		var limits *bench.Report

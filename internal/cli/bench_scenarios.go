@@ -46,6 +46,7 @@ all nodes, until the repacking that the load left behind is done.`
 	flags.Float64Var(&s.Skew, "skew", s.Skew, "exponent of Zipf's law; 0 is uniform")
 	flags.Var((*recordSize)(&s.Size), "size", "of an append, such as 4KiB; mixed is 200 B to 8 KiB with a mean of 1 KiB")
 	flags.Var(positive(&s.Batch), "batch", "appends in each batch request; latency counts from when it is full (default: single appends)")
+	flags.Var(positive(&s.Burst), "burst", "appends that each file gets in its turn, within 20 s (default: Zipf's law)")
 	flags.Float64Var(&s.ReadShare, "reads", s.ReadShare, "reads for each append; a tenth of them are scans")
 	flags.DurationVar(&s.Rotation, "rotate", s.Rotation, "how long each file is written")
 	flags.BoolVar(&quick, "quick", false, "do not wait for repacking: gives latency, but neither full CPU nor a verdict")

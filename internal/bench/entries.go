@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/bench/ledger"
+)
+
+// Entries makes very many small files, and then appends to and reads any of them,
+// so that no cache helps. It remembers only the files that it touches again.
+type Entries struct {
+	Files int
+	// Rate is that of the appends, and also that of the reads.
+	Rate     float64
+	Duration time.Duration
+}
+
+// multitude is a set of logs that each began with one record.
+type multitude struct {
+	session *session
+	seed    uint64
+
+	mutex   sync.Mutex
+	touched map[int]*logFile
+}
+
+func (m *multitude) blank(number int) *logFile {
+	return &logFile{Ledger: ledger.New(m.seed+uint64(number), ledger.MinSize), session: m.session, path: m.session.path("log", number)}
+}
+
+// recall returns a log whose first record has been acknowledged.
+func (m *multitude) recall(number int) *logFile {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.touched[number] == nil {
+		log := m.blank(number)
+		log.Acknowledge(log.Issue(), 0, int(ledger.MinSize))
+		m.touched[number] = log
+	}
+	return m.touched[number]
+}
+
+func (e Entries) run(ctx context.Context, s *session) error {
+	s.report.Title = fmt.Sprintf("%.0f appends and as many reads a second for %v, to any of %d files", e.Rate, e.Duration, e.Files)
+	files := &multitude{session: s, seed: rand.Uint64(), touched: map[int]*logFile{}}
+	err := s.fill(ctx, e.Files, func(number int) *archivedLog { return &archivedLog{logFile: files.blank(number)} })
+	if err != nil {
+		return err
+	}
+	if emptied, err := s.awaitBacklog(ctx, CatchUpPatience); err != nil {
+		return err
+	} else if !emptied {
+		s.report.note("the new files were still being repacked")
+	}
+
+	s.prepareFor(2 * e.Rate)
+	appends, reads := newMeter(s.observe), newMeter(s.observe)
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		reads.offer(ctx, e.Rate, e.Duration, func() (time.Time, error) {
+			log := files.recall(rand.IntN(e.Files))
+			return log.read(log.Scan())
+		})
+	})
+	appends.offer(ctx, e.Rate, e.Duration, func() (time.Time, error) { return files.recall(rand.IntN(e.Files)).append(ctx) })
+	reading.Wait()
+	s.report.requireResponsive(appends.publish(s.report, "append"), reads.publishReads(s.report))
+
+	s.Progress("verifying the %d files that were touched", len(files.touched))
+	logs := slices.Collect(maps.Values(files.touched))
+	return each(ctx, len(logs), choreWorkers, func(ctx context.Context, i int) error { return logs[i].verify(ctx) })
+}
+
+// fill makes files in batches, each with one record. Begin returns a file's empty log.
+func (s *session) fill(ctx context.Context, files int, begin func(number int) *archivedLog) error {
+	batches, start := (files+fillBatch-1)/fillBatch, time.Now()
+	err := each(ctx, batches, fillWorkers, func(ctx context.Context, i int) error {
+		if i%(batches/10+1) == 0 {
+			s.Progress("making files: %d of %d", i*fillBatch, files)
+		}
+		number := i*fillBatch - 1
+		answered, err := s.appendBatch(ctx, min(fillBatch, files-i*fillBatch), anyFailure, func() *archivedLog {
+			number++
+			return begin(number)
+		})
+		if answered.IsZero() {
+			return err
+		}
+		return nil
+	})
+	if err == nil {
+		s.report.figure("files_made_per_second", float64(files)/time.Since(start).Seconds())
+	}
+	return err
+}

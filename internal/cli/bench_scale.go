@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/internal/bench"
+)
+
+func (b *benchVerbs) entriesCommand() *cobra.Command {
+	s := &bench.Entries{Files: 1_000_000, Rate: 1000, Duration: 30 * time.Second}
+	cmd := b.scenario("entries", "Appends and reads among very many small files", s)
+	flags := cmd.Flags()
+	flags.Var(positive(&s.Files), "files", "to make first")
+	flags.Var(positive(&s.Rate), "rate", "appends a second, and as many reads")
+	flags.DurationVar(&s.Duration, "duration", s.Duration, "of the load")
+	return cmd
+}
+
+func (b *benchVerbs) mergeCommand() *cobra.Command {
+	stretch := bench.Stretch{To: 24 * time.Hour}
+	cmd := &cobra.Command{
+		Use:   "merge REPORT...",
+		Short: "Add up the --json reports of drivers that loaded one cluster together",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			reports := make([]*bench.Report, len(paths))
+			for i, path := range paths {
+				content, err := os.ReadFile(path)
+				if err != nil {
+					return err
+				}
+				reports[i] = new(bench.Report)
+				if err := json.Unmarshal(content, reports[i]); err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
+			}
+			report, err := bench.Merge(reports, stretch)
+			return b.show(cmd, report, err)
+		},
+	}
+	cmd.Flags().DurationVar(&stretch.From, "from", stretch.From, "where the stretch to judge begins, after the first driver's start")
+	cmd.Flags().DurationVar(&stretch.To, "to", stretch.To, "where it ends")
+	return cmd
+}
