@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/task"
 )
@@ -19,8 +20,12 @@ import (
 const (
 	// Length is how long a shard's leader keeps a lease that is not renewed.
 	Length = 45 * time.Second
-	// RenewalPause is the time between renewals.
-	RenewalPause = 2 * time.Second
+	// The time between renewals grows with the number of holders, so that a shard
+	// commits about as many a second in a large cluster as in a small one.
+	shortestPause  = 2 * time.Second
+	pausePerHolder = 200 * time.Millisecond
+	// LongestPause is the most time between renewals.
+	LongestPause = 8 * time.Second
 
 	patience = 10 * time.Second
 )
@@ -74,7 +79,9 @@ func (s *Session) Run(ctx context.Context) {
 	_ = s.meta.EachShard(func(shard uint32) error {
 		for ctx.Err() == nil {
 			if s.renew(ctx, shard) {
-				s.rt.Wait(ctx, s.shards[shard].hurry, RenewalPause-time.Duration(s.rt.Random()%uint64(RenewalPause/4)))
+				holders := s.meta.Roster().Count(config.Gateway, config.Repacker)
+				pause := min(max(time.Duration(holders)*pausePerHolder, shortestPause), LongestPause)
+				s.rt.Wait(ctx, s.shards[shard].hurry, pause-time.Duration(s.rt.Random()%uint64(pause/4)))
 			} else {
 				task.Sleep(ctx, s.rt, 20*time.Millisecond)
 			}

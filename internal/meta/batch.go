@@ -67,7 +67,7 @@ func exchange[Request, T any](c *Client, shard uint32, all []*waiter[Request, T]
 
 func (c *Client) sendCommands(shard uint32, calls []*commandCall) {
 	exchange(c, shard, calls, func(commands []*catalog.Command) Reply[*catalog.Result] {
-		request := &ProposeRequest{Group: shard, Command: rpc.Marshal(&catalog.Batch{Commands: commands})}
+		request := &ProposeRequest{Group: shard, Command: rpc.Marshal(&catalog.Batch{Commands: commands}), Commands: uint32(len(commands))}
 		response, repeated, err := c.call(context.Background(), shard, proposeRoute, request, attemptTimeout)
 		return Reply[*catalog.Result]{response.GetResults(), repeated, err}
 	})

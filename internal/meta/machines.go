@@ -63,7 +63,7 @@ func (m *rootMachine) Apply(_ kv.Writer, _ uint64, _ time.Time, encoded []byte) 
 func (m *rootMachine) Flush(w kv.Writer) { w.Set(rosterKey, rpc.Marshal(m.roster)) }
 
 func (m *rootMachine) Committed() {
-	m.server.applied.Store(m.roster)
+	m.server.applied.Store(m.server.applied.Load().follow(m.roster))
 	m.server.client.adopt(m.roster)
 }
 

@@ -86,11 +86,13 @@ type Response struct {
 	Results []*catalog.Result `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	Answers []*catalog.Answer `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Left out if the sender has this version already.
-	Roster        *roster.Roster `protobuf:"bytes,5,opt,name=roster,proto3" json:"roster,omitempty"`
-	Scan          uint64         `protobuf:"varint,6,opt,name=scan,proto3" json:"scan,omitempty"`
-	Files         []uint64       `protobuf:"varint,7,rep,packed,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Roster *roster.Roster `protobuf:"bytes,5,opt,name=roster,proto3" json:"roster,omitempty"`
+	Scan   uint64         `protobuf:"varint,6,opt,name=scan,proto3" json:"scan,omitempty"`
+	Files  []uint64       `protobuf:"varint,7,rep,packed,name=files,proto3" json:"files,omitempty"`
+	// How many nodes the roster leaves out, because the sender has them as they are.
+	UnchangedNodes uint32 `protobuf:"varint,8,opt,name=unchanged_nodes,json=unchangedNodes,proto3" json:"unchanged_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -172,11 +174,20 @@ func (x *Response) GetFiles() []uint64 {
 	return nil
 }
 
+func (x *Response) GetUnchangedNodes() uint32 {
+	if x != nil {
+		return x.UnchangedNodes
+	}
+	return 0
+}
+
 // ProposeRequest holds a catalog.Batch, or for the root group a roster.Command.
 type ProposeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Command       []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Command []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	// How many commands the batch has.
+	Commands      uint32 `protobuf:"varint,3,opt,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +234,13 @@ func (x *ProposeRequest) GetCommand() []byte {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *ProposeRequest) GetCommands() uint32 {
+	if x != nil {
+		return x.Commands
+	}
+	return 0
 }
 
 type AskRequest struct {
@@ -503,7 +521,7 @@ var File_internal_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/meta/meta.proto\x12\vquarry.meta\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/queries.proto\x1a\x1cinternal/roster/roster.proto\"\x8c\x02\n" +
+	"\x18internal/meta/meta.proto\x12\vquarry.meta\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/queries.proto\x1a\x1cinternal/roster/roster.proto\"\xb5\x02\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x120\n" +
@@ -511,10 +529,12 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"\aanswers\x18\x04 \x03(\v2\x16.quarry.catalog.AnswerR\aanswers\x12-\n" +
 	"\x06roster\x18\x05 \x01(\v2\x15.quarry.roster.RosterR\x06roster\x12\x12\n" +
 	"\x04scan\x18\x06 \x01(\x04R\x04scan\x12\x14\n" +
-	"\x05files\x18\a \x03(\x04R\x05files\"@\n" +
+	"\x05files\x18\a \x03(\x04R\x05files\x12'\n" +
+	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\"\\\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\"S\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
+	"\bcommands\x18\x03 \x01(\rR\bcommands\"S\n" +
 	"\n" +
 	"AskRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +

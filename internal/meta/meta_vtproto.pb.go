@@ -29,6 +29,7 @@ func (m *Response) CloneVT() *Response {
 	r.Status = m.Status
 	r.Leader = m.Leader
 	r.Scan = m.Scan
+	r.UnchangedNodes = m.UnchangedNodes
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*catalog.Result, len(rhs))
 		for k, v := range rhs {
@@ -80,6 +81,7 @@ func (m *ProposeRequest) CloneVT() *ProposeRequest {
 	}
 	r := new(ProposeRequest)
 	r.Group = m.Group
+	r.Commands = m.Commands
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -288,6 +290,9 @@ func (this *Response) EqualVT(that *Response) bool {
 			return false
 		}
 	}
+	if this.UnchangedNodes != that.UnchangedNodes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -308,6 +313,9 @@ func (this *ProposeRequest) EqualVT(that *ProposeRequest) bool {
 		return false
 	}
 	if string(this.Command) != string(that.Command) {
+		return false
+	}
+	if this.Commands != that.Commands {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -493,6 +501,11 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnchangedNodes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnchangedNodes))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Files) > 0 {
 		var pksize2 int
 		for _, num := range m.Files {
@@ -630,6 +643,11 @@ func (m *ProposeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Commands != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Commands))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Command) > 0 {
 		i -= len(m.Command)
@@ -992,6 +1010,9 @@ func (m *Response) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.UnchangedNodes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnchangedNodes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1008,6 +1029,9 @@ func (m *ProposeRequest) SizeVT() (n int) {
 	l = len(m.Command)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Commands != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Commands))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1416,6 +1440,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Files", wireType)
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnchangedNodes", wireType)
+			}
+			m.UnchangedNodes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnchangedNodes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1520,6 +1563,25 @@ func (m *ProposeRequest) UnmarshalVT(dAtA []byte) error {
 				m.Command = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Commands", wireType)
+			}
+			m.Commands = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Commands |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2394,6 +2456,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Files", wireType)
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnchangedNodes", wireType)
+			}
+			m.UnchangedNodes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnchangedNodes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2495,6 +2576,25 @@ func (m *ProposeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Command = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Commands", wireType)
+			}
+			m.Commands = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Commands |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,19 +79,19 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 		return nil, err
 	}
 	defer view.Close()
-	current := s.applied.Load()
-	if node := request.Node; node == nil {
-		current = s.loadRoster(view)
-	} else if s.pulses.heard(node.Id); !node.EqualVT(current.Node(node.Name)) {
-		if err := s.record(ctx, node); err != nil {
-			return nil, err
+	if node := request.Node; node != nil {
+		if s.pulses.heard(node.Id); !node.EqualVT(s.applied.Load().Node(node.Name)) {
+			if err := s.record(ctx, node); err != nil {
+				return nil, err
+			}
 		}
-		current = s.applied.Load()
 	}
+	// The machine publishes its roster before the entries in it count as applied.
+	current := s.applied.Load()
 	if current.Version <= request.Version {
 		return &Response{}, nil
 	}
-	return &Response{Roster: current}, nil
+	return current.since(request.Version), nil
 }
 
 // Heartbeat tells the root group about this node, and keeps the client's roster
@@ -109,8 +109,11 @@ func (c *Client) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
 }
 
 func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
-	request := &RosterRequest{Version: c.Roster().Version, Node: node}
-	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, request, attemptTimeout)
+	known := c.Roster()
+	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Version: known.Version, Node: node}, attemptTimeout)
+	if !response.completeRoster(known) {
+		response, _, err = c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Node: node}, attemptTimeout)
+	}
 	c.adopt(response.GetRoster())
 	return err
 }

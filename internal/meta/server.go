@@ -46,7 +46,10 @@ type Server struct {
 	logger  *slog.Logger
 	host    *raftgroup.Host
 	// applied is the roster as this node's replica of the root group has it.
-	applied atomic.Pointer[roster.Roster]
+	applied atomic.Pointer[news]
+
+	merger   *task.Batcher[*proposal]
+	gateways atomic.Int64
 
 	watchers watchers
 	scans    scans
@@ -57,6 +60,7 @@ type Server struct {
 // Open recovers a meta node from its disk.
 func Open(c Config) (*Server, error) {
 	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, rt: c.Runtime, client: c.Client, logger: c.Logger}
+	s.merger = s.newMerger()
 	var founding map[uint32][]uint64
 	if c.Founding {
 		founding = map[uint32][]uint64{}
@@ -119,6 +123,7 @@ func (s *Server) Run(ctx context.Context) (err error) {
 		task.Every(ctx, s.rt, time.Second, func() {
 			s.scans.closeIdle(s.rt.Elapsed())
 			s.claims.forgetLapsed(s.rt.Elapsed())
+			s.countGateways()
 			s.spreadLeaders()
 			s.markSilentNodes(ctx)
 		})
@@ -148,14 +153,6 @@ func (s *Server) spreadLeaders() {
 
 func (s *Server) settings(shard uint32) catalog.Settings {
 	return catalog.Settings{Shard: shard, Shards: s.cluster.Shards, Granularity: s.cluster.ExpiryGranularity}
-}
-
-func (s *Server) propose(ctx context.Context, request *ProposeRequest) (*Response, error) {
-	response, err := s.host.Propose(ctx, request.Group, request.Command)
-	if err != nil {
-		return nil, err
-	}
-	return response.(*Response), nil
 }
 
 func (s *Server) ask(ctx context.Context, request *AskRequest) (*Response, error) {

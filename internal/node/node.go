@@ -173,7 +173,8 @@ func newWriter(w World) (*Node, *lease.Session, *chunks.Client) {
 // NewRepacker assembles a repacker.
 func NewRepacker(w World) *Node {
 	n, session, data := newWriter(w)
-	n.always(repack.New(w.Runtime, n.Meta, session, data, w.Logger).Run)
+	repacker := repack.New(w.Runtime, n.Meta, session, data, w.Logger)
+	n.always(func(ctx context.Context) { repacker.Run(ctx, w.Config.Name) })
 	return n
 }
 

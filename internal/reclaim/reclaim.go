@@ -25,12 +25,10 @@ const (
 	passPause   = time.Second
 	sweepPause  = 10 * time.Millisecond
 	passTimeout = 5 * time.Second
-	// storeSweepPause is the time between two pages of a store's sweep for strays.
-	storeSweepPause = 20 * time.Second
 
 	// The longest that an orphan lives in a healthy cluster: its writer keeps the
 	// slab open, dies, and loses its lease; a few passes follow; a late write is swept.
-	longestOrphanLife = chunks.LongestSlabAge + lease.RenewalPause + lease.Length + 4*(passPause+passTimeout) + storeSweepPause
+	longestOrphanLife = chunks.LongestSlabAge + lease.LongestPause + lease.Length + 4*(passPause+passTimeout) + longestStraysPause
 
 	_ = uint64(10*time.Minute/3 - longestOrphanLife) // Asserts that the promised ten minutes have slack.
 )

@@ -60,10 +60,14 @@ func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *c
 	}
 }
 
-// Run works off the shards' queues until ctx ends.
-func (r *Repacker) Run(ctx context.Context) {
+// Run works off the queues of the named node's shards until ctx ends.
+func (r *Repacker) Run(ctx context.Context, name string) {
 	_ = r.meta.EachShard(func(shard uint32) error {
 		for ctx.Err() == nil {
+			if !r.onDuty(ctx, name, shard) {
+				task.Sleep(ctx, r.rt, deputyPause)
+				continue
+			}
 			more, err := r.serve(ctx, shard)
 			if err != nil && ctx.Err() == nil {
 				r.logger.Warn("repack failed, and will be tried again", "shard", shard, "cause", err)

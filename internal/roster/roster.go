@@ -109,6 +109,16 @@ func (r *Roster) WithRole(role config.Role) []*Node {
 	return slices.DeleteFunc(slices.Clone(r.Nodes), func(n *Node) bool { return n.Role != string(role) })
 }
 
+// Count returns how many nodes have one of the roles.
+func (r *Roster) Count(roles ...config.Role) (count int) {
+	for _, n := range r.Nodes {
+		if slices.Contains(roles, config.Role(n.Role)) {
+			count++
+		}
+	}
+	return count
+}
+
 // HasBucket reports whether a bucket exists.
 func (r *Roster) HasBucket(name string) bool {
 	_, known := slices.BinarySearch(r.Buckets, name)
