@@ -17,6 +17,19 @@ type Status struct {
 	// WrittenBytes is all that users ever committed.
 	WrittenBytes int64        `json:"written_bytes"`
 	Repack       RepackStatus `json:"repack"`
+	Cold         ColdStatus   `json:"cold"`
+}
+
+// ColdStatus is the state of the cold tier.
+type ColdStatus struct {
+	// Redundancy is what cold data is given now. Reason says why, unless that is "6+3".
+	Redundancy string `json:"redundancy"`
+	Reason     string `json:"reason,omitempty"`
+	// StripedBytes is the live data in stripes, and SavedBytes how much more three copies of it would take.
+	StripedBytes int64 `json:"striped_bytes"`
+	SavedBytes   int64 `json:"saved_bytes"`
+	// WaitingFiles are cold, but kept in copies until there are stores enough.
+	WaitingFiles int64 `json:"waiting_files"`
 }
 
 // Problem is something wrong, what the cluster is doing about it, and what its operator should do.

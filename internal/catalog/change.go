@@ -169,11 +169,6 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 	return e
 }
 
-// setTier serves users and rules alike.
-func (s *Shard) setTier(e *entry.Entry, tier entry.Tier) {
-	e.Tier = tier
-}
-
 // write records a change of content, and lays its chunks over what was there.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 	e.ContentVersion, e.ModifiedAt = e.Version, s.summary.Now

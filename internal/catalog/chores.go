@@ -17,7 +17,7 @@ func (v *View) chores(page *Page) *Answer {
 		return slab.State == SlabState_SLAB_STATE_OPEN && v.isOpen(slab.Writer, slab.Serial)
 	})
 	leases := v.allLeases()
-	chores := &Chores{Sweep: v.sweepDue(v.now), RulesRevision: v.rules().GetRevision()}
+	chores := &Chores{Sweep: v.sweepDue(v.now), RulesRevision: v.rules().GetRevision(), AwaitedCode: v.awaitedCode()}
 	for _, lease := range leases {
 		chores.Leases = append(chores.Leases, &Lease{Holder: lease.Holder, RenewedAt: lease.RenewedAt})
 	}

@@ -272,6 +272,7 @@ type Command struct {
 	//	*Command_Unbind
 	//	*Command_Swap
 	//	*Command_Review
+	//	*Command_OfferCode
 	//	*Command_PauseRepack
 	//	*Command_Renew
 	//	*Command_ExpireLease
@@ -440,6 +441,15 @@ func (x *Command) GetReview() *Review {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetOfferCode() entry.Code {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_OfferCode); ok {
+			return x.OfferCode
+		}
+	}
+	return entry.Code(0)
 }
 
 func (x *Command) GetPauseRepack() bool {
@@ -677,6 +687,11 @@ type Command_Review struct {
 	Review *Review `protobuf:"bytes,11,opt,name=review,proto3,oneof"`
 }
 
+type Command_OfferCode struct {
+	// There are stores enough for this code.
+	OfferCode entry.Code `protobuf:"varint,65,opt,name=offer_code,json=offerCode,proto3,enum=quarry.entry.Code,oneof"`
+}
+
 type Command_PauseRepack struct {
 	PauseRepack bool `protobuf:"varint,12,opt,name=pause_repack,json=pauseRepack,proto3,oneof"`
 }
@@ -784,6 +799,8 @@ func (*Command_Unbind) isCommand_Kind() {}
 func (*Command_Swap) isCommand_Kind() {}
 
 func (*Command_Review) isCommand_Kind() {}
+
+func (*Command_OfferCode) isCommand_Kind() {}
 
 func (*Command_PauseRepack) isCommand_Kind() {}
 
@@ -1652,7 +1669,9 @@ type Review struct {
 	// Come back at this time instead.
 	PostponeUntil int64 `protobuf:"varint,9,opt,name=postpone_until,json=postponeUntil,proto3" json:"postpone_until,omitempty"`
 	// Something was left on purpose, so the pass must be made again.
-	Incomplete    bool `protobuf:"varint,10,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,10,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The code that the window was planned for.
+	Code          entry.Code `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1755,6 +1774,13 @@ func (x *Review) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *Review) GetCode() entry.Code {
+	if x != nil {
+		return x.Code
+	}
+	return entry.Code(0)
 }
 
 type Renew struct {
@@ -2082,9 +2108,11 @@ func (x *Released) GetShard() uint32 {
 }
 
 type ReserveCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slab          uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
-	Store         string                 `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slab  uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
+	Store string                 `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
+	// The copy that the new one is to replace.
+	Old           uint32 `protobuf:"varint,60,opt,name=old,proto3" json:"old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2131,6 +2159,13 @@ func (x *ReserveCopy) GetStore() string {
 		return x.Store
 	}
 	return ""
+}
+
+func (x *ReserveCopy) GetOld() uint32 {
+	if x != nil {
+		return x.Old
+	}
+	return 0
 }
 
 type ReplaceCopy struct {
@@ -2636,7 +2671,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xd6\f\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\x8b\r\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18< \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x12*\n" +
@@ -2650,7 +2685,9 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x06unbind\x18\t \x01(\v2\x16.quarry.catalog.UnbindH\x00R\x06unbind\x12*\n" +
 	"\x04swap\x18\n" +
 	" \x01(\v2\x14.quarry.catalog.SwapH\x00R\x04swap\x120\n" +
-	"\x06review\x18\v \x01(\v2\x16.quarry.catalog.ReviewH\x00R\x06review\x12#\n" +
+	"\x06review\x18\v \x01(\v2\x16.quarry.catalog.ReviewH\x00R\x06review\x123\n" +
+	"\n" +
+	"offer_code\x18A \x01(\x0e2\x12.quarry.entry.CodeH\x00R\tofferCode\x12#\n" +
 	"\fpause_repack\x18\f \x01(\bH\x00R\vpauseRepack\x12-\n" +
 	"\x05renew\x18\r \x01(\v2\x15.quarry.catalog.RenewH\x00R\x05renew\x12@\n" +
 	"\fexpire_lease\x18\x0e \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12-\n" +
@@ -2744,7 +2781,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.quarry.catalog.NewChunkR\x06chunks\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1c\n" +
 	"\trequested\x18\b \x01(\bR\trequested\x12'\n" +
-	"\x0frewrite_version\x18\t \x01(\x04R\x0erewriteVersion\"\x98\x02\n" +
+	"\x0frewrite_version\x18\t \x01(\x04R\x0erewriteVersion\"\xc0\x02\n" +
 	"\x06Review\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
@@ -2758,7 +2795,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\n" +
 	" \x01(\bR\n" +
-	"incomplete\"\\\n" +
+	"incomplete\x12&\n" +
+	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"\\\n" +
 	"\x05Renew\x12+\n" +
 	"\x05lease\x18\x01 \x01(\v2\x15.quarry.catalog.LeaseR\x05lease\x12\x1b\n" +
 	"\x06ticket\x18\x02 \x01(\x04H\x00R\x06ticket\x88\x01\x01B\t\n" +
@@ -2780,10 +2818,11 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\"4\n" +
 	"\bReleased\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"7\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"I\n" +
 	"\vReserveCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x14\n" +
-	"\x05store\x18\x02 \x01(\tR\x05store\"E\n" +
+	"\x05store\x18\x02 \x01(\tR\x05store\x12\x10\n" +
+	"\x03old\x18< \x01(\rR\x03old\"E\n" +
 	"\vReplaceCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\rR\x03old\x12\x10\n" +
@@ -2901,18 +2940,19 @@ var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Blocker)(nil),        // 28: quarry.catalog.Blocker
 	(*Result)(nil),         // 29: quarry.catalog.Result
 	(*Results)(nil),        // 30: quarry.catalog.Results
-	(*Slab)(nil),           // 31: quarry.catalog.Slab
-	(*entry.Rulebook)(nil), // 32: quarry.entry.Rulebook
-	(*Pointer)(nil),        // 33: quarry.catalog.Pointer
-	(*Conditions)(nil),     // 34: quarry.catalog.Conditions
-	(*NewChunk)(nil),       // 35: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),   // 36: quarry.entry.Expiry
-	(entry.Tier)(0),        // 37: quarry.entry.Tier
-	(*Lease)(nil),          // 38: quarry.catalog.Lease
-	(*Info)(nil),           // 39: quarry.catalog.Info
-	(*Binding)(nil),        // 40: quarry.catalog.Binding
-	(*Transaction)(nil),    // 41: quarry.catalog.Transaction
-	(*Hold)(nil),           // 42: quarry.catalog.Hold
+	(entry.Code)(0),        // 31: quarry.entry.Code
+	(*Slab)(nil),           // 32: quarry.catalog.Slab
+	(*entry.Rulebook)(nil), // 33: quarry.entry.Rulebook
+	(*Pointer)(nil),        // 34: quarry.catalog.Pointer
+	(*Conditions)(nil),     // 35: quarry.catalog.Conditions
+	(*NewChunk)(nil),       // 36: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),   // 37: quarry.entry.Expiry
+	(entry.Tier)(0),        // 38: quarry.entry.Tier
+	(*Lease)(nil),          // 39: quarry.catalog.Lease
+	(*Info)(nil),           // 40: quarry.catalog.Info
+	(*Binding)(nil),        // 41: quarry.catalog.Binding
+	(*Transaction)(nil),    // 42: quarry.catalog.Transaction
+	(*Hold)(nil),           // 43: quarry.catalog.Hold
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -2927,47 +2967,49 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	13, // 9: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
 	14, // 10: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
 	15, // 11: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
-	16, // 12: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	17, // 13: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	18, // 14: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	31, // 15: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	19, // 16: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	20, // 17: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	21, // 18: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	22, // 19: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	23, // 20: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	24, // 21: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	25, // 22: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	32, // 23: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
-	26, // 24: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
-	33, // 25: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 26: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 27: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	34, // 28: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	35, // 29: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	36, // 30: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	37, // 31: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	33, // 32: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	33, // 33: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	33, // 34: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	35, // 35: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	38, // 36: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 37: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
-	33, // 38: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 39: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	39, // 40: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	33, // 41: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	28, // 42: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	40, // 43: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	41, // 44: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	31, // 45: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	42, // 46: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	29, // 47: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	31, // 12: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	16, // 13: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	17, // 14: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	18, // 15: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	32, // 16: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	19, // 17: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	20, // 18: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	21, // 19: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	22, // 20: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	23, // 21: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	24, // 22: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	25, // 23: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	33, // 24: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
+	26, // 25: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
+	34, // 26: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	0,  // 27: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 28: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	35, // 29: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	36, // 30: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	37, // 31: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	38, // 32: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	34, // 33: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	34, // 34: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	34, // 35: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	36, // 36: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	31, // 37: quarry.catalog.Review.code:type_name -> quarry.entry.Code
+	39, // 38: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 39: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
+	34, // 40: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 41: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	40, // 42: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	34, // 43: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	28, // 44: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	41, // 45: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	42, // 46: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	32, // 47: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	43, // 48: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	29, // 49: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -2989,6 +3031,7 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_Unbind)(nil),
 		(*Command_Swap)(nil),
 		(*Command_Review)(nil),
+		(*Command_OfferCode)(nil),
 		(*Command_PauseRepack)(nil),
 		(*Command_Renew)(nil),
 		(*Command_ExpireLease)(nil),

@@ -172,6 +172,15 @@ func (m *Command_Review) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_OfferCode) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_OfferCode)(nil)
+	}
+	r := new(Command_OfferCode)
+	r.OfferCode = m.OfferCode
+	return r
+}
+
 func (m *Command_PauseRepack) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_PauseRepack)(nil)
@@ -626,6 +635,7 @@ func (m *Review) CloneVT() *Review {
 	r.Failed = m.Failed
 	r.PostponeUntil = m.PostponeUntil
 	r.Incomplete = m.Incomplete
+	r.Code = m.Code
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -765,6 +775,7 @@ func (m *ReserveCopy) CloneVT() *ReserveCopy {
 	r := new(ReserveCopy)
 	r.Slab = m.Slab
 	r.Store = m.Store
+	r.Old = m.Old
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1734,6 +1745,23 @@ func (this *Command_Replay) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_OfferCode) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_OfferCode)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.OfferCode != that.OfferCode {
+		return false
+	}
+	return true
+}
+
 func (this *Target) EqualVT(that *Target) bool {
 	if this == that {
 		return true
@@ -2128,6 +2156,9 @@ func (this *Review) EqualVT(that *Review) bool {
 	if this.Incomplete != that.Incomplete {
 		return false
 	}
+	if this.Code != that.Code {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2289,6 +2320,9 @@ func (this *ReserveCopy) EqualVT(that *ReserveCopy) bool {
 		return false
 	}
 	if this.Store != that.Store {
+		return false
+	}
+	if this.Old != that.Old {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3326,6 +3360,20 @@ func (m *Command_Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_OfferCode) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_OfferCode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferCode))
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0x88
+	return len(dAtA) - i, nil
+}
 func (m *Target) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4064,6 +4112,13 @@ func (m *Review) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Code != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Code))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Incomplete {
 		i--
 		if m.Incomplete {
@@ -4454,6 +4509,13 @@ func (m *ReserveCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Old != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Old))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Store) > 0 {
 		i -= len(m.Store)
@@ -5356,6 +5418,15 @@ func (m *Command_Replay) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_OfferCode) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferCode))
+	return n
+}
 func (m *Target) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5677,6 +5748,9 @@ func (m *Review) SizeVT() (n int) {
 	if m.Incomplete {
 		n += 2
 	}
+	if m.Code != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Code))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5797,6 +5871,9 @@ func (m *ReserveCopy) SizeVT() (n int) {
 	l = len(m.Store)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Old != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Old))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7245,6 +7322,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_Replay{Replay: v}
 			}
 			iNdEx = postIndex
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferCode", wireType)
+			}
+			var v entry.Code
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= entry.Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_OfferCode{OfferCode: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9263,6 +9360,25 @@ func (m *Review) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Incomplete = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
+			}
+			m.Code = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Code |= entry.Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9993,6 +10109,25 @@ func (m *ReserveCopy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Store = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Old", wireType)
+			}
+			m.Old = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Old |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12354,6 +12489,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_Replay{Replay: v}
 			}
 			iNdEx = postIndex
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferCode", wireType)
+			}
+			var v entry.Code
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= entry.Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_OfferCode{OfferCode: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14383,6 +14538,25 @@ func (m *Review) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Incomplete = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
+			}
+			m.Code = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Code |= entry.Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15117,6 +15291,25 @@ func (m *ReserveCopy) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Store = stringValue
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Old", wireType)
+			}
+			m.Old = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Old |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

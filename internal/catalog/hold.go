@@ -20,7 +20,10 @@ func (s *Shard) takeHold(writer uint64, c *NewChunk, e *entry.Entry, fileOffset 
 	hold.StoredBytes += c.End - chunk.Offset
 	hold.End = max(hold.End, c.End)
 	hold.Until = max(hold.Until, e.Horizon)
-	hold.Staged = chunk.Staged
+	hold.Staged, hold.Code = chunk.Staged, chunk.Code
+	if hold.Code.Striped() {
+		s.summary.StripedBytes += chunk.Length
+	}
 	s.holds.put(chunk.Slab, hold)
 	if !chunk.Staged {
 		save(s.w, tenantSpace.key(chunk.Slab, uint64(chunk.Offset)),
@@ -40,6 +43,9 @@ func (s *Shard) loseBytes(slab uint64, length int64) {
 	hold := s.holds.get(s.r, slab)
 	hold.LiveBytes -= length
 	s.summary.GarbageBytes += length
+	if hold.Code.Striped() {
+		s.summary.StripedBytes -= length
+	}
 	s.holds.put(slab, hold)
 	switch {
 	case hold.LiveBytes == 0:

@@ -28,6 +28,7 @@ const (
 	deadQueue    space = 'H' // slab                     holds without a live byte
 	sparseQueue  space = 'P' // slab                   → offset of the next tenant to move
 	slabQueue    space = 'S' // slab                     slabs that are not simply sealed
+	codeQueue    space = 'Y' // code, file               cold files that wait for more stores
 	suspectQueue space = 'U' // slab
 	noticeQueue  space = 'N' // notice                 → Notice
 

@@ -20,7 +20,7 @@ func totalLength(chunks []*NewChunk) (length int64) {
 func chunksWellFormed(chunks []*NewChunk) bool {
 	const longestChunk = 1 << 30
 	for _, c := range chunks {
-		if length := c.GetChunk().GetLength(); length <= 0 || length > longestChunk || c.Chunk.Offset < 0 {
+		if length := c.GetChunk().GetLength(); length <= 0 || length > longestChunk || c.Chunk.Offset < 0 || !c.Chunk.Code.Known() {
 			return false
 		}
 	}

@@ -124,6 +124,7 @@ func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 	}
 	s.dropLayout(e)
 	s.scheduleRepack(e, 0)
+	s.await(e, entry.Code_CODE_COPIES)
 	s.scheduleExpiry(e, entry.Never)
 	s.planCooling(e)
 	s.summary.Files--

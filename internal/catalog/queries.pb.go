@@ -834,6 +834,8 @@ type Chores struct {
 	ReleasableHolds     []uint64  `protobuf:"varint,3,rep,packed,name=releasable_holds,json=releasableHolds,proto3" json:"releasable_holds,omitempty"`
 	Notices             []*Notice `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
 	StalledTransactions []uint64  `protobuf:"varint,5,rep,packed,name=stalled_transactions,json=stalledTransactions,proto3" json:"stalled_transactions,omitempty"`
+	// The narrowest code that a cold file waits for.
+	AwaitedCode entry.Code `protobuf:"varint,60,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
 	// The revision of the shard's rulebook.
 	RulesRevision uint64 `protobuf:"varint,10,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -903,6 +905,13 @@ func (x *Chores) GetStalledTransactions() []uint64 {
 		return x.StalledTransactions
 	}
 	return nil
+}
+
+func (x *Chores) GetAwaitedCode() entry.Code {
+	if x != nil {
+		return x.AwaitedCode
+	}
+	return entry.Code(0)
 }
 
 func (x *Chores) GetRulesRevision() uint64 {
@@ -1052,13 +1061,14 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1e\n" +
 	"\n" +
 	"unresolved\x18\x03 \x01(\bR\n" +
-	"unresolved\"\x84\x02\n" +
+	"unresolved\"\xbb\x02\n" +
 	"\x06Chores\x12\x14\n" +
 	"\x05sweep\x18\x01 \x01(\bR\x05sweep\x12-\n" +
 	"\x06leases\x18\x02 \x03(\v2\x15.quarry.catalog.LeaseR\x06leases\x12)\n" +
 	"\x10releasable_holds\x18\x03 \x03(\x04R\x0freleasableHolds\x120\n" +
 	"\anotices\x18\x04 \x03(\v2\x16.quarry.catalog.NoticeR\anotices\x121\n" +
-	"\x14stalled_transactions\x18\x05 \x03(\x04R\x13stalledTransactions\x12%\n" +
+	"\x14stalled_transactions\x18\x05 \x03(\x04R\x13stalledTransactions\x125\n" +
+	"\fawaited_code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12%\n" +
 	"\x0erules_revision\x18\n" +
 	" \x01(\x04R\rrulesRevision\"j\n" +
 	"\x03Use\x12\x12\n" +
@@ -1102,6 +1112,7 @@ var file_internal_catalog_queries_proto_goTypes = []any{
 	(*Summary)(nil),      // 17: quarry.catalog.Summary
 	(*Lease)(nil),        // 18: quarry.catalog.Lease
 	(*Notice)(nil),       // 19: quarry.catalog.Notice
+	(entry.Code)(0),      // 20: quarry.entry.Code
 }
 var file_internal_catalog_queries_proto_depIdxs = []int32{
 	1,  // 0: quarry.catalog.Query.look:type_name -> quarry.catalog.Look
@@ -1128,11 +1139,12 @@ var file_internal_catalog_queries_proto_depIdxs = []int32{
 	17, // 21: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
 	18, // 22: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
 	19, // 23: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 24: quarry.catalog.Chores.awaited_code:type_name -> quarry.entry.Code
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_queries_proto_init() }

@@ -347,6 +347,7 @@ func (m *Chores) CloneVT() *Chores {
 	}
 	r := new(Chores)
 	r.Sweep = m.Sweep
+	r.AwaitedCode = m.AwaitedCode
 	r.RulesRevision = m.RulesRevision
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*Lease, len(rhs))
@@ -1088,6 +1089,9 @@ func (this *Chores) EqualVT(that *Chores) bool {
 		}
 	}
 	if this.RulesRevision != that.RulesRevision {
+		return false
+	}
+	if this.AwaitedCode != that.AwaitedCode {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2048,6 +2052,13 @@ func (m *Chores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitedCode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedCode))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RulesRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesRevision))
 		i--
@@ -2621,6 +2632,9 @@ func (m *Chores) SizeVT() (n int) {
 	}
 	if m.RulesRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulesRevision))
+	}
+	if m.AwaitedCode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedCode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4946,6 +4960,25 @@ func (m *Chores) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RulesRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCode", wireType)
+			}
+			m.AwaitedCode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedCode |= entry.Code(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7417,6 +7450,25 @@ func (m *Chores) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RulesRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCode", wireType)
+			}
+			m.AwaitedCode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedCode |= entry.Code(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

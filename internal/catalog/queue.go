@@ -68,6 +68,7 @@ func (s *Shard) review(c *Review) {
 		s.scheduleRepack(e, max(c.PostponeUntil, now))
 		return
 	}
+	s.noteCode(e, c.Code)
 	if p.Cursor == 0 {
 		p.PassMarks = c.Marks
 	}

@@ -153,9 +153,13 @@ type Summary struct {
 	// The last slab that the scrub has read in its current round.
 	ScrubbedTo uint64 `protobuf:"varint,13,opt,name=scrubbed_to,json=scrubbedTo,proto3" json:"scrubbed_to,omitempty"`
 	// What the holds have lost: their written bytes less their live ones.
-	GarbageBytes  int64 `protobuf:"varint,20,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GarbageBytes int64 `protobuf:"varint,20,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	// The live bytes in striped slabs.
+	StripedBytes int64 `protobuf:"varint,60,opt,name=striped_bytes,json=stripedBytes,proto3" json:"striped_bytes,omitempty"`
+	// Cold files that wait in copies for more stores.
+	UnstripedFiles int64 `protobuf:"varint,61,opt,name=unstriped_files,json=unstripedFiles,proto3" json:"unstriped_files,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -282,6 +286,20 @@ func (x *Summary) GetScrubbedTo() uint64 {
 func (x *Summary) GetGarbageBytes() int64 {
 	if x != nil {
 		return x.GarbageBytes
+	}
+	return 0
+}
+
+func (x *Summary) GetStripedBytes() int64 {
+	if x != nil {
+		return x.StripedBytes
+	}
+	return 0
+}
+
+func (x *Summary) GetUnstripedFiles() int64 {
+	if x != nil {
+		return x.UnstripedFiles
 	}
 	return 0
 }
@@ -993,8 +1011,9 @@ type Hold struct {
 	// The log index at which the last live byte went.
 	DiedAt uint64 `protobuf:"varint,9,opt,name=died_at,json=diedAt,proto3" json:"died_at,omitempty"`
 	// Mostly dead, so repacks move what is left.
-	Sparse        bool `protobuf:"varint,10,opt,name=sparse,proto3" json:"sparse,omitempty"`
-	Staged        bool `protobuf:"varint,11,opt,name=staged,proto3" json:"staged,omitempty"`
+	Sparse        bool       `protobuf:"varint,10,opt,name=sparse,proto3" json:"sparse,omitempty"`
+	Staged        bool       `protobuf:"varint,11,opt,name=staged,proto3" json:"staged,omitempty"`
+	Code          entry.Code `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1123,13 @@ func (x *Hold) GetStaged() bool {
 		return x.Staged
 	}
 	return false
+}
+
+func (x *Hold) GetCode() entry.Code {
+	if x != nil {
+		return x.Code
+	}
+	return entry.Code(0)
 }
 
 // Tenant records for which file a chunk was committed. Staged chunks have none:
@@ -1296,8 +1322,10 @@ type Slab struct {
 	Length   int64  `protobuf:"varint,9,opt,name=length,proto3" json:"length,omitempty"`
 	Gaps     []*Gap `protobuf:"bytes,10,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The shards that held it when it closed, and those that have released it since.
-	Holders       []uint32 `protobuf:"varint,11,rep,packed,name=holders,proto3" json:"holders,omitempty"`
-	Released      []uint32 `protobuf:"varint,12,rep,packed,name=released,proto3" json:"released,omitempty"`
+	Holders  []uint32 `protobuf:"varint,11,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	Released []uint32 `protobuf:"varint,12,rep,packed,name=released,proto3" json:"released,omitempty"`
+	// In a striped slab the i'th copy holds the i'th fragment of each chunk. Length and gaps are those of each copy.
+	Code          entry.Code `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,6 +1444,13 @@ func (x *Slab) GetReleased() []uint32 {
 	return nil
 }
 
+func (x *Slab) GetCode() entry.Code {
+	if x != nil {
+		return x.Code
+	}
+	return entry.Code(0)
+}
+
 // NewChunk is a chunk that its writer wants committed.
 type NewChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1483,7 +1518,7 @@ var File_internal_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\xc0\x03\n" +
+	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\x8e\x04\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -1500,7 +1535,9 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\brefusals\x18\f \x03(\x03R\brefusals\x12\x1f\n" +
 	"\vscrubbed_to\x18\r \x01(\x04R\n" +
 	"scrubbedTo\x12#\n" +
-	"\rgarbage_bytes\x18\x14 \x01(\x03R\fgarbageBytes\"=\n" +
+	"\rgarbage_bytes\x18\x14 \x01(\x03R\fgarbageBytes\x12#\n" +
+	"\rstriped_bytes\x18< \x01(\x03R\fstripedBytes\x12'\n" +
+	"\x0funstriped_files\x18= \x01(\x03R\x0eunstripedFiles\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +
@@ -1566,7 +1603,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x12\n" +
 	"\x04pins\x18\x06 \x03(\x04R\x04pins\x12\x1d\n" +
 	"\n" +
-	"renewed_at\x18\a \x01(\x04R\trenewedAt\"\xa2\x02\n" +
+	"renewed_at\x18\a \x01(\x04R\trenewedAt\"\xca\x02\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
@@ -1580,7 +1617,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\adied_at\x18\t \x01(\x04R\x06diedAt\x12\x16\n" +
 	"\x06sparse\x18\n" +
 	" \x01(\bR\x06sparse\x12\x16\n" +
-	"\x06staged\x18\v \x01(\bR\x06staged\"g\n" +
+	"\x06staged\x18\v \x01(\bR\x06staged\x12&\n" +
+	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"g\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1f\n" +
 	"\vfile_offset\x18\x02 \x01(\x03R\n" +
@@ -1592,7 +1630,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"5\n" +
 	"\x03Gap\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"\x97\x03\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\xbf\x03\n" +
 	"\x04Slab\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.quarry.catalog.SlabKindR\x04kind\x12/\n" +
@@ -1606,7 +1644,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x04gaps\x18\n" +
 	" \x03(\v2\x13.quarry.catalog.GapR\x04gaps\x12\x18\n" +
 	"\aholders\x18\v \x03(\rR\aholders\x12\x1a\n" +
-	"\breleased\x18\f \x03(\rR\breleased\"_\n" +
+	"\breleased\x18\f \x03(\rR\breleased\x12&\n" +
+	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"_\n" +
 	"\bNewChunk\x12)\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x13.quarry.entry.ChunkR\x05chunk\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x10\n" +
@@ -1655,7 +1694,8 @@ var file_internal_catalog_records_proto_goTypes = []any{
 	(*Slab)(nil),         // 16: quarry.catalog.Slab
 	(*NewChunk)(nil),     // 17: quarry.catalog.NewChunk
 	(*entry.Extent)(nil), // 18: quarry.entry.Extent
-	(*entry.Chunk)(nil),  // 19: quarry.entry.Chunk
+	(entry.Code)(0),      // 19: quarry.entry.Code
+	(*entry.Chunk)(nil),  // 20: quarry.entry.Chunk
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
@@ -1665,17 +1705,19 @@ var file_internal_catalog_records_proto_depIdxs = []int32{
 	3,  // 4: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
 	9,  // 5: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
 	3,  // 6: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	0,  // 7: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 8: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	14, // 9: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	14, // 10: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	15, // 11: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	19, // 12: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	19, // 7: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	0,  // 8: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 9: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	14, // 10: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	14, // 11: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	15, // 12: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	19, // 13: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	20, // 14: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_records_proto_init() }

@@ -113,6 +113,8 @@ func (s *Shard) apply(command *Command) *Result {
 		return s.swap(c.Swap)
 	case *Command_Review:
 		s.review(c.Review)
+	case *Command_OfferCode:
+		s.offerCode(c.OfferCode)
 	case *Command_PauseRepack:
 		s.summary.RepackPaused = c.PauseRepack
 	case *Command_Renew:

@@ -28,7 +28,7 @@ func (slab *Slab) Final() bool {
 func (slab *Slab) Wants(copyID uint32) bool {
 	listed := slices.ContainsFunc(slab.Copies, func(c *Copy) bool { return c.Id == copyID })
 	making := slab.Pending != nil && slab.Pending.Id == copyID
-	return slab.State != SlabState_SLAB_STATE_CONDEMNED && (listed || making || copyID >= slab.NextCopy)
+	return slab.State != SlabState_SLAB_STATE_CONDEMNED && (listed || making || entry.CopyCount(copyID) >= slab.NextCopy)
 }
 
 func (s *state) slab(id uint64) *Slab { return load[Slab](s.r, slabSpace.key(id)) }
@@ -56,9 +56,12 @@ func (s *Shard) createSlab(c *Slab) *Result {
 	if !s.isOpen(c.Writer, c.Serial) {
 		return ended(Outcome_OUTCOME_FENCED)
 	}
-	slab := &Slab{Id: s.newID(), Kind: c.Kind, Writer: c.Writer, Serial: c.Serial}
-	for _, place := range c.Copies {
-		slab.Copies = append(slab.Copies, &Copy{Store: place.GetStore(), Id: slab.NextCopy})
+	if !c.Code.Known() || c.Code.Striped() && (c.Kind != SlabKind_SLAB_KIND_PACK || len(c.Copies) != c.Code.Width()) {
+		return ended(Outcome_OUTCOME_MALFORMED)
+	}
+	slab := &Slab{Id: s.newID(), Kind: c.Kind, Code: c.Code, Writer: c.Writer, Serial: c.Serial}
+	for i, place := range c.Copies {
+		slab.Copies = append(slab.Copies, &Copy{Store: place.GetStore(), Id: slab.Code.CopyID(i, slab.NextCopy)})
 		slab.NextCopy++
 	}
 	s.saveSlab(slab)
@@ -129,7 +132,7 @@ func (s *Shard) reserveCopy(c *ReserveCopy) *Result {
 	if !slab.Final() {
 		return ended(Outcome_OUTCOME_NOT_FOUND)
 	}
-	slab.Pending = &Copy{Store: c.Store, Id: slab.NextCopy}
+	slab.Pending = &Copy{Store: c.Store, Id: slab.Code.CopyID(entry.FragmentOf(c.Old), slab.NextCopy)}
 	slab.NextCopy++
 	s.saveSlab(slab)
 	return &Result{Slab: slab}
@@ -148,7 +151,7 @@ func (s *Shard) replaceCopy(c *ReplaceCopy) *Result {
 		return ended(Outcome_OUTCOME_NOT_FOUND)
 	}
 	old := slices.IndexFunc(slab.Copies, func(held *Copy) bool { return held.Id == c.Old })
-	if old < 0 || slab.Pending == nil || slab.Pending.Id != c.New {
+	if old < 0 || slab.Pending == nil || slab.Pending.Id != c.New || entry.FragmentOf(c.New) != entry.FragmentOf(c.Old) {
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	}
 	doubled := func(held *Copy) bool { return held.Id != c.Old && held.Store == slab.Pending.Store }

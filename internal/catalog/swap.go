@@ -60,6 +60,7 @@ func (s *Shard) swap(c *Swap) *Result {
 		writtenAt = max(writtenAt, x.WrittenAt)
 	}
 	s.splice(e, w, s.lay(e, c.From, c.Writer, c.Chunks, writtenAt))
+	s.noteCode(e, c.Chunks[0].Chunk.Code)
 	s.entries.put(e.Id, e)
 	s.summary.Swaps++
 	s.summary.RepackedBytes += c.To - c.From

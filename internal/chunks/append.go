@@ -21,13 +21,14 @@ const (
 
 // warmCopy is the copy of a slab that readers ask first, and the only one that stays
 // in its store's memory: three of a kind would cut the cluster's cache to a third.
-// Staging slabs are exempt, being read all over and soon gone.
+// Staging slabs are exempt, being read all over and soon gone. Of a striped slab
+// the data fragments stay, and the parity does not.
 const warmCopy = 0
 
 // append sends frames to one copy in slices, so that network and disk work at the same time.
 func (c *Client) append(ctx context.Context, record *catalog.Slab, copyIndex int, offset int64, frames []byte, pace Pace) error {
 	place, synced := record.Copies[copyIndex], store.Durability_DURABILITY_SYNCED
-	if copyIndex != warmCopy && record.Kind != catalog.SlabKind_SLAB_KIND_STAGING {
+	if copyIndex >= warmCopy+record.Code.Needed() && record.Kind != catalog.SlabKind_SLAB_KIND_STAGING {
 		synced = store.Durability_DURABILITY_SHELVED
 	}
 	sliceBytes, durability := 2<<20, store.Durability_DURABILITY_DEFERRED

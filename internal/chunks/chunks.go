@@ -1,6 +1,6 @@
 // Package chunks moves bytes to and from the stores, for gateways and repackers
-// alike. It writes three fsynced copies and reads any one, and in both directions
-// goes around a store that is slow, dead or wrong.
+// alike. It writes three fsynced copies and reads any one, or does the like with
+// stripes, and in both directions goes around a store that is slow, dead or wrong.
 package chunks
 
 import (
@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
 )
@@ -45,6 +46,7 @@ type Client struct {
 	session *lease.Session
 	stores  store.Client
 	picker  *placement.Picker
+	coder   *slab.Coder
 	logger  *slog.Logger
 	buffers rpc.BufferPool
 
@@ -60,7 +62,7 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	suspected, _ := lru.New[uint64, time.Duration](recentSuspects)
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
-		picker: placement.NewPicker(rt, metadata.Roster), places: places, suspected: suspected,
+		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewCoder(), places: places, suspected: suspected,
 	}
 }
 

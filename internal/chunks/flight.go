@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/task"
 )
@@ -24,17 +23,13 @@ type flight struct {
 
 // launch starts the appends, and notifies changed when all have succeeded or one has failed.
 func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pace Pace, changed task.Signal) *flight {
-	id, offset := to.record.Id, to.length
-	f := &flight{slab: to, chunks: make([]*catalog.NewChunk, len(payloads))}
-	buffer := c.buffers.Get(int(storedLength(payloads)))
-	frames := (*buffer)[:0]
-	for i, payload := range payloads {
-		chunk := &entry.Chunk{
-			Slab: id, Offset: offset + int64(len(frames)), Length: int64(len(payload)),
-			Checksum: slab.Checksum(0, payload), Staged: to.record.Kind == catalog.SlabKind_SLAB_KIND_STAGING,
-		}
-		frames = slab.AppendChunk(frames, id, chunk.Offset, payload)
-		f.chunks[i] = &catalog.NewChunk{Chunk: chunk, Serial: to.record.Serial, End: offset + int64(len(frames))}
+	offset := to.length
+	f := &flight{slab: to, chunks: layOut(to.record, offset, payloads)}
+	buffer, frames, err := c.frame(to.record, f.chunks, payloads)
+	if f.err = err; err != nil {
+		c.logger.Error("a chunk could not be encoded; check this machine's memory", "cause", err)
+		changed.Notify()
+		return f
 	}
 	for _, place := range to.record.Copies {
 		f.waiting = append(f.waiting, place.Store)
@@ -42,7 +37,7 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pa
 	var sent atomic.Int32
 	for i, place := range to.record.Copies {
 		c.rt.Go(func() {
-			err := c.append(ctx, to.record, i, offset, frames, pace)
+			err := c.append(ctx, to.record, i, offset, frames[i], pace)
 			if int(sent.Add(1)) == len(to.record.Copies) {
 				c.buffers.Put(buffer)
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
@@ -34,6 +35,7 @@ const (
 type Lane struct {
 	client *Client
 	kind   catalog.SlabKind
+	code   entry.Code
 	home   uint32
 
 	turn    task.Slots
@@ -48,7 +50,14 @@ func (c *Client) NewLane(kind catalog.SlabKind, home uint32) *Lane {
 	return &Lane{client: c, kind: kind, home: home, turn: task.NewSlots(c.rt, 1)}
 }
 
-// Written is a chunk that is durable on three stores.
+// NewPackLane returns a lane for a repacker's output in a shard.
+func (c *Client) NewPackLane(code entry.Code, home uint32) *Lane {
+	lane := c.NewLane(catalog.SlabKind_SLAB_KIND_PACK, home)
+	lane.code = code
+	return lane
+}
+
+// Written is a chunk that is durable on all of its slab's stores.
 type Written struct {
 	*catalog.NewChunk
 	slab *openSlab
@@ -106,9 +115,9 @@ func (l *Lane) Close() {
 func (l *Lane) worn(slab *openSlab) bool {
 	picker := l.client.picker
 	troubled := func(c *catalog.Copy) bool { return !picker.Responsive(c.Store) }
-	return slab.length >= fullSlabBytes || l.client.session.Outdated(slab.record.Serial) ||
+	return slab.length*int64(l.code.Needed()) >= fullSlabBytes || l.client.session.Outdated(slab.record.Serial) ||
 		l.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= fullSlabChunks ||
-		slices.ContainsFunc(slab.record.Copies, troubled) && picker.Pick(placement.Copies) != nil
+		slices.ContainsFunc(slab.record.Copies, troubled) && picker.PickFor(l.code, l.code.Width()) != nil
 }
 
 func (l *Lane) enter(slab *openSlab) {
@@ -173,9 +182,12 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 		if fullRefusals >= mostFullRefusals && len(flights) == 0 {
 			return nil, ErrNoSpace
 		}
-		stores := c.picker.Pick(placement.Copies)
+		stores := c.picker.PickFor(l.code, l.code.Width())
 		if stores == nil && len(flights) == 0 {
-			if stores = c.picker.PickAny(placement.Copies); stores == nil {
+			if l.code > placement.ColdCode(c.meta.Roster()) {
+				return nil, fmt.Errorf("%w for %s", ErrUnavailable, l.code.Label()) // A narrower code need not wait.
+			}
+			if stores = c.picker.PickAny(l.code); stores == nil {
 				return nil, ErrNoSpace
 			}
 			if err != nil {
@@ -183,7 +195,7 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 			}
 		}
 		if stores != nil && len(flights) < maxFlights {
-			slab, failure := c.open(ctx, l.kind, l.home, stores)
+			slab, failure := c.open(ctx, l.kind, l.code, l.home, stores)
 			if failure != nil {
 				err = failure
 				backoff.Sleep(ctx, c.rt)

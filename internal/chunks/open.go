@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
 )
@@ -31,14 +32,14 @@ func (s *openSlab) release() {
 
 // open records a new slab in its home shard, before any byte of it is written.
 // With home zero any shard will do, and one that is electing a leader is passed over.
-func (c *Client) open(ctx context.Context, kind catalog.SlabKind, home uint32, stores []string) (*openSlab, error) {
+func (c *Client) open(ctx context.Context, kind catalog.SlabKind, code entry.Code, home uint32, stores []string) (*openSlab, error) {
 	if home != 0 {
-		return c.openIn(ctx, kind, home, stores)
+		return c.openIn(ctx, kind, code, home, stores)
 	}
 	first, timeout := c.rt.Random()%uint64(c.meta.Shards()), 50*time.Millisecond
 	for i := uint64(0); ; i, timeout = i+1, min(timeout*3/2, 2*time.Second) {
 		attempt, cancel := c.rt.WithTimeout(ctx, timeout)
-		slab, err := c.openIn(attempt, kind, uint32((first+i)%uint64(c.meta.Shards()))+1, stores)
+		slab, err := c.openIn(attempt, kind, code, uint32((first+i)%uint64(c.meta.Shards()))+1, stores)
 		cancel()
 		if err == nil || ctx.Err() != nil || i == uint64(c.meta.Shards()) {
 			return slab, err
@@ -46,11 +47,11 @@ func (c *Client) open(ctx context.Context, kind catalog.SlabKind, home uint32, s
 	}
 }
 
-func (c *Client) openIn(ctx context.Context, kind catalog.SlabKind, home uint32, stores []string) (*openSlab, error) {
+func (c *Client) openIn(ctx context.Context, kind catalog.SlabKind, code entry.Code, home uint32, stores []string) (*openSlab, error) {
 	if err := c.session.Ensure(ctx, home); err != nil {
 		return nil, err
 	}
-	wanted := &catalog.Slab{Kind: kind, Writer: c.session.Holder(), Serial: c.session.OpenSerial()}
+	wanted := &catalog.Slab{Kind: kind, Code: code, Writer: c.session.Holder(), Serial: c.session.OpenSerial()}
 	for _, name := range stores {
 		wanted.Copies = append(wanted.Copies, &catalog.Copy{Store: name})
 	}

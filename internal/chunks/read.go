@@ -35,9 +35,10 @@ func (p Part) frames() (offset, length, skip int64) {
 // was committed with it.
 func (p Part) fill(frames []byte) bool {
 	offset, _, skip := p.frames()
-	return slab.Decode(p.Into, p.Chunk.Slab, offset, frames, skip) == nil &&
-		(!p.Whole() || slab.Checksum(0, p.Into) == p.Chunk.Checksum)
+	return slab.Decode(p.Into, p.Chunk.Slab, offset, frames, skip) == nil && p.matchesCommit()
 }
+
+func (p Part) matchesCommit() bool { return !p.Whole() || slab.Checksum(0, p.Into) == p.Chunk.Checksum }
 
 // Read fills the parts with verified bytes. It asks for all that lie in one slab
 // together, and reorders the slice.
@@ -86,7 +87,9 @@ func (c *Client) readSlab(ctx context.Context, parts []Part) error {
 	backoff := task.Backoff{First: 20 * time.Millisecond, Longest: time.Second}
 	for {
 		copies, err := c.locate(ctx, id)
-		if err == nil {
+		if err == nil && parts[0].Chunk.Code.Striped() {
+			err = c.readStripe(ctx, copies, parts)
+		} else if err == nil {
 			parts, err = c.readCopies(ctx, copies, parts)
 		}
 		if err == nil || errors.Is(err, ErrGone) {
@@ -134,7 +137,11 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 	}
 	ctx, cancel := c.rt.WithTimeout(ctx, 100*slowAfter(bytes))
 	defer cancel()
-	copies = c.byPreference(copies, parts[0].Chunk)
+	first := warmCopy
+	if parts[0].Chunk.Staged {
+		first = int(c.rt.Random() % uint64(len(copies)))
+	}
+	copies = c.byPreference(copies, first)
 	replies, arrived := make(chan reply, len(copies)), make(chan struct{}, len(copies))
 	filled := make([]bool, len(parts))
 	for asked, answered := 0, 0; answered < len(copies) && ctx.Err() == nil; {
@@ -181,14 +188,9 @@ func fillAll(parts []Part, filled []bool, frames []byte, lengths []int64) bool {
 	return !slices.Contains(filled, false)
 }
 
-// byPreference begins with a copy that its store keeps in memory, and leaves
-// troubled stores for last.
-func (c *Client) byPreference(copies []*catalog.Copy, chunk *entry.Chunk) []*catalog.Copy {
+// byPreference goes round the copies from the first, and leaves troubled stores for last.
+func (c *Client) byPreference(copies []*catalog.Copy, first int) []*catalog.Copy {
 	var good, troubled []*catalog.Copy
-	first := warmCopy
-	if chunk.Staged {
-		first = int(c.rt.Random() % uint64(len(copies)))
-	}
 	for i := range copies {
 		if place := copies[(first+i)%len(copies)]; c.picker.Responsive(place.Store) {
 			good = append(good, place)

@@ -29,13 +29,13 @@ func (a *app) layoutCommand() *cobra.Command {
 }
 
 func describeLayout(w io.Writer, layout client.Layout) {
-	fmt.Fprintln(w, "OFFSET\tLENGTH\tCHUNK\tSTORES\tEXPIRES")
+	fmt.Fprintln(w, "OFFSET\tLENGTH\tCHUNK\tREDUNDANCY\tSTORES\tEXPIRES")
 	for _, extent := range layout.Extents {
 		expires := "never"
 		if extent.Expires != nil {
 			expires = formatTime(*extent.Expires)
 		}
-		fmt.Fprintf(w, "%d\t%d\t%s\t%s\t%s\n", extent.Offset, extent.Length, extent.Chunk, strings.Join(extent.Stores, " "), expires)
+		fmt.Fprintf(w, "%d\t%d\t%s\t%s\t%s\t%s\n", extent.Offset, extent.Length, extent.Chunk, extent.Redundancy, strings.Join(extent.Stores, " "), expires)
 	}
 	fmt.Fprintf(w, "\nextents %d, tier %s, links %d, digest %s\n", len(layout.Extents), layout.Tier, layout.Links, layout.Digest)
 }

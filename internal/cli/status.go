@@ -28,6 +28,7 @@ func (a *app) statusCommand() *cobra.Command {
 					describeHealth(w, status)
 					describeNodes(w, status.Nodes)
 					describeRepacking(w, status.Repack)
+					describeCold(w, status.Cold)
 				})
 				if err == nil && !status.Healthy {
 					return errUnhealthy
@@ -89,4 +90,15 @@ func describeRepacking(w io.Writer, repack client.RepackStatus) {
 		fmt.Fprintf(w, ", %s %d", cause, repack.RefusedByCause[cause])
 	}
 	fmt.Fprintln(w)
+}
+
+func describeCold(w io.Writer, cold client.ColdStatus) {
+	fmt.Fprintf(w, "\ncold data goes into %s\n", cold.Redundancy)
+	if cold.Reason != "" {
+		fmt.Fprintf(w, "  because\t%s\n", cold.Reason)
+	}
+	fmt.Fprintf(w, "  striped\t%s, which saves %s\n", formatBytes(cold.StripedBytes), formatBytes(cold.SavedBytes))
+	if cold.WaitingFiles > 0 {
+		fmt.Fprintf(w, "  waiting\t%d files, in three copies until there are stores enough\n", cold.WaitingFiles)
+	}
 }

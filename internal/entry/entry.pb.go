@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Code is how a slab outlives the loss of stores, from the narrowest to the widest.
+type Code int32
+
+const (
+	Code_CODE_COPIES Code = 0
+	// Reed-Solomon stripes of so many data and parity fragments.
+	Code_CODE_4_2 Code = 1
+	Code_CODE_6_3 Code = 2
+)
+
+// Enum value maps for Code.
+var (
+	Code_name = map[int32]string{
+		0: "CODE_COPIES",
+		1: "CODE_4_2",
+		2: "CODE_6_3",
+	}
+	Code_value = map[string]int32{
+		"CODE_COPIES": 0,
+		"CODE_4_2":    1,
+		"CODE_6_3":    2,
+	}
+)
+
+func (x Code) Enum() *Code {
+	p := new(Code)
+	*p = x
+	return p
+}
+
+func (x Code) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Code) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_entry_entry_proto_enumTypes[0].Descriptor()
+}
+
+func (Code) Type() protoreflect.EnumType {
+	return &file_internal_entry_entry_proto_enumTypes[0]
+}
+
+func (x Code) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Code.Descriptor instead.
+func (Code) EnumDescriptor() ([]byte, []int) {
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{0}
+}
+
 type Anchor int32
 
 const (
@@ -51,11 +102,11 @@ func (x Anchor) String() string {
 }
 
 func (Anchor) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_entry_entry_proto_enumTypes[0].Descriptor()
+	return file_internal_entry_entry_proto_enumTypes[1].Descriptor()
 }
 
 func (Anchor) Type() protoreflect.EnumType {
-	return &file_internal_entry_entry_proto_enumTypes[0]
+	return &file_internal_entry_entry_proto_enumTypes[1]
 }
 
 func (x Anchor) Number() protoreflect.EnumNumber {
@@ -64,7 +115,7 @@ func (x Anchor) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Anchor.Descriptor instead.
 func (Anchor) EnumDescriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{0}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{1}
 }
 
 type Tier int32
@@ -97,11 +148,11 @@ func (x Tier) String() string {
 }
 
 func (Tier) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_entry_entry_proto_enumTypes[1].Descriptor()
+	return file_internal_entry_entry_proto_enumTypes[2].Descriptor()
 }
 
 func (Tier) Type() protoreflect.EnumType {
-	return &file_internal_entry_entry_proto_enumTypes[1]
+	return &file_internal_entry_entry_proto_enumTypes[2]
 }
 
 func (x Tier) Number() protoreflect.EnumNumber {
@@ -110,7 +161,7 @@ func (x Tier) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tier.Descriptor instead.
 func (Tier) EnumDescriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{1}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{2}
 }
 
 // Chunk is a run of immutable bytes in a slab.
@@ -122,7 +173,9 @@ type Chunk struct {
 	Length   int64  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	Checksum uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// A staged chunk lies among the small writes of other files, until a repack moves it.
-	Staged        bool `protobuf:"varint,5,opt,name=staged,proto3" json:"staged,omitempty"`
+	Staged bool `protobuf:"varint,5,opt,name=staged,proto3" json:"staged,omitempty"`
+	// Its slab's.
+	Code          Code `protobuf:"varint,15,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +243,13 @@ func (x *Chunk) GetStaged() bool {
 		return x.Staged
 	}
 	return false
+}
+
+func (x *Chunk) GetCode() Code {
+	if x != nil {
+		return x.Code
+	}
+	return Code_CODE_COPIES
 }
 
 // Extent says that a range of a file is the bytes of a chunk from skip on.
@@ -432,6 +492,8 @@ type Progress struct {
 	Refusals      uint32 `protobuf:"varint,7,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	StagedExtents int64  `protobuf:"varint,8,opt,name=staged_extents,json=stagedExtents,proto3" json:"staged_extents,omitempty"`
 	StagedBytes   int64  `protobuf:"varint,9,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	// A cold file is looked at again once there are stores enough for this code.
+	AwaitedCode   Code `protobuf:"varint,60,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +589,13 @@ func (x *Progress) GetStagedBytes() int64 {
 		return x.StagedBytes
 	}
 	return 0
+}
+
+func (x *Progress) GetAwaitedCode() Code {
+	if x != nil {
+		return x.AwaitedCode
+	}
+	return Code_CODE_COPIES
 }
 
 // Entry is a file's record. All but its last few extents are stored apart, in pages.
@@ -864,13 +933,14 @@ var File_internal_entry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_entry_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/entry/entry.proto\x12\fquarry.entry\"\x7f\n" +
+	"\x1ainternal/entry/entry.proto\x12\fquarry.entry\"\xa7\x01\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12\x16\n" +
-	"\x06staged\x18\x05 \x01(\bR\x06staged\"\x96\x01\n" +
+	"\x06staged\x18\x05 \x01(\bR\x06staged\x12&\n" +
+	"\x04code\x18\x0f \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"\x96\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x12\n" +
@@ -889,7 +959,7 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06origin\x18\x03 \x01(\x04R\x06origin\x12\x1b\n" +
 	"\tfrozen_by\x18\x04 \x01(\x04R\bfrozenBy\x12\x14\n" +
-	"\x05guest\x18\x05 \x01(\bR\x05guest\"\x84\x02\n" +
+	"\x05guest\x18\x05 \x01(\bR\x05guest\"\xbb\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -901,7 +971,8 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"pass_marks\x18\x06 \x01(\x04R\tpassMarks\x12\x1a\n" +
 	"\brefusals\x18\a \x01(\rR\brefusals\x12%\n" +
 	"\x0estaged_extents\x18\b \x01(\x03R\rstagedExtents\x12!\n" +
-	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\"\xff\x04\n" +
+	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\x125\n" +
+	"\fawaited_code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\"\xff\x04\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -934,7 +1005,11 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\"P\n" +
 	"\bRulebook\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
-	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules*1\n" +
+	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules*3\n" +
+	"\x04Code\x12\x0f\n" +
+	"\vCODE_COPIES\x10\x00\x12\f\n" +
+	"\bCODE_4_2\x10\x01\x12\f\n" +
+	"\bCODE_6_3\x10\x02*1\n" +
 	"\x06Anchor\x12\x12\n" +
 	"\x0eANCHOR_CREATED\x10\x00\x12\x13\n" +
 	"\x0fANCHOR_MODIFIED\x10\x01*#\n" +
@@ -954,34 +1029,37 @@ func file_internal_entry_entry_proto_rawDescGZIP() []byte {
 	return file_internal_entry_entry_proto_rawDescData
 }
 
-var file_internal_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_entry_entry_proto_goTypes = []any{
-	(Anchor)(0),      // 0: quarry.entry.Anchor
-	(Tier)(0),        // 1: quarry.entry.Tier
-	(*Chunk)(nil),    // 2: quarry.entry.Chunk
-	(*Extent)(nil),   // 3: quarry.entry.Extent
-	(*Expiry)(nil),   // 4: quarry.entry.Expiry
-	(*Link)(nil),     // 5: quarry.entry.Link
-	(*Progress)(nil), // 6: quarry.entry.Progress
-	(*Entry)(nil),    // 7: quarry.entry.Entry
-	(*Rule)(nil),     // 8: quarry.entry.Rule
-	(*Rulebook)(nil), // 9: quarry.entry.Rulebook
+	(Code)(0),        // 0: quarry.entry.Code
+	(Anchor)(0),      // 1: quarry.entry.Anchor
+	(Tier)(0),        // 2: quarry.entry.Tier
+	(*Chunk)(nil),    // 3: quarry.entry.Chunk
+	(*Extent)(nil),   // 4: quarry.entry.Extent
+	(*Expiry)(nil),   // 5: quarry.entry.Expiry
+	(*Link)(nil),     // 6: quarry.entry.Link
+	(*Progress)(nil), // 7: quarry.entry.Progress
+	(*Entry)(nil),    // 8: quarry.entry.Entry
+	(*Rule)(nil),     // 9: quarry.entry.Rule
+	(*Rulebook)(nil), // 10: quarry.entry.Rulebook
 }
 var file_internal_entry_entry_proto_depIdxs = []int32{
-	2, // 0: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
-	0, // 1: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
-	4, // 2: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
-	5, // 3: quarry.entry.Entry.links:type_name -> quarry.entry.Link
-	1, // 4: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	6, // 5: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
-	4, // 6: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	8, // 7: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
+	3,  // 1: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
+	1,  // 2: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
+	0,  // 3: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
+	5,  // 4: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
+	6,  // 5: quarry.entry.Entry.links:type_name -> quarry.entry.Link
+	2,  // 6: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
+	7,  // 7: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
+	5,  // 8: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	9,  // 9: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_entry_entry_proto_init() }
@@ -994,7 +1072,7 @@ func file_internal_entry_entry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_entry_entry_proto_rawDesc), len(file_internal_entry_entry_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -31,6 +31,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.Length = m.Length
 	r.Checksum = m.Checksum
 	r.Staged = m.Staged
+	r.Code = m.Code
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -117,6 +118,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.Refusals = m.Refusals
 	r.StagedExtents = m.StagedExtents
 	r.StagedBytes = m.StagedBytes
+	r.AwaitedCode = m.AwaitedCode
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -237,6 +239,9 @@ func (this *Chunk) EqualVT(that *Chunk) bool {
 		return false
 	}
 	if this.Staged != that.Staged {
+		return false
+	}
+	if this.Code != that.Code {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -367,6 +372,9 @@ func (this *Progress) EqualVT(that *Progress) bool {
 		return false
 	}
 	if this.StagedBytes != that.StagedBytes {
+		return false
+	}
+	if this.AwaitedCode != that.AwaitedCode {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -562,6 +570,11 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Code != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Code))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Staged {
 		i--
@@ -802,6 +815,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitedCode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedCode))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.StagedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedBytes))
@@ -1146,6 +1166,9 @@ func (m *Chunk) SizeVT() (n int) {
 	if m.Staged {
 		n += 2
 	}
+	if m.Code != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Code))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1253,6 +1276,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.StagedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StagedBytes))
+	}
+	if m.AwaitedCode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedCode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1495,6 +1521,25 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Staged = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
+			}
+			m.Code = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Code |= Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2144,6 +2189,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StagedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCode", wireType)
+			}
+			m.AwaitedCode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedCode |= Code(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3068,6 +3132,25 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Staged = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
+			}
+			m.Code = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Code |= Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3721,6 +3804,25 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StagedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCode", wireType)
+			}
+			m.AwaitedCode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedCode |= Code(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

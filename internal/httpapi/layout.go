@@ -12,12 +12,13 @@ import (
 )
 
 type extentJSON struct {
-	Offset  int64    `json:"offset"`
-	Length  int64    `json:"length"`
-	Chunk   string   `json:"chunk"`
-	Stores  []string `json:"stores"`
-	Expires *string  `json:"expires"`
-	Staged  bool     `json:"staged,omitempty"`
+	Offset     int64    `json:"offset"`
+	Length     int64    `json:"length"`
+	Chunk      string   `json:"chunk"`
+	Stores     []string `json:"stores"`
+	Expires    *string  `json:"expires"`
+	Staged     bool     `json:"staged,omitempty"`
+	Redundancy string   `json:"redundancy"`
 }
 
 // layout streams its JSON, as a layout may have millions of extents.
@@ -30,7 +31,7 @@ func (x *exchange) layout() error {
 		// A failed write fails the later ones too.
 		_, _ = fmt.Fprintf(x.w, `{"tier":%q,"links":%d,"extents":[`, tierNames[e.Tier], len(e.Links))
 	}, func(piece files.Piece) error {
-		line := extentJSON{piece.Offset, piece.Length, fmt.Sprintf("%x-%x", piece.Chunk.Slab, piece.Chunk.Offset), piece.Stores, nil, piece.Chunk.Staged}
+		line := extentJSON{piece.Offset, piece.Length, fmt.Sprintf("%x-%x", piece.Chunk.Slab, piece.Chunk.Offset), piece.Stores, nil, piece.Chunk.Staged, piece.Chunk.Code.Label()}
 		if piece.Until != entry.Never {
 			line.Expires = new(formatTime(piece.Until))
 		}

@@ -89,7 +89,7 @@ func (c *check) audit(ctx context.Context, shard uint32) error {
 // second time, as they may just have been moved or deleted.
 func (c *check) compare(ctx context.Context, slabs []*catalog.Slab) error {
 	var doubtful []uint64
-	if err := c.tally(ctx, slabs, func(id uint64, _ int) { doubtful = append(doubtful, id) }); err != nil {
+	if err := c.tally(ctx, slabs, func(slab *catalog.Slab, _ int) { doubtful = append(doubtful, slab.Id) }); err != nil {
 		return err
 	}
 	records, err := c.Meta.Slabs(ctx, doubtful)
@@ -102,8 +102,9 @@ func (c *check) compare(ctx context.Context, slabs []*catalog.Slab) error {
 			again = append(again, record)
 		}
 	}
-	return c.tally(ctx, again, func(id uint64, copies int) {
-		if copies == 0 {
+	return c.tally(ctx, again, func(slab *catalog.Slab, copies int) {
+		id := slab.Id
+		if copies < slab.Code.Needed() {
 			c.result.MissingChunks += max(c.extents[id], 1)
 		} else {
 			c.result.UnderReplicatedChunks += max(c.extents[id], 1)
@@ -113,7 +114,7 @@ func (c *check) compare(ctx context.Context, slabs []*catalog.Slab) error {
 }
 
 // tally counts the slabs that have all their copies, and hands the others to lacking.
-func (c *check) tally(ctx context.Context, slabs []*catalog.Slab, lacking func(id uint64, copies int)) error {
+func (c *check) tally(ctx context.Context, slabs []*catalog.Slab, lacking func(slab *catalog.Slab, copies int)) error {
 	holdings, err := c.Holdings(ctx, slabs)
 	if err != nil {
 		return err
@@ -127,7 +128,7 @@ func (c *check) tally(ctx context.Context, slabs []*catalog.Slab, lacking func(i
 			return !info.GetPresent() || held.LiveBytes > 0 && info.SizeBytes < held.End
 		})
 		if held.LiveBytes > 0 && len(present) < len(slab.Copies) {
-			lacking(slab.Id, len(present))
+			lacking(slab, len(present))
 			continue
 		}
 		delete(c.extents, slab.Id)
@@ -153,7 +154,7 @@ func (c *check) tally(ctx context.Context, slabs []*catalog.Slab, lacking func(i
 				orphan = c.countOrphan(info, aborted)
 				fallthrough
 			default:
-				c.result.DeadBytes += held.WrittenBytes - held.LiveBytes
+				c.result.DeadBytes += slab.Code.Share(held.WrittenBytes - held.LiveBytes)
 			}
 		}
 		if orphan {

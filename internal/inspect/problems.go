@@ -113,12 +113,12 @@ func (o observation) slabProblems() (problems []Problem) {
 		}
 	}
 	if unreadable > 0 {
-		problems = append(problems, Problem{fmt.Sprintf("%d slabs have no copy within reach.", unreadable),
+		problems = append(problems, Problem{fmt.Sprintf("%d slabs have no copy within reach, or too few fragments.", unreadable),
 			"Reads that need them fail.", "Bring back the stores that are down, with their disks."})
 	}
 	if endangered > 0 {
-		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies.", endangered),
-			"They are being copied, the most endangered first.", "Keep at least three stores up, with free space."})
+		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", endangered),
+			"They are being copied, the most endangered first.", "Keep at least three stores up, with free space; for stripes, as many as they are wide."})
 	}
 	if unsurveyed > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d shards have not checked their slabs since a store or a leader changed.", unsurveyed),

@@ -45,6 +45,7 @@ type Status struct {
 	SilentShards int          `json:"silent_shards"`
 	Buckets      []string     `json:"buckets"`
 	Repack       RepackStatus `json:"repack"`
+	Cold         ColdStatus   `json:"cold"`
 }
 
 // NodeStatus is one node.
@@ -90,7 +91,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 		seen = in.observe(ctx)
 	}
 	status := Status{Problems: seen.problems(), Repack: RepackStatus{RefusedByCause: map[string]int64{}}}
-	status.Healthy = len(status.Problems) == 0
+	status.Healthy, status.Cold = len(status.Problems) == 0, newColdStatus(seen.roster)
 	status.Buckets = seen.roster.Buckets
 	leaders := seen.leaders()
 	for i, node := range seen.roster.Nodes {
@@ -122,6 +123,7 @@ func (s *Status) add(shard *catalog.Summary, overdue time.Duration) {
 	s.LogicalBytes += shard.LogicalBytes
 	s.WrittenBytes += shard.WrittenBytes
 	s.GarbageBytes += shard.GarbageBytes
+	s.Cold.add(shard)
 	r := &s.Repack
 	r.Paused = r.Paused || shard.RepackPaused
 	r.BacklogFiles += shard.BacklogFiles

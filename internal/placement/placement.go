@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
 )
@@ -78,20 +79,25 @@ func (p *Picker) responsive(n *roster.Node) bool {
 // Pick returns count responsive stores with room, to stand beside the kept ones;
 // or nil if there are not that many.
 func (p *Picker) Pick(count int, kept ...string) []string {
-	return p.pick(count, kept, func(n *roster.Node) bool { return p.responsive(n) && n.Disk == roster.Disk_DISK_FINE })
+	return p.PickFor(entry.Code_CODE_COPIES, count, kept...)
+}
+
+// PickFor is Pick for a slab of any code.
+func (p *Picker) PickFor(code entry.Code, count int, kept ...string) []string {
+	return p.pick(code, count, kept, func(n *roster.Node) bool { return p.responsive(n) && n.Disk == roster.Disk_DISK_FINE })
 }
 
 // PickAny is the last resort after Pick: it tries stores that were slow, and then
 // those said to be down. It returns nil only if too few disks have room.
-func (p *Picker) PickAny(count int) []string {
+func (p *Picker) PickAny(code entry.Code) []string {
 	hasRoom := func(n *roster.Node) bool { return n.Disk == roster.Disk_DISK_FINE }
-	if stores := p.pick(count, nil, func(n *roster.Node) bool { return hasRoom(n) && n.Serving() }); stores != nil {
+	if stores := p.pick(code, code.Width(), nil, func(n *roster.Node) bool { return hasRoom(n) && n.Serving() }); stores != nil {
 		return stores
 	}
-	return p.pick(count, nil, hasRoom)
+	return p.pick(code, code.Width(), nil, hasRoom)
 }
 
-func (p *Picker) pick(count int, kept []string, usable func(*roster.Node) bool) []string {
+func (p *Picker) pick(code entry.Code, count int, kept []string, usable func(*roster.Node) bool) []string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	ring := p.ring(p.rt.Random() % ringCount)
@@ -107,10 +113,10 @@ func (p *Picker) pick(count int, kept []string, usable func(*roster.Node) bool) 
 		}
 	}
 	// Racks are shared only as far as they must be.
-	for perRack := 1; perRack <= Copies; perRack++ {
+	for sharing, most := 1, perRack(code, ring); sharing <= most; sharing++ {
 		for i := range ring {
 			n := ring[(start+i)%len(ring)]
-			if inRack[n.Rack] < perRack && !slices.Contains(chosen, n.Name) && usable(n) {
+			if inRack[n.Rack] < sharing && !slices.Contains(chosen, n.Name) && usable(n) {
 				inRack[n.Rack]++
 				if chosen = append(chosen, n.Name); len(chosen) == len(kept)+count {
 					return chosen[len(kept):]

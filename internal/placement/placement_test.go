@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/sim"
 	"fernhill.example/quarry/internal/task"
@@ -78,7 +79,7 @@ func TestAReplacementGoesToTheRackThatLacksACopy(t *testing.T) {
 func TestSlowAndDownStoresAreALastResortAndFullOnesNone(t *testing.T) {
 	play(t, []int{1, 1, 1}, func(p *Picker, nodes *roster.Roster) {
 		expect := func(when string, picked, pickedAtLast int) {
-			if got, atLast := len(p.Pick(Copies)), len(p.PickAny(Copies)); got != picked || atLast != pickedAtLast {
+			if got, atLast := len(p.Pick(Copies)), len(p.PickAny(entry.Code_CODE_COPIES)); got != picked || atLast != pickedAtLast {
 				t.Errorf("%s: Pick gave %d, and PickAny %d", when, got, atLast)
 			}
 		}

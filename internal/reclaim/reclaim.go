@@ -17,6 +17,7 @@ import (
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
 )
@@ -108,6 +109,9 @@ func (s *shardChores) tidy(ctx context.Context, term uint64, chores *catalog.Cho
 	}
 	if rules := s.Meta.Roster().Rulebook; rules.GetRevision() > chores.RulesRevision {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: rules}})
+	}
+	if awaited := chores.AwaitedCode; awaited.Striped() && awaited <= placement.ColdCode(s.Meta.Roster()) {
+		commands = append(commands, &catalog.Command{Kind: &catalog.Command_OfferCode{OfferCode: awaited}})
 	}
 	for _, lapsed := range s.timers.advance(term, s.Runtime.Elapsed(), chores.Leases) {
 		s.Logger.Info("a lease has lapsed", "shard", s.shard, "holder", lapsed.Holder)

@@ -8,11 +8,13 @@ import (
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/lease"
+	"fernhill.example/quarry/internal/placement"
 )
 
 // job is one window of one file, from its plan to its review.
 type job struct {
 	entry *entry.Entry
+	code  entry.Code
 	plan  Plan
 	swaps []*swap
 	// extents is how many the window had.
@@ -24,6 +26,7 @@ type job struct {
 // swap is one range on its way to being rewritten.
 type swap struct {
 	extents Range
+	code    entry.Code
 	request *catalog.Swap
 	// remaining is how long the file has to live.
 	remaining int64
@@ -73,13 +76,16 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 	if j.postponed = effort == Tiered && !e.Expiry.Slides() && remaining < int64(aboutToExpire); j.postponed {
 		return j
 	}
-	window := Window{Entry: e, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}, Now: answer.Now}
+	if e.Tier == entry.Tier_TIER_COLD {
+		j.code = placement.ColdCode(r.meta.Roster())
+	}
+	window := Window{Entry: e, Code: j.code, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}, Now: answer.Now}
 	for _, hold := range answer.Holds {
 		window.Sparse[hold.Slab] = hold.Sparse
 	}
 	j.plan = NewPlan(window, effort)
 	for _, extents := range j.plan.Ranges {
-		j.swaps = append(j.swaps, &swap{extents: extents, remaining: remaining, request: &catalog.Swap{
+		j.swaps = append(j.swaps, &swap{extents: extents, code: j.code, remaining: remaining, request: &catalog.Swap{
 			File: e.Id, From: extents.From(), To: extents.To(), Digest: entry.DigestOf(e, extents.To(), extents),
 			Writer: r.session.Holder(), Until: e.Horizon, Requested: effort == Thorough, RewriteVersion: e.RewriteVersion,
 		}})
@@ -91,7 +97,7 @@ func (j *job) review() *catalog.Review {
 	e := j.entry
 	review := &catalog.Review{
 		File: e.Id, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion,
-		Cursor: j.plan.Cursor, Tail: j.plan.Tail, Incomplete: j.plan.Incomplete,
+		Cursor: j.plan.Cursor, Tail: j.plan.Tail, Incomplete: j.plan.Incomplete, Code: j.code,
 	}
 	if j.postponed {
 		review.PostponeUntil = e.ExpiresAt()

@@ -33,6 +33,8 @@ type Window struct {
 	More bool
 	// Sparse holds the slabs that are being emptied.
 	Sparse map[uint64]bool
+	// Code is what new chunks will be in.
+	Code entry.Code
 	// Now is the shard's time.
 	Now int64
 }
@@ -71,7 +73,7 @@ const (
 )
 
 // NewPlan decides which ranges to rewrite. Once a file has had its plans, no
-// piece is staged or in a sparse slab, no two small pieces are neighbours except
+// piece is staged, in a sparse slab or in the wrong tier, no two small pieces are neighbours except
 // at the end, and there are at most tailPieces of those.
 func NewPlan(w Window, effort Effort) Plan {
 	var refusals uint32
@@ -129,7 +131,11 @@ func (w Window) hotSpots(effort Effort) (hot []*entry.Extent) {
 
 func large(x *entry.Extent) bool { return x.Length >= catalog.LargePiece }
 
-func (w Window) mustMove(x *entry.Extent) bool { return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] }
+// mustMove leaves a cold file's stripes alone that are wider than new ones could be.
+func (w Window) mustMove(x *entry.Extent) bool {
+	thawed := x.Chunk.Code.Striped() && w.Entry.GetTier() == entry.Tier_TIER_HOT
+	return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] || x.Chunk.Code < w.Code || thawed
+}
 
 // nextRun returns one large extent, or small ones up to the next large extent, the
 // next large hole, the next hot spot, or the limit.

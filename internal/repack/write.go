@@ -10,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -17,6 +18,7 @@ import (
 // slabs empty by themselves.
 type class struct {
 	shard uint32
+	code  entry.Code
 	// small pieces are merged again if their file grows.
 	small bool
 	// lifetime is the order of magnitude of what the file has left.
@@ -24,7 +26,7 @@ type class struct {
 }
 
 func classOf(shard uint32, s *swap) class {
-	return class{shard, len(s.data) < catalog.LargePiece, bits.Len64(uint64(max(s.remaining, 0)/int64(time.Minute))) / 2}
+	return class{shard, s.code, len(s.data) < catalog.LargePiece, bits.Len64(uint64(max(s.remaining, 0)/int64(time.Minute))) / 2}
 }
 
 // lanes holds one lane for each class.
@@ -40,7 +42,7 @@ func (r *Repacker) sharedLane(c class) *chunks.Lane {
 		r.lanes.byClass = map[class]*chunks.Lane{}
 	}
 	if r.lanes.byClass[c] == nil {
-		r.lanes.byClass[c] = r.chunks.NewLane(catalog.SlabKind_SLAB_KIND_PACK, c.shard)
+		r.lanes.byClass[c] = r.chunks.NewPackLane(c.code, c.shard)
 	}
 	return r.lanes.byClass[c]
 }
@@ -54,7 +56,7 @@ func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error
 		if len(s.data) < chunks.MaxLength {
 			lane = r.sharedLane(classOf(shard, s))
 		} else {
-			lane = r.chunks.NewLane(catalog.SlabKind_SLAB_KIND_PACK, shard)
+			lane = r.chunks.NewPackLane(s.code, shard)
 			defer lane.Close()
 		}
 		if !slices.Contains(used, lane) {

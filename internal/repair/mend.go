@@ -66,13 +66,13 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 	}
 	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	reserve := &catalog.ReserveCopy{Slab: slab.Id, Store: target}
+	reserve := &catalog.ReserveCopy{Slab: slab.Id, Store: target, Old: old.Id}
 	slab, err := r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReserveCopy{ReserveCopy: reserve}})
 	if slab == nil {
 		return nil, err
 	}
 	shape := census.Shape(slab, slab.Pending)
-	fetch := &store.FetchRequest{Id: shape.Id, Shape: shape.Shape}
+	fetch := &store.FetchRequest{Id: shape.Id, Shape: shape.Shape, Code: slab.Code}
 	for _, held := range slab.Copies {
 		// Even a damaged copy may have the frames that the others lack.
 		if r.Meta.Roster().Node(held.Store).Serving() && r.seal(ctx, slab, held) == nil {
@@ -104,7 +104,7 @@ func (r *Repairer) target(slab *catalog.Slab, old *catalog.Copy) string {
 			kept = append(kept, held.Store)
 		}
 	}
-	if stores := r.picker.Pick(1, kept...); stores != nil {
+	if stores := r.picker.PickFor(slab.Code, 1, kept...); stores != nil {
 		return stores[0]
 	}
 	return ""

@@ -20,6 +20,9 @@ type patient struct {
 	good int
 }
 
+// spare is how many more copies the slab can lose.
+func (p patient) spare() int { return p.good - p.slab.Code.Needed() }
+
 type findings struct {
 	Health
 	// patients holds the most endangered slabs first.
@@ -45,13 +48,13 @@ func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, er
 			if p.good < len(infos) {
 				found.Endangered++
 			}
-			if p.good == 0 {
+			if p.spare() < 0 {
 				found.Unreadable++
 			} else if len(p.bad) > 0 && p.slab.Final() {
 				found.patients = append(found.patients, p)
 			}
 		}
-		slices.SortStableFunc(found.patients, func(a, b patient) int { return cmp.Compare(a.good, b.good) })
+		slices.SortStableFunc(found.patients, func(a, b patient) int { return cmp.Compare(a.spare(), b.spare()) })
 		found.patients = found.patients[:min(len(found.patients), mostPatients)]
 		return nil
 	})

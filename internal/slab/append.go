@@ -24,7 +24,7 @@ const (
 // Append adds whole frames at the exact end of a copy; offset zero creates it.
 // A copy takes appends until it is sealed or deleted, or the engine restarts.
 func (e *Engine) Append(ctx context.Context, id ID, offset int64, frames []byte, durability Durability) error {
-	if sound := len(SoundPrefix(id.Slab, offset, frames)); sound < len(frames) {
+	if sound := len(SoundPrefix(id.Salt(), offset, frames)); sound < len(frames) {
 		return damagedAt(id.Slab, offset+int64(sound))
 	}
 	return e.handles.inTurn(ctx, id, func(h *handle) error {

@@ -56,12 +56,19 @@ func StoredLength(length int64) int64 {
 func AppendChunk(dst []byte, slabID uint64, offset int64, payload []byte) []byte {
 	dst = slices.Grow(dst, int(StoredLength(int64(len(payload)))))
 	for part := range slices.Chunk(payload, FramePayloadBytes) {
-		dst = binary.LittleEndian.AppendUint32(dst, uint32(len(part)))
-		dst = binary.LittleEndian.AppendUint32(dst, frameChecksum(slabID, offset, part))
-		dst = append(dst, part...)
+		start := len(dst)
+		dst = append(dst[:start+FrameHeaderBytes], part...)
+		putHeader(dst[start:], slabID, offset)
 		offset += fullFrameBytes
 	}
 	return dst
+}
+
+// putHeader completes a frame whose payload is in place.
+func putHeader(frame []byte, slabID uint64, offset int64) {
+	payload := frame[FrameHeaderBytes:]
+	binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
+	binary.LittleEndian.PutUint32(frame[4:], frameChecksum(slabID, offset, payload))
 }
 
 // Locate finds the frames that cover a chunk's payload from from to

@@ -44,7 +44,7 @@ func (e *Engine) Verify(ctx context.Context, id ID, shape Shape, pace func(bytes
 		if err := e.Read(ctx, id, []Span{block}, buffer[:block.Length]); err != nil {
 			return 0, err
 		}
-		return len(SoundPrefix(id.Slab, block.Offset, buffer[:block.Length])), nil
+		return len(SoundPrefix(id.Salt(), block.Offset, buffer[:block.Length])), nil
 	})
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,16 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest) error {
 	}
 	// Starting at any source spreads a lost store's repairs over all the survivors.
 	from := sources{server: s, slabID: id.Slab, all: request.Sources, current: int(s.rt.Random() % uint64(len(request.Sources)))}
+	supply := from.supply
+	if request.Code.Striped() {
+		rebuilder, err := s.newRebuilder(id, request)
+		if err != nil {
+			return err
+		}
+		supply = rebuilder.supply
+	}
 	return s.engine.Assemble(ctx, id, shape, func(block slab.Span) ([]byte, error) {
-		frames, err := from.supply(ctx, block)
+		frames, err := supply(ctx, block)
 		if err != nil {
 			return nil, err
 		}
@@ -46,63 +55,53 @@ type sources struct {
 
 // supply returns the sound frames with which a block begins in some source.
 func (s *sources) supply(ctx context.Context, block slab.Span) ([]byte, error) {
-	frames, err := s.fromAny(func() ([]byte, error) { return s.readFrames(ctx, block) })
+	frames, err := s.fromAny(block, func(source *Source) ([]byte, error) { return s.server.readSource(ctx, s.slabID, source, block) })
 	if err == nil || ctx.Err() != nil {
 		return frames, err
 	}
 	// A source that is too short for the block, or cannot read all of it, may
 	// still have the one frame that the others lack.
-	return s.fromAny(func() ([]byte, error) {
-		header, err := s.read(ctx, slab.Span{Offset: block.Offset, Length: slab.FrameHeaderBytes})
-		if err != nil {
-			return nil, err
-		}
-		return s.readFrames(ctx, slab.Span{Offset: block.Offset, Length: min(slab.FrameLength(header), block.Length)})
-	})
+	return s.fromAny(block, func(source *Source) ([]byte, error) { return s.server.readFirstFrame(ctx, s.slabID, source, block) })
 }
 
 // fromAny tries each source in turn. It calls the frames missing or damaged
 // only if every source said so.
-func (s *sources) fromAny(attempt func() ([]byte, error)) ([]byte, error) {
+func (s *sources) fromAny(block slab.Span, read func(*Source) ([]byte, error)) ([]byte, error) {
 	verdict := ErrMissing
-	var unanswered error
+	var silence error
 	for range s.all {
-		frames, err := attempt()
-		switch {
-		case err == nil:
+		unverified, err := read(s.all[s.current])
+		switch frames := slab.SoundPrefix(s.slabID, block.Offset, unverified); {
+		case len(frames) > 0:
 			return frames, nil
-		case errors.Is(err, ErrDamaged):
+		case err == nil || errors.Is(err, ErrDamaged):
 			verdict = ErrDamaged
 		case !errors.Is(err, ErrMissing):
-			// Not wrapped: a source's failed disk must not pass for this store's.
-			unanswered = errors.New("no source at hand has a frame: " + err.Error())
+			silence = unanswered(err)
 		}
 		s.current = (s.current + 1) % len(s.all)
 	}
-	if unanswered != nil {
-		return nil, unanswered
-	}
-	return nil, verdict
+	return nil, cmp.Or(silence, verdict)
 }
 
-func (s *sources) readFrames(ctx context.Context, block slab.Span) ([]byte, error) {
-	unverified, err := s.read(ctx, block)
+// unanswered does not wrap its cause: a source's failed disk must not pass for this store's.
+func unanswered(cause error) error {
+	return errors.New("no source at hand has a frame: " + cause.Error())
+}
+
+func (s *Server) readFirstFrame(ctx context.Context, slabID uint64, source *Source, block slab.Span) ([]byte, error) {
+	header, err := s.readSource(ctx, slabID, source, slab.Span{Offset: block.Offset, Length: slab.FrameHeaderBytes})
 	if err != nil {
 		return nil, err
 	}
-	frames := slab.SoundPrefix(s.slabID, block.Offset, unverified)
-	if len(frames) == 0 {
-		return nil, ErrDamaged
-	}
-	return frames, nil
+	return s.readSource(ctx, slabID, source, slab.Span{Offset: block.Offset, Length: min(slab.FrameLength(header), block.Length)})
 }
 
-func (s *sources) read(ctx context.Context, span slab.Span) ([]byte, error) {
-	ctx, cancel := s.server.rt.WithTimeout(ctx, sourceTimeout)
+func (s *Server) readSource(ctx context.Context, slabID uint64, source *Source, span slab.Span) ([]byte, error) {
+	ctx, cancel := s.rt.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
-	source := s.all[s.current]
-	return s.server.peers.Read(ctx, source.GetAddress(), &ReadRequest{
-		Id:      &CopyID{Slab: s.slabID, Copy: source.GetCopy()},
+	return s.peers.Read(ctx, source.GetAddress(), &ReadRequest{
+		Id:      &CopyID{Slab: slabID, Copy: source.GetCopy()},
 		Offsets: []int64{span.Offset}, Lengths: []int64{span.Length},
 	})
 }

@@ -22,6 +22,7 @@ type Server struct {
 	logger  *slog.Logger
 	buffers rpc.BufferPool
 	pacer   *pacer
+	coder   *slab.Coder
 
 	// Each kind of work has a gate of its own, so that none can crowd out another.
 	appends, reads, seals, deletes, surveys, fetches, verifies *gate
@@ -43,6 +44,7 @@ func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logge
 	return &Server{
 		rt: rt, engine: engine, peers: Client{Network: network}, logger: logger,
 		pacer:    &pacer{rt: rt},
+		coder:    slab.NewCoder(),
 		appends:  newGate(rt, 256, queue, patience),
 		reads:    newGate(rt, 128, queue, patience),
 		seals:    newGate(rt, 16, queue, patience),

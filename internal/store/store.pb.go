@@ -7,6 +7,7 @@
 package store
 
 import (
+	entry "fernhill.example/quarry/internal/entry"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -632,6 +633,7 @@ type FetchRequest struct {
 	Id            *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Shape         *Shape                 `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
 	Sources       []*Source              `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+	Code          entry.Code             `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +687,13 @@ func (x *FetchRequest) GetSources() []*Source {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *FetchRequest) GetCode() entry.Code {
+	if x != nil {
+		return x.Code
+	}
+	return entry.Code(0)
 }
 
 type CopyList struct {
@@ -908,7 +917,7 @@ var File_internal_store_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/store/store.proto\x12\fquarry.store\"0\n" +
+	"\x1ainternal/store/store.proto\x12\fquarry.store\x1a\x1ainternal/entry/entry.proto\"0\n" +
 	"\x06CopyID\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\rR\x04copy\"6\n" +
@@ -939,11 +948,12 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"\x05shape\x18\x02 \x01(\v2\x13.quarry.store.ShapeR\x05shape\"6\n" +
 	"\x06Source\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04copy\x18\x02 \x01(\rR\x04copy\"\x8f\x01\n" +
+	"\x04copy\x18\x02 \x01(\rR\x04copy\"\xb7\x01\n" +
 	"\fFetchRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12)\n" +
 	"\x05shape\x18\x02 \x01(\v2\x13.quarry.store.ShapeR\x05shape\x12.\n" +
-	"\asources\x18\x03 \x03(\v2\x14.quarry.store.SourceR\asources\"2\n" +
+	"\asources\x18\x03 \x03(\v2\x14.quarry.store.SourceR\asources\x12&\n" +
+	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"2\n" +
 	"\bCopyList\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.quarry.store.CopyIDR\x03ids\"\x8e\x01\n" +
 	"\bCopyInfo\x12$\n" +
@@ -1002,6 +1012,7 @@ var file_internal_store_store_proto_goTypes = []any{
 	(*CopyInfo)(nil),      // 13: quarry.store.CopyInfo
 	(*CopyInfoList)(nil),  // 14: quarry.store.CopyInfoList
 	(*ListRequest)(nil),   // 15: quarry.store.ListRequest
+	(entry.Code)(0),       // 16: quarry.entry.Code
 }
 var file_internal_store_store_proto_depIdxs = []int32{
 	3,  // 0: quarry.store.Shape.gaps:type_name -> quarry.store.Span
@@ -1015,16 +1026,17 @@ var file_internal_store_store_proto_depIdxs = []int32{
 	2,  // 8: quarry.store.FetchRequest.id:type_name -> quarry.store.CopyID
 	4,  // 9: quarry.store.FetchRequest.shape:type_name -> quarry.store.Shape
 	10, // 10: quarry.store.FetchRequest.sources:type_name -> quarry.store.Source
-	2,  // 11: quarry.store.CopyList.ids:type_name -> quarry.store.CopyID
-	2,  // 12: quarry.store.CopyInfo.id:type_name -> quarry.store.CopyID
-	0,  // 13: quarry.store.CopyInfoList.refusal:type_name -> quarry.store.Refusal
-	13, // 14: quarry.store.CopyInfoList.copies:type_name -> quarry.store.CopyInfo
-	2,  // 15: quarry.store.ListRequest.after:type_name -> quarry.store.CopyID
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 11: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
+	2,  // 12: quarry.store.CopyList.ids:type_name -> quarry.store.CopyID
+	2,  // 13: quarry.store.CopyInfo.id:type_name -> quarry.store.CopyID
+	0,  // 14: quarry.store.CopyInfoList.refusal:type_name -> quarry.store.Refusal
+	13, // 15: quarry.store.CopyInfoList.copies:type_name -> quarry.store.CopyInfo
+	2,  // 16: quarry.store.ListRequest.after:type_name -> quarry.store.CopyID
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_store_proto_init() }

@@ -50,6 +50,10 @@ func (l *load) contestRepacks() {
 		for _, line := range []string{"a", "b", "c"} {
 			info = l.insist(&operation{kind: kindChange, data: []byte(line), request: files.Request{Name: name, IdempotencyKey: line}}).info
 		}
+		if change.Verb != catalog.Verb_VERB_SET_TIER && l.world.Chance(0.5) {
+			cool := files.Request{Verb: catalog.Verb_VERB_SET_TIER, Tier: entry.Tier_TIER_COLD, Name: name, IdempotencyKey: "cool"}
+			l.insist(&operation{kind: kindChange, request: cool})
+		}
 		began := l.world.Elapsed()
 		err := l.tell(func(ctx context.Context, g *node.Gateway) error { return l.contest(ctx, g, info, &change) })
 		if err != nil && !l.record.disturbed(interval{began, l.world.Elapsed()}) {

@@ -82,6 +82,9 @@ func (c *cluster) verify(ctx context.Context, stores store.Client, slab *catalog
 			c.record.exercised["check: gap punched out"]++
 		}
 	}
+	if slab.Code.Striped() {
+		return c.verifyStripe(ctx, stores, slab)
+	}
 	return nil
 }
 

@@ -88,7 +88,7 @@ func (c *cluster) serve(ctx context.Context, g *node.Gateway, o *operation) (a a
 	case kindRead:
 		return c.read(ctx, g, o.request.Name, o.dawdled)
 	case kindLayout:
-		_, err = g.Files.Layout(ctx, o.request.Name, func(info *catalog.Info, _ *entry.Entry) { a.info = info },
+		_, err = g.Files.Layout(ctx, o.request.Name, func(info *catalog.Info, e *entry.Entry) { a.info, a.tier = info, e.Tier },
 			func(piece files.Piece) error {
 				a.pieces = append(a.pieces, piece)
 				return nil

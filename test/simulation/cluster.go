@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -24,13 +26,14 @@ type cluster struct {
 	log      io.Writer
 	config   config.Cluster
 	machines []*machine
+	coder    *slab.Coder
 }
 
 func oneOf[T any](world *sim.World, choices ...T) T { return choices[world.Rand().IntN(len(choices))] }
 
 // newCluster draws a cluster's shape.
 func newCluster(world *sim.World, director *sim.Process, record *record, log io.Writer) *cluster {
-	c := &cluster{world: world, director: director, network: world.NewNetwork(), record: record, log: log}
+	c := &cluster{world: world, director: director, network: world.NewNetwork(), record: record, log: log, coder: slab.NewCoder()}
 	metas := oneOf(world, 3, 3, 3, 3, 3, 3, 4, 5)
 	c.config = config.Cluster{
 		ID: "simulated", Shards: oneOf(world, 1, 2, 2, 3), Replicas: metas - (metas+1)%2,
@@ -38,7 +41,7 @@ func newCluster(world *sim.World, director *sim.Process, record *record, log io.
 	}
 	record.granularity = c.config.ExpiryGranularity
 	c.add(config.Meta, metas)
-	c.add(config.Store, oneOf(world, 3, 4, 4, 5))
+	c.add(config.Store, oneOf(world, 3, 4, 4, 5, oneOf(world, 6, 7), oneOf(world, 9, 10, 12)))
 	c.add(config.Gateway, 2)
 	c.add(config.Repacker, oneOf(world, 1, 1, 2))
 	c.note("%d meta nodes, %d stores, %d shards", metas, len(c.with(config.Store)), c.config.Shards)
@@ -46,9 +49,13 @@ func newCluster(world *sim.World, director *sim.Process, record *record, log io.
 }
 
 func (c *cluster) add(role config.Role, count int) {
+	racks := count
+	if role == config.Store && count >= entry.Code_CODE_4_2.Width() {
+		racks = oneOf(c.world, count, count, 4, 3)
+	}
 	for i := range count {
 		name := fmt.Sprintf("%s-%d", role, i+1)
-		founder := config.Founder{ID: uint64(len(c.machines) + 1), Name: name, Role: role, Rack: name, Address: name}
+		founder := config.Founder{ID: uint64(len(c.machines) + 1), Name: name, Role: role, Rack: fmt.Sprint(role, "-rack-", i%racks), Address: name}
 		c.config.Founders = append(c.config.Founders, founder)
 		c.machines = append(c.machines, &machine{Founder: founder, cluster: c, storage: newStorage(c.world), founding: true})
 	}

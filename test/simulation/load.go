@@ -37,7 +37,7 @@ func (c *cluster) sleepIntoBurst() {
 }
 
 func (l *load) run() {
-	jobs := []func(){l.tailLog, l.contestRepacks}
+	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers}
 	for family := range l.families {
 		habits := drawHabits(l.world)
 		for range oneOf(l.world, 2, 3, 4) {

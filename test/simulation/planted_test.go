@@ -82,6 +82,18 @@ func plantedBugs() []plantedBug {
 		{"a name forgets its former files", wrongAnswer, []edit{
 			{"catalog/change.go", "len(binding.GetFormers()) == 0 ||", "true ||"},
 		}},
+		{"a fragment rebuilt as its neighbour", `disagrees with the others|` + wrongAnswer, []edit{
+			{"store/rebuild.go", "stripe.Recover(r.fragment, at, rest)", "stripe.Recover((r.fragment+1)%len(rest), at, rest)"},
+		}},
+		{"parity taken for data", wrongAnswer + `|` + lostBytes, []edit{
+			{"slab/stripe.go", "return cells[fragment]", "return cells[fragment+min(1, len(cells)-1-fragment)]"},
+		}},
+		{"a rack takes too many fragments", `too many fragments`, []edit{
+			{"placement/placement.go", "1, perRack(code, ring)", "1, code.Width()"},
+		}},
+		{"cold files forgotten while stores are few", `in the wrong code`, []edit{
+			{"catalog/tier.go", "s.await(e, code+1)", ""},
+		}},
 		{"strays never swept", `fsck still finds|no file is left`, []edit{
 			{"reclaim/strays.go", "if len(strays) == 0 {", "if true {"},
 		}},

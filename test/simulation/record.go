@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/sim"
 )
@@ -59,6 +60,7 @@ type answer struct {
 	opened int64
 	read   fingerprint
 	pieces []files.Piece
+	tier   entry.Tier
 	err    error
 }
 

@@ -19,6 +19,13 @@ type Status struct {
 		OverdueSeconds float64          `json:"overdue_seconds"`
 		RefusedByCause map[string]int64 `json:"refused_by_cause"`
 	} `json:"repack"`
+	Cold struct {
+		Redundancy   string `json:"redundancy"`
+		Reason       string `json:"reason"`
+		StripedBytes int64  `json:"striped_bytes"`
+		SavedBytes   int64  `json:"saved_bytes"`
+		WaitingFiles int64  `json:"waiting_files"`
+	} `json:"cold"`
 	Problems []struct{ What, Doing, Advice string } `json:"problems"`
 }
 
@@ -66,9 +73,10 @@ type Layout struct {
 
 // Extent is one piece of a layout.
 type Extent struct {
-	Offset  int64      `json:"offset"`
-	Length  int64      `json:"length"`
-	Chunk   string     `json:"chunk"`
-	Stores  []string   `json:"stores"`
-	Expires *time.Time `json:"expires"`
+	Offset     int64      `json:"offset"`
+	Length     int64      `json:"length"`
+	Chunk      string     `json:"chunk"`
+	Stores     []string   `json:"stores"`
+	Redundancy string     `json:"redundancy"`
+	Expires    *time.Time `json:"expires"`
 }

@@ -1,0 +1,47 @@
+package inspect
+
+import (
+	"fmt"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/placement"
+	"fernhill.example/quarry/internal/roster"
+)
+
+// ColdStatus is the state of the cold tier.
+type ColdStatus struct {
+	// Redundancy is what cold data is given now. Reason says why, if that is not the widest.
+	Redundancy string `json:"redundancy"`
+	Reason     string `json:"reason,omitempty"`
+	// StripedBytes is the live data in stripes, and SavedBytes how much more three copies of it would take.
+	StripedBytes int64 `json:"striped_bytes"`
+	SavedBytes   int64 `json:"saved_bytes"`
+	// WaitingFiles are cold, but kept in copies until there are stores enough.
+	WaitingFiles int64 `json:"waiting_files"`
+}
+
+func newColdStatus(nodes *roster.Roster) ColdStatus {
+	code := placement.ColdCode(nodes)
+	status := ColdStatus{Redundancy: code.Label()}
+	if code == entry.WidestCode {
+		return status
+	}
+	next, stores, racks := code+1, 0, map[string]bool{}
+	for _, n := range nodes.WithRole(config.Store) {
+		if placement.TakesSlabs(n) {
+			stores, racks[n.Rack] = stores+1, true
+		}
+	}
+	status.Reason = fmt.Sprintf("%s stripes need %d stores that are up and have room, counting at most %d in a rack; there are %d in %d racks.",
+		next.Label(), next.Width(), next.Spare(), stores, len(racks))
+	return status
+}
+
+func (s *ColdStatus) add(shard *catalog.Summary) {
+	s.WaitingFiles += shard.UnstripedFiles
+	s.StripedBytes += shard.StripedBytes
+	// All striped codes have the same share of parity.
+	s.SavedBytes = placement.Copies*s.StripedBytes - entry.WidestCode.Share(s.StripedBytes)*int64(entry.WidestCode.Width())
+}

@@ -1,0 +1,113 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/slab"
+	"fernhill.example/quarry/internal/store"
+)
+
+// coldCode is what cold data must end up in on the stores that are left, worked
+// out from the documents' rule.
+func coldCode(stores []*machine) entry.Code {
+	counting := func(mostInRack int) (count int) {
+		inRack := map[string]int{}
+		for _, m := range stores {
+			if !m.lost && inRack[m.Rack] < mostInRack {
+				inRack[m.Rack]++
+				count++
+			}
+		}
+		return count
+	}
+	switch {
+	case counting(3) >= 9:
+		return entry.Code_CODE_6_3
+	case counting(2) >= 6:
+		return entry.Code_CODE_4_2
+	}
+	return entry.Code_CODE_COPIES
+}
+
+// moveBetweenTiers is a client that keeps most files cold, in a cluster that has
+// stores enough for it to matter.
+func (l *load) moveBetweenTiers() {
+	if !coldCode(l.with(config.Store)).Striped() {
+		return
+	}
+	for l.sleepIntoBurst(); l.world.Elapsed() < l.end; l.sleepIntoBurst() {
+		o := newOperation(kindChange, l.world.Rand().IntN(l.families), l.world.Rand().IntN(familyNames))
+		o.request.Verb, o.request.IdempotencyKey = catalog.Verb_VERB_SET_TIER, fmt.Sprint(l.world.Rand().Uint64())
+		if l.world.Chance(0.8) {
+			o.request.Tier = entry.Tier_TIER_COLD
+		}
+		l.perform(o)
+	}
+}
+
+// tiered says which file's bytes have not yet followed its tier.
+func (l *load) tiered() error {
+	names, cold := slices.Clone(l.leftovers), coldCode(l.with(config.Store))
+	for i := range l.families * familyNames {
+		names = append(names, fileName(i/familyNames, i%familyNames))
+	}
+	for _, name := range names {
+		layout := l.insist(&operation{kind: kindLayout, request: files.Request{Name: name}})
+		want := map[entry.Tier]entry.Code{entry.Tier_TIER_COLD: cold}[layout.tier]
+		for _, piece := range layout.pieces {
+			if piece.Chunk.Code != want || len(piece.Stores) != want.Width() {
+				return fmt.Errorf("%s is %v, but in the wrong code: %v on %v", name, layout.tier, piece.Chunk.Code, piece.Stores)
+			}
+			l.record.exercised["check: settled in "+want.Label()]++
+		}
+	}
+	return nil
+}
+
+// verifyStripe checks what no store can: that losing a rack would lose nothing,
+// and that each fragment is what the others say it should be.
+func (c *cluster) verifyStripe(ctx context.Context, stores store.Client, record *catalog.Slab) (err error) {
+	inRack, copies := map[string]int{}, make([][]byte, len(record.Copies))
+	for i, held := range record.Copies {
+		rack := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.Name == held.Store })].Rack
+		if inRack[rack]++; inRack[rack] > record.Code.Spare() {
+			return fmt.Errorf("%s has too many fragments of %v", rack, record)
+		}
+		request := &store.ReadRequest{Id: census.CopyID(record, held), Offsets: []int64{0}, Lengths: []int64{record.Length}}
+		if copies[i], err = stores.Read(ctx, held.Store, request); err != nil {
+			return err
+		}
+	}
+	stripe := c.coder.Stripe(record.Code, record.Id)
+	for offset := int64(0); offset < record.Length; {
+		if gap := slices.IndexFunc(record.Gaps, func(g *catalog.Gap) bool { return g.Offset == offset }); gap >= 0 {
+			offset += record.Gaps[gap].Length
+			c.record.exercised["check: gap in a stripe"]++
+			continue
+		}
+		for i := range copies {
+			others := make([][]byte, len(copies))
+			for j := range copies {
+				if j != i {
+					others[j] = copies[j][offset:]
+				}
+			}
+			if own := stripe.Payload(i, offset, copies[i][offset:]); own == nil || !bytes.Equal(own, stripe.Recover(i, offset, others)) {
+				return fmt.Errorf("fragment %d disagrees with the others at %d in %v", i, offset, record)
+			}
+		}
+		offset += slab.FrameLength(copies[0][offset:])
+	}
+	if record.NextCopy > uint32(len(copies)) {
+		c.record.exercised["check: mended stripe"]++
+	}
+	return nil
+}
