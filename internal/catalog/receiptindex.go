@@ -11,8 +11,7 @@ import (
 // and that is then known without a look at the store. It lives in memory only, at
 // about six bytes a receipt, and is rebuilt from the pages.
 type receiptIndex struct {
-	layers   []*indexLayer // Oldest first.
-	receipts int
+	layers []*indexLayer // Oldest first.
 }
 
 // indexLayer is a hash table of fixed size, for a run of pages of one period. A slot
@@ -24,11 +23,11 @@ type indexLayer struct {
 }
 
 const (
-	distanceBits = 18
+	distanceBits = 17
 	distanceMask = 1<<distanceBits - 1
 
-	fewestSlots = 1 << 10
-	mostSlots   = 1 << 19
+	fewestSlots = 1 << 12
+	mostSlots   = 1 << 21
 )
 
 // place returns where a hash's probing starts, and its tag, which is never zero.
@@ -44,14 +43,13 @@ func (l *indexLayer) next(slot int) int {
 }
 
 func (l *indexLayer) takes(page receiptPage) bool {
-	return 4*l.receipts < 3*len(l.slots) && page.period == l.first.period && page.index-l.first.index <= distanceMask
+	return 5*l.receipts < 4*len(l.slots) && page.period == l.first.period && page.index-l.first.index <= distanceMask
 }
 
 // add notes a receipt. Pages must come in the order of the log.
 func (x *receiptIndex) add(key []byte, page receiptPage) {
 	if len(x.layers) == 0 || !x.layers[len(x.layers)-1].takes(page) {
-		// Each layer is in proportion to all before it, so that a lookup probes few.
-		x.layers = append(x.layers, &indexLayer{first: page, slots: make([]uint32, min(max(x.receipts/2, fewestSlots), mostSlots))})
+		x.addLayer(page)
 	}
 	l := x.layers[len(x.layers)-1]
 	slot, tag := l.place(xxhash.Sum64(key))
@@ -60,7 +58,18 @@ func (x *receiptIndex) add(key []byte, page receiptPage) {
 	}
 	l.slots[slot] = tag | uint32(page.index-l.first.index)
 	l.receipts++
-	x.receipts++
+}
+
+// addLayer makes room for a little more than came lately. A steady load then fills
+// one layer a period, and a lookup, which probes them all, has few cache misses.
+func (x *receiptIndex) addLayer(first receiptPage) {
+	lately := 0
+	for _, l := range x.layers {
+		if l.first.period+1 >= first.period {
+			lately += l.receipts
+		}
+	}
+	x.layers = append(x.layers, &indexLayer{first: first, slots: make([]uint32, min(max(lately*3/2, fewestSlots), mostSlots))})
 }
 
 // pages yields every page that has the key, and now and then one that has not.
@@ -79,8 +88,5 @@ func (x *receiptIndex) pages(key []byte) iter.Seq[receiptPage] {
 }
 
 func (x *receiptIndex) dropBefore(period uint32) {
-	for len(x.layers) > 0 && x.layers[0].first.period < period {
-		x.receipts -= x.layers[0].receipts
-		x.layers = slices.Delete(x.layers, 0, 1)
-	}
+	x.layers = slices.DeleteFunc(x.layers, func(l *indexLayer) bool { return l.first.period < period })
 }

@@ -42,7 +42,7 @@ func TestEveryReceiptIsFound(t *testing.T) {
 
 	h.now = h.now.Add(receiptsKeptAtMost)
 	h.do(&Command_Sweep{&Sweep{}})
-	if pages := firstKeys(h.store, receiptSpace.key(), receiptSpace.end(), 1); len(pages) > 0 || h.shard.receipts.receipts > 0 {
-		t.Fatalf("%d receipts are still indexed, and pages %x stored", h.shard.receipts.receipts, pages)
+	if pages := firstKeys(h.store, receiptSpace.key(), receiptSpace.end(), 1); len(pages) > 0 || len(h.shard.receipts.layers) > 0 {
+		t.Fatalf("%d layers of the index are left, and the pages %x", len(h.shard.receipts.layers), pages)
 	}
 }
