@@ -30,6 +30,7 @@ linters:
             - fernhill.example/quarry/internal/roster$
             - fernhill.example/quarry/internal/raftgroup$
             - fernhill.example/quarry/internal/slab$
+            - fernhill.example/quarry/internal/codec$
             - fernhill.example/quarry/internal/entry$
             - fernhill.example/quarry/internal/config$
             - fernhill.example/quarry/internal/task$
@@ -58,6 +59,7 @@ linters:
             - fernhill.example/quarry/internal/roster$
             - fernhill.example/quarry/internal/raftgroup$
             - fernhill.example/quarry/internal/slab$
+            - fernhill.example/quarry/internal/codec$
             - fernhill.example/quarry/internal/entry$
             - fernhill.example/quarry/internal/config$
             - fernhill.example/quarry/internal/task$
@@ -80,6 +82,7 @@ linters:
             - fernhill.example/quarry/internal/roster$
             - fernhill.example/quarry/internal/raftgroup$
             - fernhill.example/quarry/internal/slab$
+            - fernhill.example/quarry/internal/codec$
             - fernhill.example/quarry/internal/entry$
             - fernhill.example/quarry/internal/config$
             - fernhill.example/quarry/internal/task$
@@ -100,6 +103,7 @@ linters:
             - fernhill.example/quarry/internal/roster$
             - fernhill.example/quarry/internal/raftgroup$
             - fernhill.example/quarry/internal/slab$
+            - fernhill.example/quarry/internal/codec$
             - fernhill.example/quarry/internal/entry$
             - fernhill.example/quarry/internal/config$
             - fernhill.example/quarry/internal/task$
@@ -118,6 +122,7 @@ linters:
             - fernhill.example/quarry/internal/roster$
             - fernhill.example/quarry/internal/raftgroup$
             - fernhill.example/quarry/internal/slab$
+            - fernhill.example/quarry/internal/codec$
             - fernhill.example/quarry/internal/entry$
             - fernhill.example/quarry/internal/config$
             - fernhill.example/quarry/internal/task$
@@ -133,6 +138,7 @@ linters:
             - fernhill.example/quarry/internal/roster$
             - fernhill.example/quarry/internal/raftgroup$
             - fernhill.example/quarry/internal/slab$
+            - fernhill.example/quarry/internal/codec$
             - fernhill.example/quarry/internal/entry$
             - fernhill.example/quarry/internal/config$
             - fernhill.example/quarry/internal/task$
@@ -141,7 +147,7 @@ linters:
             - fernhill.example/quarry/internal/rpc$
           deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
         engines:
-          files: ["**/internal/catalog/*.go", "**/internal/roster/*.go", "**/internal/raftgroup/*.go", "**/internal/slab/*.go", "!$test"]
+          files: ["**/internal/catalog/*.go", "**/internal/roster/*.go", "**/internal/raftgroup/*.go", "**/internal/slab/*.go", "**/internal/codec/*.go", "!$test"]
           list-mode: lax
           allow:
             - fernhill.example/quarry/internal/entry$

@@ -15,9 +15,11 @@ type Status struct {
 	LogicalBytes int64        `json:"logical_bytes"`
 	StoredBytes  int64        `json:"stored_bytes"`
 	// WrittenBytes is all that users ever committed.
-	WrittenBytes int64        `json:"written_bytes"`
-	Repack       RepackStatus `json:"repack"`
-	Cold         ColdStatus   `json:"cold"`
+	WrittenBytes int64 `json:"written_bytes"`
+	// CompressionSavedBytes is how much less than LogicalBytes one copy of all files takes.
+	CompressionSavedBytes int64        `json:"compression_saved_bytes"`
+	Repack                RepackStatus `json:"repack"`
+	Cold                  ColdStatus   `json:"cold"`
 }
 
 // ColdStatus is the state of the cold tier.

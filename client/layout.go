@@ -35,6 +35,9 @@ type Extent struct {
 	Redundancy string `json:"redundancy"`
 	// Expires is the end of the chunk's lifetime, or nil if it has none.
 	Expires *time.Time `json:"expires"`
+	// Encoding is "zstd" or "plain". StoredLength is the extent's share of its chunk, in one copy.
+	Encoding     string `json:"encoding"`
+	StoredLength int64  `json:"stored_length"`
 }
 
 // Layout returns the layout of the current version.

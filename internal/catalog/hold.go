@@ -15,7 +15,9 @@ func (s *Shard) takeHold(writer uint64, c *NewChunk, e *entry.Entry, fileOffset 
 	} else if hold.LiveBytes == 0 {
 		s.w.Delete(deadQueue.key(chunk.Slab))
 	}
-	hold.LiveBytes += chunk.Length
+	hold.LiveBytes += chunk.PlainLength()
+	hold.SavedBytes += chunk.PlainLength() - chunk.Length
+	s.summary.SavedBytes += chunk.PlainLength() - chunk.Length
 	hold.WrittenBytes += chunk.Length
 	hold.StoredBytes += c.End - chunk.Offset
 	hold.End = max(hold.End, c.End)
@@ -27,7 +29,7 @@ func (s *Shard) takeHold(writer uint64, c *NewChunk, e *entry.Entry, fileOffset 
 	s.holds.put(chunk.Slab, hold)
 	if !chunk.Staged {
 		save(s.w, tenantSpace.key(chunk.Slab, uint64(chunk.Offset)),
-			&Tenant{File: e.Id, FileOffset: fileOffset, Length: chunk.Length, End: c.End})
+			&Tenant{File: e.Id, FileOffset: fileOffset, Length: chunk.PlainLength(), End: c.End})
 	}
 }
 
@@ -39,12 +41,15 @@ func (s *Shard) extendHold(slab uint64, until int64) {
 }
 
 // loseBytes records garbage, in the commit that made it.
-func (s *Shard) loseBytes(slab uint64, length int64) {
+func (s *Shard) loseBytes(x *entry.Extent) {
+	slab, saved := x.Chunk.Slab, x.SavedBytes()
 	hold := s.holds.get(s.r, slab)
-	hold.LiveBytes -= length
-	s.summary.GarbageBytes += length
+	hold.LiveBytes -= x.Length
+	hold.SavedBytes -= saved
+	s.summary.SavedBytes -= saved
+	s.summary.GarbageBytes += x.Length - saved
 	if hold.Code.Striped() {
-		s.summary.StripedBytes -= length
+		s.summary.StripedBytes -= x.Length - saved
 	}
 	s.holds.put(slab, hold)
 	switch {
@@ -56,7 +61,10 @@ func (s *Shard) loseBytes(slab uint64, length int64) {
 	}
 }
 
-func (h *Hold) mostlyDead() bool { return 2*h.LiveBytes < h.WrittenBytes }
+// DeadBytes is the room that the hold's chunks take and no file needs.
+func (h *Hold) DeadBytes() int64 { return h.GetWrittenBytes() - (h.GetLiveBytes() - h.GetSavedBytes()) }
+
+func (h *Hold) mostlyDead() bool { return 2*h.DeadBytes() > h.WrittenBytes }
 
 // releasable reports whether no file, no commit to come and no reader can need
 // the slab. No clock has a say in it.

@@ -42,6 +42,10 @@ func TestHoldsCoverTheirFiles(t *testing.T) {
 			"copy": func(t *rapid.T) {
 				if e, extents := h.file(names.Draw(t, "name")); len(extents) > 0 {
 					copied = append(copied, h.prepare(e, extents[rapid.IntRange(0, len(extents)-1).Draw(t, "first"):], slabs[5]))
+					if chunk := copied[len(copied)-1].Chunks[0].Chunk; chunk.Length > 6 && rapid.Bool().Draw(t, "compressed") {
+						plain := uint32(chunk.Length)
+						chunk.Length, chunk.Compression = 5, &entry.Compression{PlainEnds: []uint32{3, plain}, StoredEnds: []uint32{3, 5}}
+					}
 				}
 			},
 			"swap": func(*rapid.T) {
@@ -59,10 +63,12 @@ func TestHoldsCoverTheirFiles(t *testing.T) {
 }
 
 func checkInvariants(t *rapid.T, v *View, slabs []*Slab) {
-	live, want := map[uint64]int64{}, Summary{}
+	live, saved, want := map[uint64]int64{}, map[uint64]int64{}, Summary{}
 	count := func(extents []*entry.Extent) bool {
 		for _, x := range extents {
 			live[x.Chunk.Slab] += x.Length
+			saved[x.Chunk.Slab] += x.SavedBytes()
+			want.SavedBytes += x.SavedBytes()
 		}
 		return true
 	}
@@ -72,7 +78,10 @@ func checkInvariants(t *rapid.T, v *View, slabs []*Slab) {
 		if got := v.holds.get(v.r, slab.Id).GetLiveBytes(); got != live[slab.Id] {
 			t.Fatalf("slab %x is held for %d bytes, and has %d", slab.Id, got, live[slab.Id])
 		}
-		want.GarbageBytes += v.holds.get(v.r, slab.Id).GetWrittenBytes() - live[slab.Id]
+		want.GarbageBytes += v.holds.get(v.r, slab.Id).GetWrittenBytes() - live[slab.Id] + saved[slab.Id]
+		if got := v.holds.get(v.r, slab.Id).GetSavedBytes(); got != saved[slab.Id] {
+			t.Fatalf("slab %x is said to save %d bytes, and saves %d", slab.Id, got, saved[slab.Id])
+		}
 	}
 	v.r.Scan(entrySpace.key(), entrySpace.end(), func(key, value []byte) bool {
 		e := decode[entry.Entry](key, value)
@@ -94,7 +103,8 @@ func checkInvariants(t *rapid.T, v *View, slabs []*Slab) {
 		return true
 	})
 	queued := len(firstKeys(v.r, repackQueue.key(), repackQueue.end(), MaxPage))
-	if got := v.summary; got.Files != want.Files || got.LogicalBytes != want.LogicalBytes || got.GarbageBytes != want.GarbageBytes || int(got.BacklogFiles) != queued {
+	if got := v.summary; got.Files != want.Files || got.LogicalBytes != want.LogicalBytes || got.GarbageBytes != want.GarbageBytes ||
+		got.SavedBytes != want.SavedBytes || int(got.BacklogFiles) != queued {
 		t.Fatalf("summary %v, want %v with %d queued", got, &want, queued)
 	}
 }

@@ -12,7 +12,7 @@ const inlineDropExtents = 64
 
 func totalLength(chunks []*NewChunk) (length int64) {
 	for _, c := range chunks {
-		length += c.Chunk.Length
+		length += c.Chunk.PlainLength()
 	}
 	return length
 }
@@ -21,6 +21,9 @@ func chunksWellFormed(chunks []*NewChunk) bool {
 	const longestChunk = 1 << 30
 	for _, c := range chunks {
 		if length := c.GetChunk().GetLength(); length <= 0 || length > longestChunk || c.Chunk.Offset < 0 || !c.Chunk.Code.Known() {
+			return false
+		}
+		if blocks := c.Chunk.Compression; blocks != nil && (!blocks.Describes(c.Chunk.Length) || c.Chunk.PlainLength() > longestChunk) {
 			return false
 		}
 	}
@@ -41,9 +44,9 @@ func (s *Shard) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewCh
 	extents := make([]*entry.Extent, len(chunks))
 	for i, c := range chunks {
 		s.takeHold(writer, c, e, offset)
-		extents[i] = &entry.Extent{Offset: offset, Length: c.Chunk.Length, Chunk: c.Chunk, WrittenAt: writtenAt}
+		extents[i] = &entry.Extent{Offset: offset, Length: c.Chunk.PlainLength(), Chunk: c.Chunk, WrittenAt: writtenAt}
 		countExtent(e, extents[i], +1)
-		offset += c.Chunk.Length
+		offset += extents[i].Length
 	}
 	return extents
 }
@@ -54,7 +57,7 @@ func (s *Shard) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewCh
 func (s *Shard) splice(e *entry.Entry, w window, laid []*entry.Extent) {
 	for _, x := range w.inside {
 		countExtent(e, x, -1)
-		s.loseBytes(x.Chunk.Slab, x.Clip(w.from, w.to).Length)
+		s.loseBytes(x.Clip(w.from, w.to))
 		if x.Offset < w.from {
 			countExtent(e, x.Clip(0, w.from), +1)
 			laid = slices.Insert(laid, 0, x.Clip(0, w.from))
@@ -103,7 +106,7 @@ func (s *Shard) sweepLayout(file, layout uint64, limit int) (swept int) {
 	from := s.loadOffset(key)
 	s.scanPages(file, layout, from, func(end int64, extents []*entry.Extent) bool {
 		for _, x := range extents {
-			s.loseBytes(x.Chunk.Slab, x.Length)
+			s.loseBytes(x)
 		}
 		s.w.Delete(pageKey(file, layout, end))
 		from, swept = end, swept+len(extents)

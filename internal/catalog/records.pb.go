@@ -152,6 +152,8 @@ type Summary struct {
 	Refusals []int64 `protobuf:"varint,12,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`
 	// The last slab that the scrub has read in its current round.
 	ScrubbedTo uint64 `protobuf:"varint,13,opt,name=scrubbed_to,json=scrubbedTo,proto3" json:"scrubbed_to,omitempty"`
+	// The sum over all holds.
+	SavedBytes int64 `protobuf:"varint,50,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
 	// What the holds have lost: their written bytes less their live ones.
 	GarbageBytes int64 `protobuf:"varint,20,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	// The live bytes in striped slabs.
@@ -279,6 +281,13 @@ func (x *Summary) GetRefusals() []int64 {
 func (x *Summary) GetScrubbedTo() uint64 {
 	if x != nil {
 		return x.ScrubbedTo
+	}
+	return 0
+}
+
+func (x *Summary) GetSavedBytes() int64 {
+	if x != nil {
+		return x.SavedBytes
 	}
 	return 0
 }
@@ -996,12 +1005,13 @@ func (x *Lease) GetRenewedAt() uint64 {
 
 // Hold is a shard's claim on a slab that its files name.
 type Hold struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Slab      uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
-	Writer    uint64                 `protobuf:"varint,2,opt,name=writer,proto3" json:"writer,omitempty"`
-	Serial    uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
-	LiveBytes int64                  `protobuf:"varint,4,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	// All that was ever committed here, without and with its frames.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Slab   uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
+	Writer uint64                 `protobuf:"varint,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	Serial uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	// As files count them, so that one which takes no room once compressed still holds the slab.
+	LiveBytes int64 `protobuf:"varint,4,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	// All that was ever committed here, as it is stored, without and with its frames.
 	WrittenBytes int64 `protobuf:"varint,5,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	StoredBytes  int64 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// The end of the last committed chunk in the slab.
@@ -1011,9 +1021,11 @@ type Hold struct {
 	// The log index at which the last live byte went.
 	DiedAt uint64 `protobuf:"varint,9,opt,name=died_at,json=diedAt,proto3" json:"died_at,omitempty"`
 	// Mostly dead, so repacks move what is left.
-	Sparse        bool       `protobuf:"varint,10,opt,name=sparse,proto3" json:"sparse,omitempty"`
-	Staged        bool       `protobuf:"varint,11,opt,name=staged,proto3" json:"staged,omitempty"`
-	Code          entry.Code `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	Sparse bool       `protobuf:"varint,10,opt,name=sparse,proto3" json:"sparse,omitempty"`
+	Staged bool       `protobuf:"varint,11,opt,name=staged,proto3" json:"staged,omitempty"`
+	Code   entry.Code `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	// How many of the live bytes compression keeps off the disk.
+	SavedBytes    int64 `protobuf:"varint,50,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1142,13 @@ func (x *Hold) GetCode() entry.Code {
 		return x.Code
 	}
 	return entry.Code(0)
+}
+
+func (x *Hold) GetSavedBytes() int64 {
+	if x != nil {
+		return x.SavedBytes
+	}
+	return 0
 }
 
 // Tenant records for which file a chunk was committed. Staged chunks have none:
@@ -1518,7 +1537,7 @@ var File_internal_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\x8e\x04\n" +
+	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\xaf\x04\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -1534,7 +1553,9 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x0erepacked_bytes\x18\v \x01(\x03R\rrepackedBytes\x12\x1a\n" +
 	"\brefusals\x18\f \x03(\x03R\brefusals\x12\x1f\n" +
 	"\vscrubbed_to\x18\r \x01(\x04R\n" +
-	"scrubbedTo\x12#\n" +
+	"scrubbedTo\x12\x1f\n" +
+	"\vsaved_bytes\x182 \x01(\x03R\n" +
+	"savedBytes\x12#\n" +
 	"\rgarbage_bytes\x18\x14 \x01(\x03R\fgarbageBytes\x12#\n" +
 	"\rstriped_bytes\x18< \x01(\x03R\fstripedBytes\x12'\n" +
 	"\x0funstriped_files\x18= \x01(\x03R\x0eunstripedFiles\"=\n" +
@@ -1603,7 +1624,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x12\n" +
 	"\x04pins\x18\x06 \x03(\x04R\x04pins\x12\x1d\n" +
 	"\n" +
-	"renewed_at\x18\a \x01(\x04R\trenewedAt\"\xca\x02\n" +
+	"renewed_at\x18\a \x01(\x04R\trenewedAt\"\xeb\x02\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
@@ -1618,7 +1639,9 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x06sparse\x18\n" +
 	" \x01(\bR\x06sparse\x12\x16\n" +
 	"\x06staged\x18\v \x01(\bR\x06staged\x12&\n" +
-	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"g\n" +
+	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1f\n" +
+	"\vsaved_bytes\x182 \x01(\x03R\n" +
+	"savedBytes\"g\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1f\n" +
 	"\vfile_offset\x18\x02 \x01(\x03R\n" +

@@ -39,6 +39,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.Swaps = m.Swaps
 	r.RepackedBytes = m.RepackedBytes
 	r.ScrubbedTo = m.ScrubbedTo
+	r.SavedBytes = m.SavedBytes
 	r.GarbageBytes = m.GarbageBytes
 	r.StripedBytes = m.StripedBytes
 	r.UnstripedFiles = m.UnstripedFiles
@@ -304,6 +305,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.Sparse = m.Sparse
 	r.Staged = m.Staged
 	r.Code = m.Code
+	r.SavedBytes = m.SavedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -497,6 +499,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.GarbageBytes != that.GarbageBytes {
+		return false
+	}
+	if this.SavedBytes != that.SavedBytes {
 		return false
 	}
 	if this.StripedBytes != that.StripedBytes {
@@ -883,6 +888,9 @@ func (this *Hold) EqualVT(that *Hold) bool {
 	if this.Staged != that.Staged {
 		return false
 	}
+	if this.SavedBytes != that.SavedBytes {
+		return false
+	}
 	if this.Code != that.Code {
 		return false
 	}
@@ -1135,6 +1143,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.SavedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.GarbageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageBytes))
@@ -1886,6 +1901,13 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.SavedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Staged {
 		i--
 		if m.Staged {
@@ -2361,6 +2383,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.GarbageBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageBytes))
 	}
+	if m.SavedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedBytes))
+	}
 	if m.StripedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StripedBytes))
 	}
@@ -2661,6 +2686,9 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.Staged {
 		n += 2
+	}
+	if m.SavedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedBytes))
 	}
 	if m.Code != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Code))
@@ -3163,6 +3191,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GarbageBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
+			}
+			m.SavedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5020,6 +5067,25 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Staged = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
+			}
+			m.SavedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
@@ -6320,6 +6386,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GarbageBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
+			}
+			m.SavedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8186,6 +8271,25 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Staged = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
+			}
+			m.SavedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)

@@ -26,7 +26,7 @@ type Taker struct {
 
 // Holding is the sum of all shards' holds on a slab.
 type Holding struct {
-	LiveBytes, WrittenBytes, StoredBytes int64
+	LiveBytes, WrittenBytes, StoredBytes, DeadBytes int64
 	// End is how long a copy must be to have every committed chunk.
 	End    int64
 	Pinned bool
@@ -53,7 +53,7 @@ func (t Taker) Holdings(ctx context.Context, slabs []*catalog.Slab) (map[uint64]
 			sum := holdings[hold.Slab]
 			holdings[hold.Slab] = Holding{
 				sum.LiveBytes + hold.LiveBytes, sum.WrittenBytes + hold.WrittenBytes, sum.StoredBytes + hold.StoredBytes,
-				max(sum.End, hold.End), sum.Pinned || slices.Contains(answer.Pinned, hold.Slab),
+				sum.DeadBytes + hold.DeadBytes(), max(sum.End, hold.End), sum.Pinned || slices.Contains(answer.Pinned, hold.Slab),
 			}
 		}
 		return err

@@ -38,15 +38,17 @@ func (p Part) fill(frames []byte) bool {
 	return slab.Decode(p.Into, p.Chunk.Slab, offset, frames, skip) == nil && p.matchesCommit()
 }
 
-func (p Part) matchesCommit() bool { return !p.Whole() || slab.Checksum(0, p.Into) == p.Chunk.Checksum }
+func (p Part) matchesCommit() bool {
+	return p.Length != p.Chunk.Length || slab.Checksum(0, p.Into) == p.Chunk.Checksum
+}
 
-// Read fills the parts with verified bytes. It asks for all that lie in one slab
-// together, and reorders the slice.
-func (c *Client) Read(ctx context.Context, parts []Part) error {
+// readStored fills parts that count their chunks' stored bytes. It asks for all
+// that lie in one slab together, and reorders the slice.
+func (c *Client) readStored(ctx context.Context, parts []Part) error {
 	ctx, cancel := c.rt.WithTimeout(ctx, patience)
 	defer cancel()
 	slices.SortFunc(parts, func(a, b Part) int {
-		return cmp.Or(cmp.Compare(a.Chunk.Slab, b.Chunk.Slab), cmp.Compare(a.Chunk.Offset, b.Chunk.Offset), cmp.Compare(a.Skip, b.Skip))
+		return cmp.Or(compareChunks(a.Chunk, b.Chunk), cmp.Compare(a.Skip, b.Skip))
 	})
 	var requests [][]Part
 	for len(parts) > 0 {

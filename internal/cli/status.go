@@ -46,6 +46,7 @@ func describeHealth(w io.Writer, status client.Status) {
 	}
 	fmt.Fprintf(w, "%s: %d files of %s, %s on disks\n",
 		health, status.Files, formatBytes(status.LogicalBytes), formatBytes(status.StoredBytes))
+	describeCompression(w, status.LogicalBytes, status.CompressionSavedBytes)
 	for _, problem := range status.Problems {
 		fmt.Fprintf(w, "\nproblem:\t%s\n", problem.What)
 		if problem.Doing != "" {

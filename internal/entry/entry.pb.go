@@ -169,13 +169,20 @@ type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slab  uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
 	// Where its first frame begins in the slab.
-	Offset   int64  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset int64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The length and the checksum are those of the bytes as they are stored.
 	Length   int64  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	Checksum uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// A staged chunk lies among the small writes of other files, until a repack moves it.
 	Staged bool `protobuf:"varint,5,opt,name=staged,proto3" json:"staged,omitempty"`
 	// Its slab's.
-	Code          Code `protobuf:"varint,15,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	Code Code `protobuf:"varint,15,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	// Absent if the bytes are stored as they are.
+	Compression *Compression `protobuf:"bytes,6,opt,name=compression,proto3" json:"compression,omitempty"`
+	// A sample of this upload compressed, so a repack should try all of it.
+	Compressible bool `protobuf:"varint,7,opt,name=compressible,proto3" json:"compressible,omitempty"`
+	// A repack made it for the cold tier.
+	Cold          bool `protobuf:"varint,8,opt,name=cold,proto3" json:"cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,7 +259,82 @@ func (x *Chunk) GetCode() Code {
 	return Code_CODE_COPIES
 }
 
-// Extent says that a range of a file is the bytes of a chunk from skip on.
+func (x *Chunk) GetCompression() *Compression {
+	if x != nil {
+		return x.Compression
+	}
+	return nil
+}
+
+func (x *Chunk) GetCompressible() bool {
+	if x != nil {
+		return x.Compressible
+	}
+	return false
+}
+
+func (x *Chunk) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
+}
+
+// Compression says where each block of a chunk ends, in its plain bytes and in its
+// stored ones. A block that is shorter in those is one zstd frame.
+type Compression struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PlainEnds     []uint32               `protobuf:"varint,1,rep,packed,name=plain_ends,json=plainEnds,proto3" json:"plain_ends,omitempty"`
+	StoredEnds    []uint32               `protobuf:"varint,2,rep,packed,name=stored_ends,json=storedEnds,proto3" json:"stored_ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Compression) Reset() {
+	*x = Compression{}
+	mi := &file_internal_entry_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Compression) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Compression) ProtoMessage() {}
+
+func (x *Compression) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_entry_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Compression.ProtoReflect.Descriptor instead.
+func (*Compression) Descriptor() ([]byte, []int) {
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Compression) GetPlainEnds() []uint32 {
+	if x != nil {
+		return x.PlainEnds
+	}
+	return nil
+}
+
+func (x *Compression) GetStoredEnds() []uint32 {
+	if x != nil {
+		return x.StoredEnds
+	}
+	return nil
+}
+
+// Extent says that a range of a file is the plain bytes of a chunk from skip on.
 type Extent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -266,7 +348,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_entry_entry_proto_msgTypes[1]
+	mi := &file_internal_entry_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +360,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[1]
+	mi := &file_internal_entry_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +373,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{1}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Extent) GetOffset() int64 {
@@ -341,7 +423,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_entry_entry_proto_msgTypes[2]
+	mi := &file_internal_entry_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +435,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[2]
+	mi := &file_internal_entry_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +448,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{2}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Expiry) GetAt() int64 {
@@ -409,7 +491,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_entry_entry_proto_msgTypes[3]
+	mi := &file_internal_entry_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +503,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[3]
+	mi := &file_internal_entry_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +516,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{3}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Link) GetName() string {
@@ -500,7 +582,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_entry_entry_proto_msgTypes[4]
+	mi := &file_internal_entry_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +594,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[4]
+	mi := &file_internal_entry_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +607,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetDue() int64 {
@@ -634,7 +716,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_entry_entry_proto_msgTypes[5]
+	mi := &file_internal_entry_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +728,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[5]
+	mi := &file_internal_entry_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +741,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetId() uint64 {
@@ -812,7 +894,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_entry_entry_proto_msgTypes[6]
+	mi := &file_internal_entry_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +906,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[6]
+	mi := &file_internal_entry_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +919,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Rule) GetBucket() string {
@@ -887,7 +969,7 @@ type Rulebook struct {
 
 func (x *Rulebook) Reset() {
 	*x = Rulebook{}
-	mi := &file_internal_entry_entry_proto_msgTypes[7]
+	mi := &file_internal_entry_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +981,7 @@ func (x *Rulebook) String() string {
 func (*Rulebook) ProtoMessage() {}
 
 func (x *Rulebook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[7]
+	mi := &file_internal_entry_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +994,7 @@ func (x *Rulebook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rulebook.ProtoReflect.Descriptor instead.
 func (*Rulebook) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rulebook) GetRevision() uint64 {
@@ -933,14 +1015,22 @@ var File_internal_entry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_entry_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/entry/entry.proto\x12\fquarry.entry\"\xa7\x01\n" +
+	"\x1ainternal/entry/entry.proto\x12\fquarry.entry\"\x9c\x02\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12\x16\n" +
 	"\x06staged\x18\x05 \x01(\bR\x06staged\x12&\n" +
-	"\x04code\x18\x0f \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"\x96\x01\n" +
+	"\x04code\x18\x0f \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12;\n" +
+	"\vcompression\x18\x06 \x01(\v2\x19.quarry.entry.CompressionR\vcompression\x12\"\n" +
+	"\fcompressible\x18\a \x01(\bR\fcompressible\x12\x12\n" +
+	"\x04cold\x18\b \x01(\bR\x04cold\"M\n" +
+	"\vCompression\x12\x1d\n" +
+	"\n" +
+	"plain_ends\x18\x01 \x03(\rR\tplainEnds\x12\x1f\n" +
+	"\vstored_ends\x18\x02 \x03(\rR\n" +
+	"storedEnds\"\x96\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x12\n" +
@@ -1030,36 +1120,38 @@ func file_internal_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_entry_entry_proto_goTypes = []any{
-	(Code)(0),        // 0: quarry.entry.Code
-	(Anchor)(0),      // 1: quarry.entry.Anchor
-	(Tier)(0),        // 2: quarry.entry.Tier
-	(*Chunk)(nil),    // 3: quarry.entry.Chunk
-	(*Extent)(nil),   // 4: quarry.entry.Extent
-	(*Expiry)(nil),   // 5: quarry.entry.Expiry
-	(*Link)(nil),     // 6: quarry.entry.Link
-	(*Progress)(nil), // 7: quarry.entry.Progress
-	(*Entry)(nil),    // 8: quarry.entry.Entry
-	(*Rule)(nil),     // 9: quarry.entry.Rule
-	(*Rulebook)(nil), // 10: quarry.entry.Rulebook
+	(Code)(0),           // 0: quarry.entry.Code
+	(Anchor)(0),         // 1: quarry.entry.Anchor
+	(Tier)(0),           // 2: quarry.entry.Tier
+	(*Chunk)(nil),       // 3: quarry.entry.Chunk
+	(*Compression)(nil), // 4: quarry.entry.Compression
+	(*Extent)(nil),      // 5: quarry.entry.Extent
+	(*Expiry)(nil),      // 6: quarry.entry.Expiry
+	(*Link)(nil),        // 7: quarry.entry.Link
+	(*Progress)(nil),    // 8: quarry.entry.Progress
+	(*Entry)(nil),       // 9: quarry.entry.Entry
+	(*Rule)(nil),        // 10: quarry.entry.Rule
+	(*Rulebook)(nil),    // 11: quarry.entry.Rulebook
 }
 var file_internal_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
-	3,  // 1: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
-	1,  // 2: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
-	0,  // 3: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
-	5,  // 4: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
-	6,  // 5: quarry.entry.Entry.links:type_name -> quarry.entry.Link
-	2,  // 6: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	7,  // 7: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
-	5,  // 8: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	9,  // 9: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 1: quarry.entry.Chunk.compression:type_name -> quarry.entry.Compression
+	3,  // 2: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
+	1,  // 3: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
+	0,  // 4: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
+	6,  // 5: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
+	7,  // 6: quarry.entry.Entry.links:type_name -> quarry.entry.Link
+	2,  // 7: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
+	8,  // 8: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
+	6,  // 9: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	10, // 10: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_entry_entry_proto_init() }
@@ -1073,7 +1165,7 @@ func file_internal_entry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_entry_entry_proto_rawDesc), len(file_internal_entry_entry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

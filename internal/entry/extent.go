@@ -18,9 +18,6 @@ func (x *Extent) Clip(from, to int64) *Extent {
 	return &Extent{Offset: from, Length: to - from, Skip: x.Skip + from - x.Offset, Chunk: x.Chunk, WrittenAt: x.WrittenAt}
 }
 
-// Whole reports whether the extent is all of its chunk.
-func (x *Extent) Whole() bool { return x.Length == x.Chunk.Length }
-
 // Slabs returns the slabs that extents point into, each once, in order of id.
 func Slabs(extents []*Extent) []uint64 {
 	var slabs []uint64

@@ -150,6 +150,12 @@ func (r *Reader) nextWindow() (data []byte, parts []chunks.Part, err error) {
 			r.offset = to
 			break
 		}
+		if to < min(r.extents[0].End(), r.Range.To) {
+			if border := r.extents[0].BlockStart(to); border > from && border < to {
+				to = border
+				continue
+			}
+		}
 		x := r.extents[0].Clip(r.offset, to)
 		clear(data[r.offset-from : x.Offset-from])
 		parts = append(parts, chunks.Part{Extent: x, Into: data[x.Offset-from : x.End()-from]})

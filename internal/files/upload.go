@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/codec"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -26,6 +27,16 @@ type uploadLane struct {
 	*chunks.Lane
 	buffer  []byte
 	writing *task.Future[[]chunks.Written]
+}
+
+// write stores a chunk as it is, so that the client waits for no compression, and
+// notes whether a repack should come back for that.
+func (l *uploadLane) write(ctx context.Context, data []byte) ([]chunks.Written, error) {
+	written, err := l.Write(ctx, [][]byte{data})
+	if err == nil {
+		written[0].Chunk.Compressible = codec.Promising(data)
+	}
+	return written, err
 }
 
 // collect waits for the lane's chunk, and adds it to a body.
@@ -83,7 +94,7 @@ func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, 
 		case turn == maxUploadChunks:
 			return fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, maxUploadChunks*chunkLength)
 		}
-		lane.writing = task.Start(s.rt, func() ([]chunks.Written, error) { return lane.Write(ctx, [][]byte{data}) })
+		lane.writing = task.Start(s.rt, func() ([]chunks.Written, error) { return lane.write(ctx, data) })
 		_, _ = hash.Write(data) // It cannot fail.
 	}
 }

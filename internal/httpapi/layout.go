@@ -19,6 +19,9 @@ type extentJSON struct {
 	Expires    *string  `json:"expires"`
 	Staged     bool     `json:"staged,omitempty"`
 	Redundancy string   `json:"redundancy"`
+
+	Encoding     string `json:"encoding"`
+	StoredLength int64  `json:"stored_length"`
 }
 
 // layout streams its JSON, as a layout may have millions of extents.
@@ -31,7 +34,14 @@ func (x *exchange) layout() error {
 		// A failed write fails the later ones too.
 		_, _ = fmt.Fprintf(x.w, `{"tier":%q,"links":%d,"extents":[`, tierNames[e.Tier], len(e.Links))
 	}, func(piece files.Piece) error {
-		line := extentJSON{piece.Offset, piece.Length, fmt.Sprintf("%x-%x", piece.Chunk.Slab, piece.Chunk.Offset), piece.Stores, nil, piece.Chunk.Staged, piece.Chunk.Code.Label()}
+		line := extentJSON{
+			Offset: piece.Offset, Length: piece.Length, Chunk: fmt.Sprintf("%x-%x", piece.Chunk.Slab, piece.Chunk.Offset),
+			Stores: piece.Stores, Staged: piece.Chunk.Staged, Redundancy: piece.Chunk.Code.Label(),
+			Encoding: "plain", StoredLength: piece.Length - piece.SavedBytes(),
+		}
+		if piece.Chunk.Compression != nil {
+			line.Encoding = "zstd"
+		}
 		if piece.Until != entry.Never {
 			line.Expires = new(formatTime(piece.Until))
 		}

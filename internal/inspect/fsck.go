@@ -154,7 +154,7 @@ func (c *check) tally(ctx context.Context, slabs []*catalog.Slab, lacking func(s
 				orphan = c.countOrphan(info, aborted)
 				fallthrough
 			default:
-				c.result.DeadBytes += slab.Code.Share(held.WrittenBytes - held.LiveBytes)
+				c.result.DeadBytes += slab.Code.Share(held.DeadBytes)
 			}
 		}
 		if orphan {

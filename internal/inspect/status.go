@@ -40,7 +40,9 @@ type Status struct {
 	LogicalBytes int64        `json:"logical_bytes"`
 	StoredBytes  int64        `json:"stored_bytes"`
 	WrittenBytes int64        `json:"written_bytes"`
-	GarbageBytes int64        `json:"garbage_bytes"`
+	// CompressionSavedBytes is how much less than LogicalBytes one copy of all files takes.
+	CompressionSavedBytes int64 `json:"compression_saved_bytes"`
+	GarbageBytes          int64 `json:"garbage_bytes"`
 	// SilentShards did not answer, and are missing from the totals.
 	SilentShards int          `json:"silent_shards"`
 	Buckets      []string     `json:"buckets"`
@@ -122,6 +124,7 @@ func (s *Status) add(shard *catalog.Summary, overdue time.Duration) {
 	s.Files += shard.Files
 	s.LogicalBytes += shard.LogicalBytes
 	s.WrittenBytes += shard.WrittenBytes
+	s.CompressionSavedBytes += shard.SavedBytes
 	s.GarbageBytes += shard.GarbageBytes
 	s.Cold.add(shard)
 	r := &s.Repack

@@ -28,11 +28,13 @@ type swap struct {
 	extents Range
 	code    entry.Code
 	request *catalog.Swap
+	tier    entry.Tier
 	// remaining is how long the file has to live.
 	remaining int64
 	// data lies in buffer, which is lent for one round.
 	data    []byte
 	buffer  *[]byte
+	outputs []*output
 	written []chunks.Written
 	// result is nil until a shard has refused or made the swap. It stays nil if
 	// nobody knows which; nothing is cleaned up either way.
@@ -85,7 +87,7 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 	}
 	j.plan = NewPlan(window, effort)
 	for _, extents := range j.plan.Ranges {
-		j.swaps = append(j.swaps, &swap{extents: extents, code: j.code, remaining: remaining, request: &catalog.Swap{
+		j.swaps = append(j.swaps, &swap{extents: extents, code: j.code, tier: e.Tier, remaining: remaining, request: &catalog.Swap{
 			File: e.Id, From: extents.From(), To: extents.To(), Digest: entry.DigestOf(e, extents.To(), extents),
 			Writer: r.session.Holder(), Until: e.Horizon, Requested: effort == Thorough, RewriteVersion: e.RewriteVersion,
 		}})

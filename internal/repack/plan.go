@@ -134,7 +134,15 @@ func large(x *entry.Extent) bool { return x.Length >= catalog.LargePiece }
 // mustMove leaves a cold file's stripes alone that are wider than new ones could be.
 func (w Window) mustMove(x *entry.Extent) bool {
 	thawed := x.Chunk.Code.Striped() && w.Entry.GetTier() == entry.Tier_TIER_HOT
-	return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] || x.Chunk.Code < w.Code || thawed
+	return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] || x.Chunk.Code < w.Code || thawed || w.wouldShrink(x)
+}
+
+// wouldShrink is true of an upload that looked compressible, and once of each piece
+// of a cold file but the large ones that did not compress. So the small pieces that
+// a slow log has gathered become one when it goes cold.
+func (w Window) wouldShrink(x *entry.Extent) bool {
+	cooled := w.Entry.GetTier() == entry.Tier_TIER_COLD && !x.Chunk.Cold
+	return x.Chunk.Compressible || cooled && (!large(x) || x.Chunk.Compression != nil)
 }
 
 // nextRun returns one large extent, or small ones up to the next large extent, the

@@ -43,12 +43,13 @@ func (r *Repacker) round(ctx context.Context, shard uint32, swaps []*swap) error
 				w.Release()
 			}
 			r.buffers.Put(s.buffer)
-			s.data, s.buffer, s.written = nil, nil, nil
+			s.data, s.buffer, s.outputs, s.written = nil, nil, nil, nil
 		}
 	}()
 	swaps, readErr := r.read(ctx, swaps)
 	swaps, err := r.check(ctx, shard, swaps)
 	if err == nil {
+		r.encode(swaps)
 		err = r.write(ctx, shard, swaps)
 	}
 	if err == nil {

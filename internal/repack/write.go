@@ -72,12 +72,10 @@ func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error
 // writeLane writes in batches of about one full chunk.
 func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lane, swaps []*swap) error {
 	var payloads [][]byte
-	var owners []*swap
+	var outputs []*output
 	for _, s := range swaps {
-		// Equal parts, so that a long range leaves no small piece.
-		count := (len(s.data) + chunks.MaxLength - 1) / chunks.MaxLength
-		for payload := range slices.Chunk(s.data, (len(s.data)+count-1)/count) {
-			payloads, owners = append(payloads, payload), append(owners, s)
+		for _, o := range s.outputs {
+			payloads, outputs = append(payloads, o.stored), append(outputs, o)
 		}
 	}
 	for len(payloads) > 0 {
@@ -95,9 +93,9 @@ func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lan
 			return err
 		}
 		for i, w := range written {
-			owners[i].written = append(owners[i].written, w)
+			outputs[i].landed(w)
 		}
-		payloads, owners = payloads[count:], owners[count:]
+		payloads, outputs = payloads[count:], outputs[count:]
 	}
 	return nil
 }

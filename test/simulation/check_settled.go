@@ -124,7 +124,7 @@ func (c *cluster) empty() error {
 		}
 	}
 	status, err := c.status()
-	if err == nil && (status.Files != 0 || status.LogicalBytes != 0 || status.Repack.BacklogFiles != 0) {
+	if err == nil && (status.Files != 0 || status.LogicalBytes != 0 || status.CompressionSavedBytes != 0 || status.Repack.BacklogFiles != 0) {
 		return fmt.Errorf("no file is left, but the status counts some: %+v", status)
 	}
 	return err

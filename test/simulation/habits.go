@@ -98,6 +98,15 @@ func (h habits) drawData(world *sim.World) []byte {
 	for len(data) < length {
 		data = binary.LittleEndian.AppendUint64(data, world.Rand().Uint64())
 	}
+	// Most writes compress: about twice, or many times.
+	if kind := data[0] % 4; kind > 0 && length > 16 {
+		for i := 8; i < length; i++ {
+			data[i] = 'a' + data[i]%16
+			if kind == 1 && i%64 >= 4 && i >= 64 {
+				data[i] = data[i-64]
+			}
+		}
+	}
 	return data[:length]
 }
 

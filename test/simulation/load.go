@@ -24,6 +24,8 @@ type load struct {
 	end      time.Duration
 	families int
 	over     bool
+	// ruled is set once the root group has a rule.
+	ruled bool
 	// leftovers are the names outside the families that may be in use.
 	leftovers []string
 }
@@ -37,7 +39,7 @@ func (c *cluster) sleepIntoBurst() {
 }
 
 func (l *load) run() {
-	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers}
+	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules}
 	for family := range l.families {
 		habits := drawHabits(l.world)
 		for range oneOf(l.world, 2, 3, 4) {

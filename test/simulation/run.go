@@ -54,7 +54,7 @@ func direct(c *cluster) error {
 	c.note("healed")
 
 	deadline := c.world.Elapsed() + reclaimedWithin
-	for _, amiss := range []func() error{load.finished, c.whole, c.repacked, load.tiered, c.repacked} {
+	for _, amiss := range []func() error{load.finished, c.whole, load.cooled, c.repacked, load.tiered, c.repacked} {
 		if err := c.await(deadline, amiss); err != nil {
 			return err
 		}

@@ -94,6 +94,7 @@ func requireExercised(t *testing.T, exercised map[string]int) {
 		"check: lifetime of a mortal chunk", "check: repeat of a success", "check: prompt answer", "check: replicas compared",
 		"check: contested repack", "check: gap punched out", "check: append in a batch",
 		"check: settled in 4+2", "check: settled in 6+3", "check: gap in a stripe", "check: mended stripe",
+		"repack: compressed chunk, since cut", "check: cold under a rule",
 	}
 	for _, kind := range faults() {
 		wanted = append(wanted, "fault: "+kind.name)

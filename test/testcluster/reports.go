@@ -79,4 +79,7 @@ type Extent struct {
 	Stores     []string   `json:"stores"`
 	Redundancy string     `json:"redundancy"`
 	Expires    *time.Time `json:"expires"`
+
+	Encoding     string `json:"encoding"`
+	StoredLength int64  `json:"stored_length"`
 }

@@ -1,0 +1,121 @@
+package chunks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/codec"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// fetchedBlockBytes bounds the stored blocks that one read has in memory. A few
+	// bytes of a file can need a whole block.
+	fetchedBlockBytes = 4 << 20
+	decodesAtOnce     = 4
+)
+
+// Read fills the parts with verified bytes, and uses the slice up. Of a compressed
+// chunk it fetches the blocks that the parts touch, each once.
+func (c *Client) Read(ctx context.Context, parts []Part) error {
+	blocks := blocksOf(parts)
+	plain := slices.DeleteFunc(parts, func(p Part) bool { return p.Chunk.Compression != nil })
+	var failure ReadError
+	for len(plain) > 0 || len(blocks) > 0 {
+		count, bytes := 0, 0
+		for ; count < len(blocks) && bytes < fetchedBlockBytes; count++ {
+			bytes += int(blocks[count].StoredLength())
+		}
+		batch, buffer := blocks[:count], c.buffers.Get(bytes)
+		failure.add(c.readStored(ctx, append(plain, storedParts(batch, *buffer)...)))
+		errs := make([]error, count)
+		task.Each(c.rt, count, decodesAtOnce, func(i int) {
+			if !slices.Contains(failure.Slabs, batch[i].chunk.Slab) {
+				errs[i] = batch[i].decode()
+			}
+		})
+		for _, err := range errs {
+			failure.add(err)
+		}
+		c.buffers.Put(buffer)
+		plain, blocks = nil, slices.DeleteFunc(blocks[count:], func(b *block) bool { return slices.Contains(failure.Slabs, b.chunk.Slab) })
+	}
+	if failure.Cause == nil {
+		return nil
+	}
+	return &failure
+}
+
+func (e *ReadError) add(err error) {
+	if other, failed := errors.AsType[*ReadError](err); failed {
+		e.Slabs, e.Cause = append(e.Slabs, other.Slabs...), cmp.Or(e.Cause, other.Cause)
+	}
+}
+
+// block is one block of a compressed chunk, and the parts that want some of it.
+type block struct {
+	entry.Block
+	chunk  *entry.Chunk
+	parts  []Part
+	stored []byte
+}
+
+// blocksOf returns the blocks that parts touch, in the order in which they are stored.
+func blocksOf(parts []Part) (blocks []*block) {
+	for _, p := range parts {
+		for position := p.Skip; p.Chunk.Compression != nil && position < p.Skip+p.Length; {
+			b := &block{Block: p.Chunk.Compression.BlockAt(position), chunk: p.Chunk, parts: []Part{p}}
+			blocks, position = append(blocks, b), b.To
+		}
+	}
+	slices.SortFunc(blocks, compareBlocks)
+	distinct := blocks[:0]
+	for _, b := range blocks {
+		if last := len(distinct) - 1; last >= 0 && compareBlocks(distinct[last], b) == 0 {
+			distinct[last].parts = append(distinct[last].parts, b.parts...)
+		} else {
+			distinct = append(distinct, b)
+		}
+	}
+	return distinct
+}
+
+func compareBlocks(a, b *block) int {
+	return cmp.Or(compareChunks(a.chunk, b.chunk), cmp.Compare(a.From, b.From))
+}
+
+func compareChunks(a, b *entry.Chunk) int {
+	return cmp.Or(cmp.Compare(a.Slab, b.Slab), cmp.Compare(a.Offset, b.Offset))
+}
+
+// storedParts gives each block its share of a buffer, and returns the parts that
+// fill it. Neighbours make one part, or the frame between them would be fetched twice.
+func storedParts(blocks []*block, buffer []byte) (parts []Part) {
+	for i, b := range blocks {
+		if i == 0 || compareChunks(blocks[i-1].chunk, b.chunk) != 0 || blocks[i-1].To != b.From {
+			parts = append(parts, Part{&entry.Extent{Skip: b.StoredFrom, Chunk: b.chunk}, buffer[:0]})
+		}
+		part := &parts[len(parts)-1]
+		part.Length += b.StoredLength()
+		part.Into = part.Into[:part.Length]
+		b.stored, buffer = buffer[:b.StoredLength()], buffer[b.StoredLength():]
+	}
+	return parts
+}
+
+func (b *block) decode() error {
+	err := codec.Decode(b.Block, b.stored, func(plain []byte) {
+		for _, p := range b.parts {
+			from := max(p.Skip, b.From)
+			copy(p.Into[from-p.Skip:], plain[from-b.From:])
+		}
+	})
+	if err != nil {
+		return &ReadError{[]uint64{b.chunk.Slab}, fmt.Errorf("slab %x, chunk at %d: %w", b.chunk.Slab, b.chunk.Offset, err)}
+	}
+	return nil
+}
