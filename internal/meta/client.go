@@ -1,10 +1,10 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +34,7 @@ type Client struct {
 	rt      task.Runtime
 	network rpc.Network
 	groups  []groupClient
+	silent  silences
 
 	adopting sync.Mutex
 	roster   atomic.Pointer[roster.Roster]
@@ -85,34 +86,43 @@ func (c *Client) address(node uint64) string { return c.Roster().NodeByID(node).
 func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, request rpc.Message, timeout time.Duration) (response *Response, repeated bool, err error) {
 	leader, deadline := &c.groups[group].leader, c.rt.Elapsed()+patience
 	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
-	for ctx.Err() == nil && c.rt.Elapsed() < deadline {
+	for vouchedFor := uint64(0); ctx.Err() == nil && c.rt.Elapsed() < deadline; vouchedFor = response.Leader {
 		replicas, believed := c.Roster().Groups[group].Replicas, leader.Load()
-		node := believed
-		if node == 0 {
-			node = replicas[0]
+		node := cmp.Or(believed, replicas[0])
+		if node != vouchedFor {
+			node = c.silent.avoid(node, replicas, c.rt.Elapsed())
 		}
 		response = &Response{}
-		attempt, cancel := c.rt.WithTimeout(ctx, timeout)
-		err := c.network.Call(attempt, c.address(node), route, request, response)
-		cancel()
+		err := c.attempt(ctx, node, route, request, response, timeout)
 		switch {
 		case err == nil && response.Status == Status_STATUS_ANSWERED:
+			if node != believed {
+				leader.CompareAndSwap(believed, node)
+			}
 			return response, repeated, nil
 		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
 			return nil, false, ErrOverloaded
 		case err == nil && response.Status == Status_STATUS_UNKNOWN, err != nil && !errors.Is(err, rpc.ErrNotSent):
 			repeated = true
 		}
-		next := response.Leader
-		if next == 0 {
-			next = replicas[(slices.Index(replicas, node)+1)%len(replicas)]
-		}
 		if ctx.Err() == nil {
-			leader.CompareAndSwap(believed, next)
+			leader.CompareAndSwap(believed, cmp.Or(response.Leader, after(node, replicas)))
 		}
 		backoff.Sleep(ctx, c.rt)
 	}
 	return nil, repeated, unavailable(group)
+}
+
+func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, request rpc.Message, response *Response, timeout time.Duration) error {
+	limited, cancel := c.rt.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := c.network.Call(limited, c.address(node), route, request, response)
+	if err == nil {
+		c.silent.end(node, c.rt.Elapsed())
+	} else if limited.Err() != nil && ctx.Err() == nil {
+		c.silent.note(node, c.rt.Elapsed())
+	}
+	return err
 }
 
 func unavailable(group uint32) error { return fmt.Errorf("%w for shard %d", ErrUnavailable, group) }

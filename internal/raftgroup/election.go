@@ -59,6 +59,10 @@ func (g *group) gateCandidate(from uint64, m *Message) {
 	case m.kind() == raftpb.MsgVote && m.Term == g.known.term && g.known.vote == from:
 		// The library would repeat its vote. But the candidate may be back with
 		// an old disk, and must not lead the same term twice.
+	case m.kind() == raftpb.MsgVote && m.Term == g.known.term && g.known.role == raft.StateCandidate:
+		// The vote is split. Unless the rival wins after all, and says so, there is
+		// nothing to wait a whole timeout for.
+		g.election.deadline = min(g.election.deadline, g.ticks+2+g.randomTicks(eagerTicks))
 	case g.writes.pending < maxPendingWrites:
 		g.election.candidateBoot = m.Boot
 		g.step(toRaftMessage(from, g.self, m))

@@ -65,8 +65,9 @@ func (l *leadership) track(m members) {
 // earlier leaders committed.
 func (g *group) established() bool { return g.lead != nil && g.applied.Term == g.lead.term }
 
+// notLeader names no leader that has gone quiet: whoever went there might wait in vain.
 func (g *group) notLeader() error {
-	if g.known.leader == g.self {
+	if g.known.leader == g.self || g.ticks-g.contacts[g.known.leader].tick > quietTicks {
 		return &NotLeaderError{}
 	}
 	return &NotLeaderError{Leader: g.known.leader}
@@ -75,9 +76,10 @@ func (g *group) notLeader() error {
 func (g *group) tickLeadership() {
 	g.lead.followers[g.self].heardTick = g.ticks
 	switch {
-	case g.ticks-g.lead.sinceTick > silentTicks && !isQuorum(g.known.members.voters, g.answering):
+	case g.ticks-g.lead.sinceTick >= electionTicks && !isQuorum(g.known.members.voters, g.answering):
 		// The library would carry on with any majority, and keep those
 		// followers from voting for a leader that could commit.
+		g.nameSuccessor()
 		g.resign("too few replicas answer", raftpb.MsgHeartbeatResp)
 	case g.writes.pending > 0 && g.ticks-g.writes.movedTick > stalledTicks:
 		g.resign("the disk has stalled", raftpb.MsgHeartbeatResp)
@@ -89,7 +91,22 @@ func (g *group) tickLeadership() {
 
 func (g *group) answering(node uint64) (Standing, bool) {
 	f := g.lead.followers[node]
-	return f.standing, f.heard && g.ticks-f.heardTick <= silentTicks
+	return f.standing, f.heard && g.ticks-f.heardTick < electionTicks
+}
+
+// nameSuccessor tells the voter that has come furthest to campaign at once. A leader
+// that hears nobody may still be heard, and its heartbeats have then kept every
+// follower's timer at its start. If the word is lost, those timers do the rest.
+func (g *group) nameSuccessor() {
+	var successor, furthest uint64
+	for _, voter := range g.known.members.voters {
+		if f := g.lead.followers[voter]; voter != g.self && f.standing == Confirmed && f.appended > furthest {
+			successor, furthest = voter, f.appended
+		}
+	}
+	if successor != 0 {
+		g.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(g.self), To: new(successor), Term: new(g.known.term)})
+	}
 }
 
 // resign ends the term by the only means that the library offers: a message

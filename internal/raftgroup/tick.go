@@ -18,6 +18,8 @@ const (
 	// every eagerTicks at most.
 	eagerTicks    = 4
 	eagerForTicks = 5 * electionTicks
+	// quietTicks without a word from its leader keep a replica from sending clients there.
+	quietTicks = 4
 	// silentTicks without a word make a peer count as absent.
 	silentTicks = 2 * electionTicks
 	// stalledTicks without a finished write make a leader resign.

@@ -17,9 +17,9 @@ import (
 	"fernhill.example/quarry/internal/task"
 )
 
-// Shape says how many there are of each. A shard has one replica, so that the
+// Shape says how many there are of each. By default a shard has one replica, so that the
 // loss of a meta node stops some shards and leaves the others.
-type Shape struct{ Metas, Shards, Stores int }
+type Shape struct{ Metas, Shards, Stores, Replicas int }
 
 // Cluster has one gateway, in which the test's script runs, and one repacker.
 type Cluster struct {
@@ -58,7 +58,7 @@ func Play(t *testing.T, shape Shape, script func(*Cluster)) {
 }
 
 func (s Shape) found() config.Cluster {
-	cluster := config.Cluster{ID: "rig", Shards: max(s.Shards, 1), Replicas: 1, ExpiryGranularity: time.Minute}
+	cluster := config.Cluster{ID: "rig", Shards: max(s.Shards, 1), Replicas: max(s.Replicas, 1), ExpiryGranularity: time.Minute}
 	add := func(role config.Role, count int) {
 		for i := range count {
 			name := fmt.Sprintf("%s-%d", role, i+1)
