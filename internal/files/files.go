@@ -62,6 +62,7 @@ type Service struct {
 	scratch disk.Dir
 
 	smallWrites, mediumWrites *task.Batcher[*parcel]
+	rightOfWay                rightOfWay
 	// Each kind of request has memory of its own, so that none can starve another.
 	stagingMemory, batchMemory, uploadMemory, readMemory budget
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
@@ -118,12 +119,20 @@ func (r *Reader) Close() {
 
 func (r *Reader) fetchAhead() error {
 	for len(r.windows) < windowsAhead && r.offset < r.Range.To {
+		s, first := r.service, r.offset == r.Range.From
 		data, parts, err := r.nextWindow()
 		if err != nil {
 			return err
 		}
-		r.windows = append(r.windows, task.Start(r.service.rt, func() ([]byte, error) {
-			return data, r.service.chunks.Read(r.ctx, parts)
+		var wait time.Duration
+		if !first {
+			wait = s.rightOfWay.book(s.rt.Elapsed(), len(data))
+		}
+		r.windows = append(r.windows, task.Start(s.rt, func() ([]byte, error) {
+			if wait > 0 && !task.Sleep(r.ctx, s.rt, wait) {
+				return nil, r.ctx.Err()
+			}
+			return data, s.chunks.Read(r.ctx, parts)
 		}))
 	}
 	return nil

@@ -89,6 +89,7 @@ func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*parcel] {
 				batch, payloads = append(batch, stagedWrite{w, p}), append(payloads, w.body.small)
 			}
 		}
+		s.rightOfWay.noteWrites(s.rt.Elapsed(), len(batch))
 		written, err := lanes[worker].Write(context.Background(), payloads)
 		byShard := make([][]stagedWrite, s.meta.Shards()+1)
 		for i, w := range batch {

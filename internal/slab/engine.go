@@ -14,11 +14,11 @@ import (
 // Engine keeps copies of slabs in one directory, a file each. Changes to one
 // copy take turns; everything else runs concurrently.
 type Engine struct {
-	dir      disk.Dir
-	logger   *slog.Logger
-	handles  *handleCache
-	ledger   *ledger
-	unlinked *task.Batcher[unlinkedFile]
+	dir     disk.Dir
+	logger  *slog.Logger
+	handles *handleCache
+	ledger  *ledger
+	freer   *freer
 
 	failed atomic.Bool
 	drafts atomic.Uint64
@@ -30,7 +30,8 @@ type Engine struct {
 
 // Open takes stock of the directory, and removes what a crash left half made.
 func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
-	e := &Engine{dir: dir, logger: logger, ledger: newLedger(), unlinked: newFreer(rt), directoryTurn: task.NewSlots(rt, 1)}
+	e := &Engine{dir: dir, logger: logger, ledger: newLedger(), directoryTurn: task.NewSlots(rt, 1)}
+	e.freer = newFreer(rt, e.hasRoom)
 	e.handles = newHandleCache(rt, e.closeHandle)
 	names, err := dir.List()
 	if err != nil {

@@ -1,0 +1,34 @@
+package files
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLongReadsYieldToSmallWritesButAreNotStarved(t *testing.T) {
+	const windows = 400
+	for name, c := range map[string]struct {
+		writes int
+		ago    time.Duration
+		gap    time.Duration
+	}{
+		"no writes":         {0, time.Second, 0},
+		"heavy writes":      {40_000, time.Second, 2 * time.Millisecond},
+		"endless writes":    {1 << 30, time.Second, longestWindowGap},
+		"writes have ended": {40_000, 2 * time.Second, 0},
+	} {
+		var r rightOfWay
+		r.noteWrites(time.Minute-c.ago, c.writes)
+		for range windows {
+			r.book(time.Minute, windowBytes)
+		}
+		if got, want := r.book(time.Minute, windowBytes), max(windows*c.gap-windowCredit, 0); got != want {
+			t.Errorf("%s: the last window waits %v, not %v", name, got, want)
+		}
+		for range 100 * windows {
+			if wait := r.book(time.Minute, windowBytes); wait > longestWindowWait {
+				t.Fatalf("%s: a window waits %v", name, wait)
+			}
+		}
+	}
+}

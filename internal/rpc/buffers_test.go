@@ -1,0 +1,56 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+)
+
+type borrowed struct {
+	blob
+	giveBack func()
+}
+
+func (b *borrowed) Borrow(giveBack func()) { b.giveBack = giveBack }
+
+type returning struct{ blob }
+
+func (*returning) ReturnsRequest() {}
+
+func TestOnlyBuffersThatWereGivenBackAreUsedAgain(t *testing.T) {
+	const calls, length = 64, 300 << 10
+	var mutex sync.Mutex
+	kept := map[byte][][]byte{}
+	keep := func(content []byte) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		kept[content[0]] = append(kept[content[0]], content)
+	}
+	p := newPair(t, Mux{
+		"keep": func(ctx context.Context, request []byte) (Message, error) {
+			keep(request)
+			return echo(ctx, request)
+		},
+		"return": func(_ context.Context, request []byte) (Message, error) { return &returning{bytes.Clone(request)}, nil },
+	})
+	for i := range byte(calls) {
+		request, response := blob(bytes.Repeat([]byte{i}, length)), &borrowed{}
+		err := p.client.Call(t.Context(), p.address, Route{Name: []string{"keep", "return"}[i%2], Lane: Bulk}, &request, response)
+		if err != nil || !bytes.Equal(response.blob, request) {
+			t.Fatalf("call %d came back changed, or with %v", i, err)
+		}
+		if i%3 == 0 {
+			keep(response.blob)
+		} else {
+			response.giveBack()
+		}
+	}
+	for want, contents := range kept {
+		for _, content := range contents {
+			if bytes.Count(content, []byte{want}) != length {
+				t.Errorf("the buffer of call %d was used again while it was kept", want)
+			}
+		}
+	}
+}
