@@ -61,15 +61,17 @@ func (s *session) appendBatch(ctx context.Context, count int, repeatAfter func(b
 	return time.Now(), failure
 }
 
+type batchAnswer struct {
+	Results []struct {
+		Status  int
+		Offset  int64
+		Message string
+	}
+}
+
 // attemptBatch sends a batch once, and fails unless all its records are acknowledged.
 func (s *session) attemptBatch(body []byte, records []batchedRecord) error {
-	var answer struct {
-		Results []struct {
-			Status  int
-			Offset  int64
-			Message string
-		}
-	}
+	var answer batchAnswer
 	_, err := s.do(&wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body}, decodeInto(&answer))
 	if err == nil && len(answer.Results) != len(records) {
 		err = fmt.Errorf("%w: %d results for a batch of %d", ledger.ErrWrong, len(answer.Results), len(records))

@@ -2509,7 +2509,9 @@ type Result struct {
 	Index  uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
 	Ticket uint64 `protobuf:"varint,10,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// With INPUTS_CHANGED.
-	ChangedInput  uint32 `protobuf:"varint,11,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
+	ChangedInput uint32 `protobuf:"varint,11,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
+	// After a sweep: there is work for another.
+	SweepAgain    bool `protobuf:"varint,70,opt,name=sweep_again,json=sweepAgain,proto3" json:"sweep_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2619,6 +2621,13 @@ func (x *Result) GetChangedInput() uint32 {
 		return x.ChangedInput
 	}
 	return 0
+}
+
+func (x *Result) GetSweepAgain() bool {
+	if x != nil {
+		return x.SweepAgain
+	}
+	return false
 }
 
 type Results struct {
@@ -2842,7 +2851,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xe4\x03\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x85\x04\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -2855,7 +2864,9 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x05index\x18\t \x01(\x04R\x05index\x12\x16\n" +
 	"\x06ticket\x18\n" +
 	" \x01(\x04R\x06ticket\x12#\n" +
-	"\rchanged_input\x18\v \x01(\rR\fchangedInput\";\n" +
+	"\rchanged_input\x18\v \x01(\rR\fchangedInput\x12\x1f\n" +
+	"\vsweep_again\x18F \x01(\bR\n" +
+	"sweepAgain\";\n" +
 	"\aResults\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.quarry.catalog.ResultR\aresults*\xa5\x01\n" +
 	"\x04Verb\x12\x0f\n" +

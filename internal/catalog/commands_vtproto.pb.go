@@ -912,6 +912,7 @@ func (m *Result) CloneVT() *Result {
 	r.Index = m.Index
 	r.Ticket = m.Ticket
 	r.ChangedInput = m.ChangedInput
+	r.SweepAgain = m.SweepAgain
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2507,6 +2508,9 @@ func (this *Result) EqualVT(that *Result) bool {
 		return false
 	}
 	if this.ChangedInput != that.ChangedInput {
+		return false
+	}
+	if this.SweepAgain != that.SweepAgain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4837,6 +4841,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SweepAgain {
+		i--
+		if m.SweepAgain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ChangedInput != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedInput))
 		i--
@@ -6026,6 +6042,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.ChangedInput != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedInput))
+	}
+	if m.SweepAgain {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11107,6 +11126,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweepAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SweepAgain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16293,6 +16332,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweepAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SweepAgain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,7 +22,20 @@ func (s *Shard) coverExpiry(e *entry.Entry) {
 }
 
 func (s *Shard) scheduleExpiry(e *entry.Entry, at int64) {
-	s.reschedule(expiryQueue, e.Id, &e.ExpiryCheck, at)
+	s.reschedule(expiryQueue, e.Id, &e.ExpiryCheck, max(at, s.summary.Now+1)) // Past what has been swept.
+}
+
+// dueExpiries begins where the last sweep ended. From the queue's start, each scan
+// would step over the deleted keys of all files that have just expired.
+func (s *state) dueExpiries(now int64, limit int) [][]byte {
+	return firstKeys(s.r, append(expiryQueue.key(), s.summary.ExpiriesFrom...), expiryQueue.key(uint64(now)+1), limit)
+}
+
+func (s *Shard) sweepExpiries() {
+	for _, key := range s.dueExpiries(s.summary.Now, sweepLimit) {
+		s.checkExpiry(number(key, 1))
+		s.summary.ExpiriesFrom = key[1:]
+	}
 }
 
 // reschedule moves a file from its place in a queue; Never takes it out.

@@ -56,8 +56,8 @@ func (s *Shard) loseBytes(x *entry.Extent) {
 	case hold.LiveBytes == 0:
 		hold.DiedAt = s.index
 		s.w.Set(deadQueue.key(slab), nil)
-	case !hold.Staged && !hold.Sparse && hold.mostlyDead():
-		s.w.Set(sparseQueue.key(slab), nil)
+	case !hold.Staged && hold.Decline == nil && hold.mostlyDead():
+		s.watchDecline(hold, 0)
 	}
 }
 
@@ -85,10 +85,7 @@ func (s *Shard) releaseHold(slab uint64) {
 	s.w.Delete(deadQueue.key(slab))
 	if !hold.Staged {
 		s.w.Delete(sparseQueue.key(slab))
-		const mostTenants = 1 << 20 // Far more than any writer puts in a slab.
-		for _, key := range firstKeys(s.r, tenantSpace.key(slab), tenantSpace.key(slab+1), mostTenants) {
-			s.w.Delete(key)
-		}
+		s.w.Set(vacatedQueue.key(slab), nil)
 	}
 	s.notify(entry.ShardOf(slab), &Command{Kind: &Command_Released{&Released{Slab: slab, Shard: s.Shard}}})
 }
@@ -99,44 +96,17 @@ func (s *state) scanTenants(slab uint64, from int64, visit func(offset int64, te
 	})
 }
 
-// evacuable reports whether a slab in the sparse queue has all its tenants.
-func (s *state) evacuable(slab uint64) bool {
-	hold := s.holds.get(s.r, slab)
-	return !s.isOpen(hold.Writer, hold.Serial)
-}
-
-// evacuate queues the files that still live in a mostly dead slab for a repack.
-// It looks at up to limit tenants, and returns how many.
-func (s *Shard) evacuate(slab uint64, limit int) int {
-	key := sparseQueue.key(slab)
-	hold := s.holds.get(s.r, slab)
-	if hold.LiveBytes == 0 || !hold.mostlyDead() {
+// forgetTenants deletes up to limit tenants of a released slab, and returns how many.
+func (s *Shard) forgetTenants(slab uint64, limit int) int {
+	queued := vacatedQueue.key(slab)
+	keys := firstKeys(s.r, tenantSpace.key(slab, uint64(s.loadOffset(queued))), tenantSpace.key(slab+1), limit)
+	for _, key := range keys {
 		s.w.Delete(key)
-		return 0
 	}
-	hold.Sparse = true
-	s.holds.put(slab, hold)
-	var tenants []*Tenant
-	s.scanTenants(slab, s.loadOffset(key), func(_ int64, tenant *Tenant) bool {
-		tenants = append(tenants, tenant)
-		return len(tenants) < limit
-	})
-	for _, tenant := range tenants {
-		e := s.liveEntry(tenant.File)
-		if e == nil {
-			continue
-		}
-		inSlab := func(x *entry.Extent) bool { return x.Chunk.Slab == slab }
-		if slices.ContainsFunc(s.extentsIn(e, tenant.FileOffset, tenant.FileOffset+tenant.Length), inSlab) {
-			markDirty(e, tenant.FileOffset)
-			s.wantRepack(e)
-			s.entries.put(e.Id, e)
-		}
-	}
-	if len(tenants) < limit {
-		s.w.Delete(key)
+	if len(keys) < limit {
+		s.w.Delete(queued)
 	} else {
-		s.saveOffset(key, tenants[limit-1].End)
+		s.saveOffset(queued, int64(number(keys[limit-1], 1)))
 	}
-	return len(tenants)
+	return len(keys)
 }

@@ -102,7 +102,7 @@ func checkInvariants(t *rapid.T, v *View, slabs []*Slab) {
 		}
 		return true
 	})
-	queued := len(firstKeys(v.r, repackQueue.key(), repackQueue.end(), MaxPage))
+	queued := len(firstKeys(v.r, v.repackQueueStart(), repackQueue.end(), MaxPage))
 	if got := v.summary; got.Files != want.Files || got.LogicalBytes != want.LogicalBytes || got.GarbageBytes != want.GarbageBytes ||
 		got.SavedBytes != want.SavedBytes || int(got.BacklogFiles) != queued {
 		t.Fatalf("summary %v, want %v with %d queued", got, &want, queued)

@@ -27,6 +27,8 @@ const (
 	formerQueue  space = 'F' // time, name               formers to forget
 	deadQueue    space = 'H' // slab                     holds without a live byte
 	sparseQueue  space = 'P' // slab                   → offset of the next tenant to move
+	declineQueue space = 'M' // time, slab               mostly dead slabs to look at again
+	vacatedQueue space = 'V' // slab                   → offset of the next tenant to forget
 	slabQueue    space = 'S' // slab                     slabs that are not simply sealed
 	codeQueue    space = 'Y' // code, file               cold files that wait for more stores
 	suspectQueue space = 'U' // slab

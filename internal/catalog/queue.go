@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -47,10 +48,22 @@ func (s *Shard) scheduleRepack(e *entry.Entry, due int64) {
 		s.w.Delete(repackQueue.key(uint64(p.Due), e.Id))
 		s.summary.BacklogFiles--
 	}
-	if p.Due = due; due != 0 {
-		s.w.Set(repackQueue.key(uint64(due), e.Id), binary.AppendUvarint(nil, p.Round))
+	if p.Due = 0; due != 0 {
+		p.Due = max(due, s.summary.RepacksFrom)
+		s.w.Set(repackQueue.key(uint64(p.Due), e.Id), binary.AppendUvarint(nil, p.Round))
 		s.summary.BacklogFiles++
 	}
+}
+
+// repackQueueStart spares scans the deleted keys of all that has been repacked lately.
+func (s *state) repackQueueStart() []byte { return repackQueue.key(uint64(s.summary.RepacksFrom)) }
+
+// oldestRepack returns when the longest overdue repack was due, or else now.
+func (s *state) oldestRepack(now int64) int64 {
+	for _, key := range firstKeys(s.r, s.repackQueueStart(), repackQueue.key(uint64(now)), 1) {
+		return int64(number(key, 0))
+	}
+	return now
 }
 
 func (s *Shard) review(c *Review) {
@@ -65,6 +78,7 @@ func (s *Shard) review(c *Review) {
 	p, now := e.Progress, s.summary.Now
 	p.Round++
 	if c.PostponeUntil != 0 {
+		p.PostponedUntil = cmp.Or(p.PostponedUntil, c.PostponeUntil)
 		s.scheduleRepack(e, max(c.PostponeUntil, now))
 		return
 	}

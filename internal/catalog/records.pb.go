@@ -160,8 +160,12 @@ type Summary struct {
 	StripedBytes int64 `protobuf:"varint,60,opt,name=striped_bytes,json=stripedBytes,proto3" json:"striped_bytes,omitempty"`
 	// Cold files that wait in copies for more stores.
 	UnstripedFiles int64 `protobuf:"varint,61,opt,name=unstriped_files,json=unstripedFiles,proto3" json:"unstriped_files,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last key of the expiry queue that was swept, less its first byte.
+	ExpiriesFrom []byte `protobuf:"bytes,70,opt,name=expiries_from,json=expiriesFrom,proto3" json:"expiries_from,omitempty"`
+	// No file's repack is due before this time.
+	RepacksFrom   int64 `protobuf:"varint,71,opt,name=repacks_from,json=repacksFrom,proto3" json:"repacks_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -309,6 +313,20 @@ func (x *Summary) GetStripedBytes() int64 {
 func (x *Summary) GetUnstripedFiles() int64 {
 	if x != nil {
 		return x.UnstripedFiles
+	}
+	return 0
+}
+
+func (x *Summary) GetExpiriesFrom() []byte {
+	if x != nil {
+		return x.ExpiriesFrom
+	}
+	return nil
+}
+
+func (x *Summary) GetRepacksFrom() int64 {
+	if x != nil {
+		return x.RepacksFrom
 	}
 	return 0
 }
@@ -1025,7 +1043,9 @@ type Hold struct {
 	Staged bool       `protobuf:"varint,11,opt,name=staged,proto3" json:"staged,omitempty"`
 	Code   entry.Code `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	// How many of the live bytes compression keeps off the disk.
-	SavedBytes    int64 `protobuf:"varint,50,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
+	SavedBytes int64 `protobuf:"varint,50,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
+	// Set once the slab is mostly dead, and its watch has begun.
+	Decline       *Decline `protobuf:"bytes,70,opt,name=decline,proto3" json:"decline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1171,66 @@ func (x *Hold) GetSavedBytes() int64 {
 	return 0
 }
 
+func (x *Hold) GetDecline() *Decline {
+	if x != nil {
+		return x.Decline
+	}
+	return nil
+}
+
+// Decline is how a mostly dead slab stood when it was last looked at.
+type Decline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LiveBytes     int64                  `protobuf:"varint,1,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	Reprieves     uint32                 `protobuf:"varint,2,opt,name=reprieves,proto3" json:"reprieves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decline) Reset() {
+	*x = Decline{}
+	mi := &file_internal_catalog_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decline) ProtoMessage() {}
+
+func (x *Decline) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decline.ProtoReflect.Descriptor instead.
+func (*Decline) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Decline) GetLiveBytes() int64 {
+	if x != nil {
+		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *Decline) GetReprieves() uint32 {
+	if x != nil {
+		return x.Reprieves
+	}
+	return 0
+}
+
 // Tenant records for which file a chunk was committed. Staged chunks have none:
 // their files are in the repack queue already.
 type Tenant struct {
@@ -1165,7 +1245,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1257,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1270,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tenant) GetFile() uint64 {
@@ -1231,7 +1311,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1323,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1336,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Copy) GetStore() string {
@@ -1284,7 +1364,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1376,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1389,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -1351,7 +1431,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1443,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1456,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -1484,7 +1564,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1576,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1589,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -1537,7 +1617,7 @@ var File_internal_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\xaf\x04\n" +
+	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\xf7\x04\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -1558,7 +1638,9 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"savedBytes\x12#\n" +
 	"\rgarbage_bytes\x18\x14 \x01(\x03R\fgarbageBytes\x12#\n" +
 	"\rstriped_bytes\x18< \x01(\x03R\fstripedBytes\x12'\n" +
-	"\x0funstriped_files\x18= \x01(\x03R\x0eunstripedFiles\"=\n" +
+	"\x0funstriped_files\x18= \x01(\x03R\x0eunstripedFiles\x12#\n" +
+	"\rexpiries_from\x18F \x01(\fR\fexpiriesFrom\x12!\n" +
+	"\frepacks_from\x18G \x01(\x03R\vrepacksFrom\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +
@@ -1624,7 +1706,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x12\n" +
 	"\x04pins\x18\x06 \x03(\x04R\x04pins\x12\x1d\n" +
 	"\n" +
-	"renewed_at\x18\a \x01(\x04R\trenewedAt\"\xeb\x02\n" +
+	"renewed_at\x18\a \x01(\x04R\trenewedAt\"\x9e\x03\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
@@ -1641,7 +1723,12 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x06staged\x18\v \x01(\bR\x06staged\x12&\n" +
 	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1f\n" +
 	"\vsaved_bytes\x182 \x01(\x03R\n" +
-	"savedBytes\"g\n" +
+	"savedBytes\x121\n" +
+	"\adecline\x18F \x01(\v2\x17.quarry.catalog.DeclineR\adecline\"F\n" +
+	"\aDecline\x12\x1d\n" +
+	"\n" +
+	"live_bytes\x18\x01 \x01(\x03R\tliveBytes\x12\x1c\n" +
+	"\treprieves\x18\x02 \x01(\rR\treprieves\"g\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1f\n" +
 	"\vfile_offset\x18\x02 \x01(\x03R\n" +
@@ -1696,7 +1783,7 @@ func file_internal_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),        // 0: quarry.catalog.SlabKind
 	(SlabState)(0),       // 1: quarry.catalog.SlabState
@@ -1711,36 +1798,38 @@ var file_internal_catalog_records_proto_goTypes = []any{
 	(*Transaction)(nil),  // 10: quarry.catalog.Transaction
 	(*Lease)(nil),        // 11: quarry.catalog.Lease
 	(*Hold)(nil),         // 12: quarry.catalog.Hold
-	(*Tenant)(nil),       // 13: quarry.catalog.Tenant
-	(*Copy)(nil),         // 14: quarry.catalog.Copy
-	(*Gap)(nil),          // 15: quarry.catalog.Gap
-	(*Slab)(nil),         // 16: quarry.catalog.Slab
-	(*NewChunk)(nil),     // 17: quarry.catalog.NewChunk
-	(*entry.Extent)(nil), // 18: quarry.entry.Extent
-	(entry.Code)(0),      // 19: quarry.entry.Code
-	(*entry.Chunk)(nil),  // 20: quarry.entry.Chunk
+	(*Decline)(nil),      // 13: quarry.catalog.Decline
+	(*Tenant)(nil),       // 14: quarry.catalog.Tenant
+	(*Copy)(nil),         // 15: quarry.catalog.Copy
+	(*Gap)(nil),          // 16: quarry.catalog.Gap
+	(*Slab)(nil),         // 17: quarry.catalog.Slab
+	(*NewChunk)(nil),     // 18: quarry.catalog.NewChunk
+	(*entry.Extent)(nil), // 19: quarry.entry.Extent
+	(entry.Code)(0),      // 20: quarry.entry.Code
+	(*entry.Chunk)(nil),  // 21: quarry.entry.Chunk
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	4,  // 1: quarry.catalog.Binding.formers:type_name -> quarry.catalog.Former
-	18, // 2: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	19, // 2: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
 	6,  // 3: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
 	3,  // 4: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
 	9,  // 5: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
 	3,  // 6: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	19, // 7: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	0,  // 8: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 9: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	14, // 10: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	14, // 11: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	15, // 12: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	19, // 13: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	20, // 14: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 7: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	13, // 8: quarry.catalog.Hold.decline:type_name -> quarry.catalog.Decline
+	0,  // 9: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 10: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	15, // 11: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	15, // 12: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	16, // 13: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	20, // 14: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	21, // 15: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_records_proto_init() }
@@ -1755,7 +1844,7 @@ func file_internal_catalog_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_records_proto_rawDesc), len(file_internal_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

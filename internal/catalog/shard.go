@@ -65,6 +65,9 @@ func NewShard(settings Settings, stored kv.Reader) *Shard {
 // Apply carries out one log entry.
 func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []*Result {
 	s.r, s.w, s.index = w, w, index
+	if now.Unix() > s.summary.Now/int64(time.Second) {
+		s.summary.RepacksFrom = s.oldestRepack(now.UnixNano())
+	}
 	s.summary.Now = max(s.summary.Now, now.UnixNano())
 	results := make([]*Result, len(batch.Commands))
 	for i, command := range batch.Commands {
@@ -152,7 +155,7 @@ func (s *Shard) apply(command *Command) *Result {
 	case *Command_Reconsider:
 		s.w.Set(reconsiderQueue.key(c.Reconsider.Revision, c.Reconsider.File), nil)
 	case *Command_Sweep:
-		s.sweep()
+		return s.sweep()
 	case *Command_ForgetNotice:
 		s.w.Delete(noticeQueue.key(c.ForgetNotice))
 	default:

@@ -4,10 +4,14 @@ import "encoding/binary"
 
 // sweepLimit bounds each kind of work in one sweep, so that users' commits never
 // wait long behind it.
-const sweepLimit = 512
+const sweepLimit = 64
 
 func (s *state) dueKeys(queue space, now int64, limit int) [][]byte {
 	return firstKeys(s.r, queue.key(), queue.key(uint64(now)+1), limit)
+}
+
+func (s *state) queued(queue space, limit int) [][]byte {
+	return firstKeys(s.r, queue.key(), queue.end(), limit)
 }
 
 func (s *state) evacuableSlabs(limit int) (slabs []uint64) {
@@ -21,25 +25,34 @@ func (s *state) evacuableSlabs(limit int) (slabs []uint64) {
 }
 
 func (s *state) sweepDue(now int64) bool {
-	return s.hasOldReceipts() || len(s.dueKeys(expiryQueue, now, 1)) > 0 || len(s.dueKeys(formerQueue, now, 1)) > 0 ||
-		len(firstKeys(s.r, droppedQueue.key(), droppedQueue.end(), 1)) > 0 || len(s.evacuableSlabs(1)) > 0 || s.rulesDue(now)
+	return s.hasOldReceipts() || len(s.dueExpiries(now, 1)) > 0 || len(s.dueKeys(formerQueue, now, 1)) > 0 ||
+		len(s.dueKeys(declineQueue, now, 1)) > 0 || len(s.queued(vacatedQueue, 1)) > 0 ||
+		len(s.queued(droppedQueue, 1)) > 0 || len(s.evacuableSlabs(1)) > 0 || s.rulesDue(now)
 }
 
-func (s *Shard) sweep() {
+func (s *Shard) sweep() *Result {
 	s.dropOldReceipts()
-	for _, key := range s.dueKeys(expiryQueue, s.summary.Now, sweepLimit) {
-		s.checkExpiry(number(key, 1))
-	}
+	s.sweepExpiries()
 	for _, key := range s.dueKeys(formerQueue, s.summary.Now, sweepLimit) {
 		s.w.Delete(key)
 		s.forgetFormers(string(key[len(formerQueue.key(0)):]))
 	}
 	s.sweepRules()
-	budget := 4 * sweepLimit
-	for _, key := range firstKeys(s.r, droppedQueue.key(), droppedQueue.end(), sweepLimit) {
+	budget := 16 * sweepLimit // Extents and tenants are cheaper than files.
+	for _, key := range s.queued(droppedQueue, sweepLimit) {
 		if budget > 0 {
 			budget -= s.sweepLayout(number(key, 0), number(key, 1), budget)
 		}
+	}
+	budget = 8 * sweepLimit
+	for _, key := range s.queued(vacatedQueue, sweepLimit) {
+		if budget > 0 {
+			budget -= s.forgetTenants(number(key, 0), budget)
+		}
+	}
+	for _, key := range s.dueKeys(declineQueue, s.summary.Now, sweepLimit) {
+		s.w.Delete(key)
+		s.judgeDecline(number(key, 1))
 	}
 	budget = sweepLimit
 	for _, slab := range s.evacuableSlabs(sweepLimit) {
@@ -47,6 +60,7 @@ func (s *Shard) sweep() {
 			budget -= s.evacuate(slab, budget)
 		}
 	}
+	return &Result{SweepAgain: s.sweepDue(s.summary.Now)}
 }
 
 // loadOffset returns how far the work under a queue's key has come.

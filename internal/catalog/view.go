@@ -154,7 +154,7 @@ func (v *View) Due(visit func(file, round uint64) bool) {
 	if v.summary.RepackPaused {
 		return
 	}
-	v.r.Scan(repackQueue.key(), repackQueue.key(uint64(v.now)+1), func(key, value []byte) bool {
+	v.r.Scan(v.repackQueueStart(), repackQueue.key(uint64(v.now)+1), func(key, value []byte) bool {
 		round, _ := binary.Uvarint(value)
 		return visit(number(key, 1), round)
 	})
@@ -167,11 +167,7 @@ func (v *View) Queued(file uint64) (round uint64, ok bool) {
 }
 
 func (v *View) summarize() *Answer {
-	a := &Answer{Summary: v.summary}
-	for _, key := range firstKeys(v.r, repackQueue.key(), repackQueue.end(), 1) {
-		a.Overdue = max(v.now-int64(number(key, 0)), 0)
-	}
-	return a
+	return &Answer{Summary: v.summary, Overdue: v.now - v.oldestRepack(v.now)}
 }
 
 // Query wraps a look.

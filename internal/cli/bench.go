@@ -39,7 +39,7 @@ Without a scenario, this is "bench appends".
 	cmd.PersistentFlags().BoolVar(&b.keep, "keep", false, "do not delete the files afterwards")
 	cmd.AddCommand(b.entriesCommand(), b.mergeCommand())
 	cmd.AddCommand(b.appendsCommand(), b.hotFileCommand(), b.repackCommand(), b.readCommand(), b.largeCommand(),
-		b.followCommand(), b.mediaCommand(), b.churnCommand(), b.agingCommand(), b.limitsCommand(), nullServerCommand())
+		b.followCommand(), b.mediaCommand(), b.churnCommand(), b.expiryCommand(), b.agingCommand(), b.limitsCommand(), nullServerCommand())
 	return cmd
 }
 

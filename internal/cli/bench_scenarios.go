@@ -123,6 +123,17 @@ func (b *benchVerbs) churnCommand() *cobra.Command {
 	return cmd
 }
 
+func (b *benchVerbs) expiryCommand() *cobra.Command {
+	s := &bench.Expiry{Files: 2_000_000, Bytes: 512, Lead: 4 * time.Minute, Window: time.Minute, Rate: 5000}
+	cmd := b.scenario("expiry", "Appends while a great many files expire, and the return of their space", s)
+	cmd.Flags().Var(positive(&s.Files), "files", "that expire")
+	cmd.Flags().Var((*byteCount)(&s.Bytes), "size", "of each file")
+	cmd.Flags().DurationVar(&s.Lead, "lead", s.Lead, "from the start to the first expiry; the files must be written and repacked a minute before it")
+	cmd.Flags().DurationVar(&s.Window, "window", s.Window, "within which they all expire")
+	cmd.Flags().Var(positive(&s.Rate), "rate", "appends a second to other files, meanwhile")
+	return cmd
+}
+
 func (b *benchVerbs) agingCommand() *cobra.Command {
 	s := &bench.Aging{Rate: 500, Duration: 15 * time.Minute, Files: 1000, Skew: 1.1}
 	cmd := b.scenario("aging", "Logs that grow through many repacks: rewriting, pieces and read time", s)

@@ -575,9 +575,11 @@ type Progress struct {
 	StagedExtents int64  `protobuf:"varint,8,opt,name=staged_extents,json=stagedExtents,proto3" json:"staged_extents,omitempty"`
 	StagedBytes   int64  `protobuf:"varint,9,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	// A cold file is looked at again once there are stores enough for this code.
-	AwaitedCode   Code `protobuf:"varint,60,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitedCode Code `protobuf:"varint,60,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
+	// The expiry for which a repack was first put off, or zero.
+	PostponedUntil int64 `protobuf:"varint,70,opt,name=postponed_until,json=postponedUntil,proto3" json:"postponed_until,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -678,6 +680,13 @@ func (x *Progress) GetAwaitedCode() Code {
 		return x.AwaitedCode
 	}
 	return Code_CODE_COPIES
+}
+
+func (x *Progress) GetPostponedUntil() int64 {
+	if x != nil {
+		return x.PostponedUntil
+	}
+	return 0
 }
 
 // Entry is a file's record. All but its last few extents are stored apart, in pages.
@@ -1049,7 +1058,7 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06origin\x18\x03 \x01(\x04R\x06origin\x12\x1b\n" +
 	"\tfrozen_by\x18\x04 \x01(\x04R\bfrozenBy\x12\x14\n" +
-	"\x05guest\x18\x05 \x01(\bR\x05guest\"\xbb\x02\n" +
+	"\x05guest\x18\x05 \x01(\bR\x05guest\"\xe4\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -1062,7 +1071,8 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\brefusals\x18\a \x01(\rR\brefusals\x12%\n" +
 	"\x0estaged_extents\x18\b \x01(\x03R\rstagedExtents\x12!\n" +
 	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\x125\n" +
-	"\fawaited_code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\"\xff\x04\n" +
+	"\fawaited_code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12'\n" +
+	"\x0fpostponed_until\x18F \x01(\x03R\x0epostponedUntil\"\xff\x04\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +

@@ -148,6 +148,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.StagedExtents = m.StagedExtents
 	r.StagedBytes = m.StagedBytes
 	r.AwaitedCode = m.AwaitedCode
+	r.PostponedUntil = m.PostponedUntil
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -447,6 +448,9 @@ func (this *Progress) EqualVT(that *Progress) bool {
 		return false
 	}
 	if this.AwaitedCode != that.AwaitedCode {
+		return false
+	}
+	if this.PostponedUntil != that.PostponedUntil {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -991,6 +995,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PostponedUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PostponedUntil))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.AwaitedCode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedCode))
 		i--
@@ -1488,6 +1499,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.AwaitedCode != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedCode))
+	}
+	if m.PostponedUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PostponedUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2696,6 +2710,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AwaitedCode |= Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PostponedUntil", wireType)
+			}
+			m.PostponedUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PostponedUntil |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4590,6 +4623,25 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AwaitedCode |= Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PostponedUntil", wireType)
+			}
+			m.PostponedUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PostponedUntil |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

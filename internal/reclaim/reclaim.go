@@ -24,7 +24,6 @@ import (
 
 const (
 	passPause   = time.Second
-	sweepPause  = 10 * time.Millisecond
 	passTimeout = 5 * time.Second
 
 	// The longest that an orphan lives in a healthy cluster: its writer keeps the
@@ -62,6 +61,8 @@ type shardChores struct {
 	timers leaseTimers
 	// after pages through the slabs, so that those which are stuck starve no others.
 	after uint64
+	// sweepsBehind counts the passes in a row whose sweeps left work undone.
+	sweepsBehind int
 }
 
 // pass does one round of chores, and returns how long to rest.
@@ -84,9 +85,10 @@ func (s *shardChores) pass(ctx context.Context) time.Duration {
 	for _, slab := range answer.Slabs {
 		byState[slab.State] = append(byState[slab.State], slab)
 	}
-	var errs [6]error
+	var errs [7]error
 	task.All(s.Runtime,
 		func() { errs[0] = s.tidy(ctx, term, chores) },
+		func() { errs[6] = s.sweep(ctx, chores) },
 		func() { errs[1] = s.deliver(ctx, chores.Notices) },
 		func() { errs[2] = s.finish(ctx, chores.StalledTransactions) },
 		func() { errs[3] = s.close(ctx, byState[catalog.SlabState_SLAB_STATE_OPEN]) },
@@ -95,8 +97,8 @@ func (s *shardChores) pass(ctx context.Context) time.Duration {
 	)
 	if err := errors.Join(errs[:]...); err != nil {
 		s.Logger.Debug("some chores must wait", "shard", s.shard, "cause", err)
-	} else if chores.Sweep {
-		return sweepPause
+	} else if s.sweepsBehind > 0 {
+		return 0
 	}
 	return passPause
 }
@@ -104,9 +106,6 @@ func (s *shardChores) pass(ctx context.Context) time.Duration {
 // tidy does the chores that concern this shard alone.
 func (s *shardChores) tidy(ctx context.Context, term uint64, chores *catalog.Chores) error {
 	var commands []*catalog.Command
-	if chores.Sweep {
-		commands = append(commands, &catalog.Command{Kind: &catalog.Command_Sweep{Sweep: &catalog.Sweep{}}})
-	}
 	if rules := s.Meta.Roster().Rulebook; rules.GetRevision() > chores.RulesRevision {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: rules}})
 	}

@@ -75,7 +75,7 @@ func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, lo
 func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 	e := answer.Entry
 	j, remaining := &job{entry: e, extents: len(answer.Extents)}, e.ExpiresAt()-answer.Now
-	if j.postponed = effort == Tiered && !e.Expiry.Slides() && remaining < int64(aboutToExpire); j.postponed {
+	if j.postponed = effort == Tiered && remaining < int64(aboutToExpire) && !outlivesItsExpiries(e); j.postponed {
 		return j
 	}
 	if e.Tier == entry.Tier_TIER_COLD {
@@ -93,6 +93,11 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 		}})
 	}
 	return j
+}
+
+// outlivesItsExpiries tells a file whose end is always near from one that is about to end.
+func outlivesItsExpiries(e *entry.Entry) bool {
+	return e.Expiry.Slides() || e.Progress.PostponedUntil != 0 && e.ExpiresAt() > e.Progress.PostponedUntil
 }
 
 func (j *job) review() *catalog.Review {

@@ -24,8 +24,9 @@ import (
 const (
 	claimFiles = 128
 	idlePause  = time.Second
-	// busyPause lets a few more files come due, so that they share a round.
-	busyPause = 100 * time.Millisecond
+	// busyPause lets more files come due, so that they share a round. Its three
+	// fsyncs and two commits cost more than a hundred small files' bytes.
+	busyPause = 500 * time.Millisecond
 	// Each claimed file may have a full window. looksAtOnce keeps an answer to a few
 	// megabytes, and heldExtents bounds what waits in memory for its round.
 	looksAtOnce = 16

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/test/rig"
@@ -55,5 +57,19 @@ func TestABacklogOfLongLayoutsIsReadInBoundedAnswers(t *testing.T) {
 		}
 		c.Must(c.Repacker.SetPaused(context.Background(), false))
 		c.Until("an empty backlog", 15*time.Second, func() bool { return c.Inspector.Status(context.Background()).Repack.BacklogFiles == 0 })
+	})
+}
+
+func TestAFileWhoseExpiryIsAlwaysNearIsRepacked(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const file = "default/leased"
+		c.Scatter(file, 100)
+		for range 18 {
+			expiry := &entry.Expiry{At: c.Runtime.Now().Add(20 * time.Second).UnixNano()}
+			_, err := c.Files.Change(context.Background(), &files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Name: file, Expiry: expiry})
+			c.Must(err)
+			c.Sleep(5 * time.Second)
+		}
+		c.Check(c.Stat(file).Extents == 1, "%d pieces are left", c.Stat(file).Extents)
 	})
 }

@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/entry"
+)
+
+// Files that were written together tend to go together, so a slab that is half dead
+// is often on its way to being empty for free. It is watched, and its survivors are
+// moved only once it has stopped shrinking.
+const (
+	declineWatch = 30 * time.Second
+	// A slab that loses 1/declineShare of its live bytes during a watch gets another,
+	// but only mostReprieves times.
+	declineShare  = 8
+	mostReprieves = 8
+)
+
+func (s *Shard) watchDecline(hold *Hold, reprieves uint32) {
+	hold.Decline = &Decline{LiveBytes: hold.LiveBytes, Reprieves: reprieves}
+	s.holds.put(hold.Slab, hold)
+	s.w.Set(declineQueue.key(uint64(s.summary.Now+int64(declineWatch)), hold.Slab), nil)
+}
+
+// judgeDecline ends a slab's watch.
+func (s *Shard) judgeDecline(slab uint64) {
+	hold := s.holds.get(s.r, slab)
+	if hold == nil {
+		return
+	}
+	switch before := hold.Decline; {
+	case hold.LiveBytes == 0 || !hold.mostlyDead(): // Its writer may still add to it.
+		hold.Decline = nil
+		s.holds.put(slab, hold)
+	case declineShare*(before.LiveBytes-hold.LiveBytes) >= before.LiveBytes && before.Reprieves < mostReprieves:
+		s.watchDecline(hold, before.Reprieves+1)
+	default:
+		s.w.Set(sparseQueue.key(slab), nil)
+	}
+}
+
+// evacuable reports whether a slab in the sparse queue has all its tenants.
+func (s *state) evacuable(slab uint64) bool {
+	hold := s.holds.get(s.r, slab)
+	return !s.isOpen(hold.Writer, hold.Serial)
+}
+
+// evacuate queues the files that still live in a mostly dead slab for a repack.
+// It looks at up to limit tenants, and returns how many.
+func (s *Shard) evacuate(slab uint64, limit int) int {
+	key := sparseQueue.key(slab)
+	hold := s.holds.get(s.r, slab)
+	if hold.LiveBytes == 0 || !hold.mostlyDead() {
+		hold.Decline = nil
+		s.holds.put(slab, hold)
+		s.w.Delete(key)
+		return 0
+	}
+	hold.Sparse = true
+	s.holds.put(slab, hold)
+	var tenants []*Tenant
+	s.scanTenants(slab, s.loadOffset(key), func(_ int64, tenant *Tenant) bool {
+		tenants = append(tenants, tenant)
+		return len(tenants) < limit
+	})
+	for _, tenant := range tenants {
+		e := s.liveEntry(tenant.File)
+		if e == nil {
+			continue
+		}
+		inSlab := func(x *entry.Extent) bool { return x.Chunk.Slab == slab }
+		if slices.ContainsFunc(s.extentsIn(e, tenant.FileOffset, tenant.FileOffset+tenant.Length), inSlab) {
+			markDirty(e, tenant.FileOffset)
+			if e.Progress.Due == 0 {
+				s.scheduleRepack(e, s.summary.Now) // The watch was its time to gather.
+			}
+			s.entries.put(e.Id, e)
+		}
+	}
+	if len(tenants) < limit {
+		s.w.Delete(key)
+	} else {
+		s.saveOffset(key, tenants[limit-1].End)
+	}
+	return len(tenants)
+}
