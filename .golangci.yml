@@ -12,6 +12,7 @@ linters:
           allow:
             - fernhill.example/quarry/internal/bench/
             - fernhill.example/quarry/internal/httpapi$
+            - fernhill.example/quarry/internal/s3api$
             - fernhill.example/quarry/internal/console$
             - fernhill.example/quarry/internal/metrics$
             - fernhill.example/quarry/internal/files$
@@ -39,7 +40,7 @@ linters:
             - fernhill.example/quarry/internal/rpc$
           deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
         doors:
-          files: ["**/internal/httpapi/*.go", "!$test"]
+          files: ["**/internal/httpapi/*.go", "**/internal/s3api/*.go", "!$test"]
           list-mode: lax
           allow:
             - fernhill.example/quarry/internal/files$

@@ -20,7 +20,16 @@ type Cluster struct {
 	// CA is the PEM certificate that vouches for https gateways. Without it
 	// the system's authorities do.
 	CA    string `json:"ca,omitempty"`
+	S3    S3     `json:"s3,omitzero"`
 	Nodes []Node `json:"nodes,omitempty"`
+}
+
+// S3 is what an S3 client needs. Every gateway serves S3 on the port above its own;
+// Endpoint is that of the first.
+type S3 struct {
+	Endpoint  string `json:"endpoint"`
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
 }
 
 // Node is one process of a cluster. PID, Dir and Argv are known only of those

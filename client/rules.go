@@ -18,6 +18,8 @@ type Rule struct {
 	TTLAnchor  string `json:"ttl_anchor,omitempty"`
 	// ColdAfterSeconds is how long any file stays hot without a write.
 	ColdAfterSeconds int64 `json:"cold_after_seconds,omitempty"`
+	// AbortAfterSeconds is how long a new S3 multipart upload may take.
+	AbortAfterSeconds int64 `json:"abort_after_seconds,omitempty"`
 }
 
 type bucketSettings struct {

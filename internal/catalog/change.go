@@ -67,6 +67,11 @@ func (s *Shard) change(c *Change) *Result {
 		s.setTier(e, c.Tier)
 		e.WarmedAt = s.summary.Now
 		s.planCooling(e)
+	case Verb_VERB_PUT_PART:
+		s.putPart(e, c)
+	}
+	if c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && c.Label != nil {
+		s.relabel(e, c)
 	}
 	s.entries.put(e.Id, e)
 	info := describe(e)
@@ -82,7 +87,8 @@ func (c *Change) wellFormed() bool {
 	named := c.Target.GetPointer() == nil && c.Target.GetName() != ""
 	return known && len(c.Key) == KeyBytes && (named || c.Target.GetPointer().GetGeneration() != 0) &&
 		c.Offset >= 0 && c.Expiry.GetTtl() >= 0 && chunksWellFormed(c.Chunks) &&
-		(len(c.Chunks) == 0 || c.Verb <= Verb_VERB_OVERWRITE)
+		(len(c.Chunks) == 0 || c.Verb <= Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_PUT_PART) &&
+		(c.Verb != Verb_VERB_PUT_PART || entry.IsUpload(c.Target.Name) && c.Offset <= MaxParts)
 }
 
 // checkFormers stops a request to a name that has lately led to other shards,
@@ -106,12 +112,14 @@ func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 	now := s.summary.Now
 	startsAnew := c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && e == nil
 	start := c.Offset
-	if c.Verb == Verb_VERB_APPEND {
+	if c.Verb == Verb_VERB_APPEND || c.Verb == Verb_VERB_PUT_PART {
 		start = e.GetSize()
 	}
 	switch {
 	case e == nil && !startsAnew:
 		return Outcome_OUTCOME_NOT_FOUND
+	case e == nil && c.Target.Roster < s.summary.LeastRoster:
+		return Outcome_OUTCOME_STALE_ROSTER
 	case !c.Conditions.Hold(describe(e)):
 		return Outcome_OUTCOME_CONDITION_FAILED
 	case startsAnew && c.Expiry.Deadline(now, now) <= now,
@@ -140,7 +148,12 @@ func (c *Conditions) Hold(info *Info) bool {
 }
 
 // ETag names the content of this version.
-func (i *Info) ETag() string { return entry.ETag(i.File, i.ContentVersion) }
+func (i *Info) ETag() string {
+	if i.Tag != "" {
+		return `"` + i.Tag + `"`
+	}
+	return entry.ETag(i.File, i.ContentVersion)
+}
 
 func describe(e *entry.Entry) *Info {
 	if e == nil {
@@ -148,7 +161,7 @@ func describe(e *entry.Entry) *Info {
 	}
 	info := &Info{
 		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: e.RewriteVersion,
-		Size: e.Size, ModifiedAt: e.ModifiedAt, Extents: e.Extents,
+		Size: e.Size, ModifiedAt: e.ModifiedAt, Extents: e.Extents, Tag: e.Label.GetTag(), Tier: e.Tier,
 	}
 	if expiry := e.ExpiresAt(); expiry != entry.Never {
 		info.ExpiresAt = expiry
@@ -171,7 +184,7 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 
 // write records a change of content, and lays its chunks over what was there.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
-	e.ContentVersion, e.ModifiedAt = e.Version, s.summary.Now
+	e.ContentVersion, e.ModifiedAt, e.Label = e.Version, s.summary.Now, e.Label.AfterChange()
 	s.coverExpiry(e)
 	if len(c.Chunks) > 0 {
 		laid, end := s.lay(e, offset, c.Writer, c.Chunks, s.summary.Now), offset+totalLength(c.Chunks)
@@ -184,6 +197,14 @@ func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 		s.summary.WrittenBytes += end - offset
 	}
 	s.wantRepack(e)
+}
+
+// relabel gives a file the label of a change, or none, and with a label its tier.
+func (s *Shard) relabel(e *entry.Entry, c *Change) {
+	if e.Label = c.Label; c.Label != nil && c.Tier != e.Tier {
+		s.setTier(e, c.Tier)
+		s.planCooling(e)
+	}
 }
 
 func (s *Shard) markRewritten(e *entry.Entry, from int64) {

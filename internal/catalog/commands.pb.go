@@ -35,20 +35,23 @@ const (
 	// These two only begin a transaction.
 	Verb_VERB_LINK   Verb = 7
 	Verb_VERB_RENAME Verb = 8
+	// Adds a part to an upload, or replaces one. The offset is its number.
+	Verb_VERB_PUT_PART Verb = 40
 )
 
 // Enum value maps for Verb.
 var (
 	Verb_name = map[int32]string{
-		0: "VERB_APPEND",
-		1: "VERB_PUT",
-		2: "VERB_OVERWRITE",
-		3: "VERB_TRUNCATE",
-		4: "VERB_DELETE",
-		5: "VERB_SET_EXPIRY",
-		6: "VERB_SET_TIER",
-		7: "VERB_LINK",
-		8: "VERB_RENAME",
+		0:  "VERB_APPEND",
+		1:  "VERB_PUT",
+		2:  "VERB_OVERWRITE",
+		3:  "VERB_TRUNCATE",
+		4:  "VERB_DELETE",
+		5:  "VERB_SET_EXPIRY",
+		6:  "VERB_SET_TIER",
+		7:  "VERB_LINK",
+		8:  "VERB_RENAME",
+		40: "VERB_PUT_PART",
 	}
 	Verb_value = map[string]int32{
 		"VERB_APPEND":     0,
@@ -60,6 +63,7 @@ var (
 		"VERB_SET_TIER":   6,
 		"VERB_LINK":       7,
 		"VERB_RENAME":     8,
+		"VERB_PUT_PART":   40,
 	}
 )
 
@@ -103,7 +107,8 @@ const (
 	Outcome_OUTCOME_TOO_LARGE        Outcome = 6
 	Outcome_OUTCOME_TOO_MANY_LINKS   Outcome = 7
 	// The command makes no sense: a bug in its sender.
-	Outcome_OUTCOME_MALFORMED Outcome = 8
+	Outcome_OUTCOME_MALFORMED    Outcome = 8
+	Outcome_OUTCOME_NO_SUCH_PART Outcome = 40
 	// The file lives in another shard: ask there, with the pointer.
 	Outcome_OUTCOME_ELSEWHERE Outcome = 9
 	// The pointer leads nowhere any more: tell the name's shard.
@@ -114,9 +119,11 @@ const (
 	Outcome_OUTCOME_BLOCKED Outcome = 12
 	Outcome_OUTCOME_ABORTED Outcome = 13
 	// The slab is fenced here; or, to Fence, it is not yet.
-	Outcome_OUTCOME_FENCED         Outcome = 14
-	Outcome_OUTCOME_STILL_OPEN     Outcome = 15
-	Outcome_OUTCOME_NO_LEASE       Outcome = 16
+	Outcome_OUTCOME_FENCED     Outcome = 14
+	Outcome_OUTCOME_STILL_OPEN Outcome = 15
+	Outcome_OUTCOME_NO_LEASE   Outcome = 16
+	// The name's bucket may be being deleted: look at the roster again.
+	Outcome_OUTCOME_STALE_ROSTER   Outcome = 41
 	Outcome_OUTCOME_INPUTS_CHANGED Outcome = 17
 	// Another repack swapped the range first. No user changed it.
 	Outcome_OUTCOME_OVERTAKEN   Outcome = 18
@@ -140,6 +147,7 @@ var (
 		6:  "OUTCOME_TOO_LARGE",
 		7:  "OUTCOME_TOO_MANY_LINKS",
 		8:  "OUTCOME_MALFORMED",
+		40: "OUTCOME_NO_SUCH_PART",
 		9:  "OUTCOME_ELSEWHERE",
 		10: "OUTCOME_RETIRED",
 		11: "OUTCOME_CHECK_FORMERS",
@@ -148,6 +156,7 @@ var (
 		14: "OUTCOME_FENCED",
 		15: "OUTCOME_STILL_OPEN",
 		16: "OUTCOME_NO_LEASE",
+		41: "OUTCOME_STALE_ROSTER",
 		17: "OUTCOME_INPUTS_CHANGED",
 		18: "OUTCOME_OVERTAKEN",
 		19: "OUTCOME_SHORT_LIVED",
@@ -165,6 +174,7 @@ var (
 		"OUTCOME_TOO_LARGE":        6,
 		"OUTCOME_TOO_MANY_LINKS":   7,
 		"OUTCOME_MALFORMED":        8,
+		"OUTCOME_NO_SUCH_PART":     40,
 		"OUTCOME_ELSEWHERE":        9,
 		"OUTCOME_RETIRED":          10,
 		"OUTCOME_CHECK_FORMERS":    11,
@@ -173,6 +183,7 @@ var (
 		"OUTCOME_FENCED":           14,
 		"OUTCOME_STILL_OPEN":       15,
 		"OUTCOME_NO_LEASE":         16,
+		"OUTCOME_STALE_ROSTER":     41,
 		"OUTCOME_INPUTS_CHANGED":   17,
 		"OUTCOME_OVERTAKEN":        18,
 		"OUTCOME_SHORT_LIVED":      19,
@@ -270,6 +281,7 @@ type Command struct {
 	//	*Command_Unlock
 	//	*Command_ForgetTransaction
 	//	*Command_Unbind
+	//	*Command_RequireRoster
 	//	*Command_Swap
 	//	*Command_Review
 	//	*Command_OfferCode
@@ -423,6 +435,15 @@ func (x *Command) GetUnbind() *Unbind {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetRequireRoster() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RequireRoster); ok {
+			return x.RequireRoster
+		}
+	}
+	return 0
 }
 
 func (x *Command) GetSwap() *Swap {
@@ -678,6 +699,11 @@ type Command_Unbind struct {
 	Unbind *Unbind `protobuf:"bytes,9,opt,name=unbind,proto3,oneof"`
 }
 
+type Command_RequireRoster struct {
+	// Deleting buckets: raises the summary's least_roster.
+	RequireRoster uint64 `protobuf:"varint,40,opt,name=require_roster,json=requireRoster,proto3,oneof"`
+}
+
 type Command_Swap struct {
 	// Repacks.
 	Swap *Swap `protobuf:"bytes,10,opt,name=swap,proto3,oneof"`
@@ -796,6 +822,8 @@ func (*Command_ForgetTransaction) isCommand_Kind() {}
 
 func (*Command_Unbind) isCommand_Kind() {}
 
+func (*Command_RequireRoster) isCommand_Kind() {}
+
 func (*Command_Swap) isCommand_Kind() {}
 
 func (*Command_Review) isCommand_Kind() {}
@@ -854,7 +882,9 @@ type Target struct {
 	// The binding's revision whose formers were found to hold no receipt.
 	CheckedRevision uint64 `protobuf:"varint,4,opt,name=checked_revision,json=checkedRevision,proto3" json:"checked_revision,omitempty"`
 	// If set, the file must still have the link of this origin.
-	Origin        uint64 `protobuf:"varint,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint64 `protobuf:"varint,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The version of a roster in which the name's bucket was not being deleted, or zero.
+	Roster        uint64 `protobuf:"varint,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,6 +954,13 @@ func (x *Target) GetOrigin() uint64 {
 	return 0
 }
 
+func (x *Target) GetRoster() uint64 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
+}
+
 // Change is a user's request.
 type Change struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -944,6 +981,8 @@ type Change struct {
 	// If set, a refusal is remembered for this attempt: were its log entry repeated, the
 	// change might otherwise succeed after those behind it, which must not overtake it.
 	Attempt uint64 `protobuf:"fixed64,12,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Of a part; or else it, and the tier with it, become the file's.
+	Label *entry.Label `protobuf:"bytes,40,opt,name=label,proto3" json:"label,omitempty"`
 	// The sender has a right to the name's bucket only, so none to a guest's file.
 	Confined      bool `protobuf:"varint,15,opt,name=confined,proto3" json:"confined,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1064,6 +1103,13 @@ func (x *Change) GetAttempt() uint64 {
 	return 0
 }
 
+func (x *Change) GetLabel() *entry.Label {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
 func (x *Change) GetConfined() bool {
 	if x != nil {
 		return x.Confined
@@ -1126,9 +1172,11 @@ func (x *Replay) GetFingerprint() uint64 {
 
 // Lock keeps a transaction's destination as it is, and returns where it leads.
 type Lock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// As in a Target.
+	Roster        uint64 `protobuf:"varint,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1223,13 @@ func (x *Lock) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Lock) GetRoster() uint64 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
 }
 
 // Freeze stops requests that had already looked the destination up.
@@ -1238,7 +1293,11 @@ type Decide struct {
 	Replaced   *Pointer `protobuf:"bytes,2,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	MayReplace bool     `protobuf:"varint,3,opt,name=may_replace,json=mayReplace,proto3" json:"may_replace,omitempty"`
 	// The generation that the destination was bound to when it was locked, live or not.
-	Displaced     uint64 `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	Displaced uint64 `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// The frozen destination, or its absence, fails the request's conditions.
+	Unmet bool `protobuf:"varint,40,opt,name=unmet,proto3" json:"unmet,omitempty"`
+	// Present if the file is an upload, which the rename completes.
+	Assembly      *Assembly `protobuf:"bytes,41,opt,name=assembly,proto3" json:"assembly,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1360,126 @@ func (x *Decide) GetDisplaced() uint64 {
 	return 0
 }
 
+func (x *Decide) GetUnmet() bool {
+	if x != nil {
+		return x.Unmet
+	}
+	return false
+}
+
+func (x *Decide) GetAssembly() *Assembly {
+	if x != nil {
+		return x.Assembly
+	}
+	return nil
+}
+
+// Assembly says what file an upload becomes.
+type Assembly struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By rising number. Each must still have the tag that it has here.
+	Parts         []*ChosenPart `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	Label         *entry.Label  `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assembly) Reset() {
+	*x = Assembly{}
+	mi := &file_internal_catalog_commands_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assembly) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assembly) ProtoMessage() {}
+
+func (x *Assembly) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_commands_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
+func (*Assembly) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Assembly) GetParts() []*ChosenPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Assembly) GetLabel() *entry.Label {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
+type ChosenPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        int64                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Tag           string                 `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChosenPart) Reset() {
+	*x = ChosenPart{}
+	mi := &file_internal_catalog_commands_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChosenPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChosenPart) ProtoMessage() {}
+
+func (x *ChosenPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_commands_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
+func (*ChosenPart) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ChosenPart) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ChosenPart) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
 // Resolve returns a transaction that committed, and aborts one that has stalled.
 type Resolve struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1313,7 +1492,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1504,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1517,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -1366,7 +1545,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1557,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1570,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -1429,7 +1608,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1620,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1633,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -1496,7 +1675,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1687,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1700,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Unbind) GetName() string {
@@ -1559,7 +1738,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1750,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1763,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -1678,7 +1857,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1869,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1882,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Review) GetFile() uint64 {
@@ -1794,7 +1973,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1985,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1998,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -1846,7 +2025,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2037,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2050,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -1901,7 +2080,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2092,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2105,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -1962,7 +2141,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2153,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2166,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -2020,7 +2199,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2211,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2224,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -2065,7 +2244,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2256,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2269,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -2119,7 +2298,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2310,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2323,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -2179,7 +2358,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2370,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2383,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -2239,7 +2418,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2430,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2443,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -2290,7 +2469,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2481,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2494,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 // Reconsider has a file checked against the rules, once they have reached this revision.
@@ -2329,7 +2508,7 @@ type Reconsider struct {
 
 func (x *Reconsider) Reset() {
 	*x = Reconsider{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2520,7 @@ func (x *Reconsider) String() string {
 func (*Reconsider) ProtoMessage() {}
 
 func (x *Reconsider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2533,7 @@ func (x *Reconsider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconsider.ProtoReflect.Descriptor instead.
 func (*Reconsider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Reconsider) GetFile() uint64 {
@@ -2383,7 +2562,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2574,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2587,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Notice) GetId() uint64 {
@@ -2444,7 +2623,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2635,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2648,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -2518,7 +2697,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2709,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2722,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -2639,7 +2818,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2830,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2843,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -2680,7 +2859,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\x8b\r\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xb4\r\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18< \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x12*\n" +
@@ -2691,7 +2870,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x04thaw\x18\x06 \x01(\v2\x14.quarry.catalog.ThawH\x00R\x04thaw\x120\n" +
 	"\x06unlock\x18\a \x01(\v2\x16.quarry.catalog.UnlockH\x00R\x06unlock\x12/\n" +
 	"\x12forget_transaction\x18\b \x01(\x04H\x00R\x11forgetTransaction\x120\n" +
-	"\x06unbind\x18\t \x01(\v2\x16.quarry.catalog.UnbindH\x00R\x06unbind\x12*\n" +
+	"\x06unbind\x18\t \x01(\v2\x16.quarry.catalog.UnbindH\x00R\x06unbind\x12'\n" +
+	"\x0erequire_roster\x18( \x01(\x04H\x00R\rrequireRoster\x12*\n" +
 	"\x04swap\x18\n" +
 	" \x01(\v2\x14.quarry.catalog.SwapH\x00R\x04swap\x120\n" +
 	"\x06review\x18\v \x01(\v2\x16.quarry.catalog.ReviewH\x00R\x06review\x123\n" +
@@ -2725,13 +2905,14 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"reconsider\x183 \x01(\v2\x1a.quarry.catalog.ReconsiderH\x00R\n" +
 	"reconsiderB\x06\n" +
-	"\x04kind\"\xac\x01\n" +
+	"\x04kind\"\xc4\x01\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\x04R\aretired\x12)\n" +
 	"\x10checked_revision\x18\x04 \x01(\x04R\x0fcheckedRevision\x12\x16\n" +
-	"\x06origin\x18\x05 \x01(\x04R\x06origin\"\xe2\x03\n" +
+	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
+	"\x06roster\x18\x06 \x01(\x04R\x06roster\"\x8d\x04\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -2747,23 +2928,34 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x04tier\x18\n" +
 	" \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12 \n" +
 	"\vdestination\x18\v \x01(\tR\vdestination\x12\x18\n" +
-	"\aattempt\x18\f \x01(\x06R\aattempt\x12\x1a\n" +
+	"\aattempt\x18\f \x01(\x06R\aattempt\x12)\n" +
+	"\x05label\x18( \x01(\v2\x13.quarry.entry.LabelR\x05label\x12\x1a\n" +
 	"\bconfined\x18\x0f \x01(\bR\bconfined\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"<\n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"T\n" +
 	"\x04Lock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"]\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06roster\x18\x03 \x01(\x04R\x06roster\"]\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
-	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x9e\x01\n" +
+	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xea\x01\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
 	"\vmay_replace\x18\x03 \x01(\bR\n" +
 	"mayReplace\x12\x1c\n" +
-	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\"E\n" +
+	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x14\n" +
+	"\x05unmet\x18( \x01(\bR\x05unmet\x124\n" +
+	"\bassembly\x18) \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\"g\n" +
+	"\bAssembly\x120\n" +
+	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x12)\n" +
+	"\x05label\x18\x02 \x01(\v2\x13.quarry.entry.LabelR\x05label\"6\n" +
+	"\n" +
+	"ChosenPart\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\tR\x03tag\"E\n" +
 	"\aResolve\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x18\n" +
 	"\aabandon\x18\x02 \x01(\bR\aabandon\"y\n" +
@@ -2868,7 +3060,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\vsweep_again\x18F \x01(\bR\n" +
 	"sweepAgain\";\n" +
 	"\aResults\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.quarry.catalog.ResultR\aresults*\xa5\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.quarry.catalog.ResultR\aresults*\xb8\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vVERB_APPEND\x10\x00\x12\f\n" +
 	"\bVERB_PUT\x10\x01\x12\x12\n" +
@@ -2878,7 +3070,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x0fVERB_SET_EXPIRY\x10\x05\x12\x11\n" +
 	"\rVERB_SET_TIER\x10\x06\x12\r\n" +
 	"\tVERB_LINK\x10\a\x12\x0f\n" +
-	"\vVERB_RENAME\x10\b*\xad\x04\n" +
+	"\vVERB_RENAME\x10\b\x12\x11\n" +
+	"\rVERB_PUT_PART\x10(*\xe1\x04\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -2888,7 +3081,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x16OUTCOME_EXPIRY_IN_PAST\x10\x05\x12\x15\n" +
 	"\x11OUTCOME_TOO_LARGE\x10\x06\x12\x1a\n" +
 	"\x16OUTCOME_TOO_MANY_LINKS\x10\a\x12\x15\n" +
-	"\x11OUTCOME_MALFORMED\x10\b\x12\x15\n" +
+	"\x11OUTCOME_MALFORMED\x10\b\x12\x18\n" +
+	"\x14OUTCOME_NO_SUCH_PART\x10(\x12\x15\n" +
 	"\x11OUTCOME_ELSEWHERE\x10\t\x12\x13\n" +
 	"\x0fOUTCOME_RETIRED\x10\n" +
 	"\x12\x19\n" +
@@ -2897,7 +3091,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x0fOUTCOME_ABORTED\x10\r\x12\x12\n" +
 	"\x0eOUTCOME_FENCED\x10\x0e\x12\x16\n" +
 	"\x12OUTCOME_STILL_OPEN\x10\x0f\x12\x14\n" +
-	"\x10OUTCOME_NO_LEASE\x10\x10\x12\x1a\n" +
+	"\x10OUTCOME_NO_LEASE\x10\x10\x12\x18\n" +
+	"\x14OUTCOME_STALE_ROSTER\x10)\x12\x1a\n" +
 	"\x16OUTCOME_INPUTS_CHANGED\x10\x11\x12\x15\n" +
 	"\x11OUTCOME_OVERTAKEN\x10\x12\x12\x17\n" +
 	"\x13OUTCOME_SHORT_LIVED\x10\x13\x12\x12\n" +
@@ -2918,7 +3113,7 @@ func file_internal_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),              // 0: quarry.catalog.Verb
 	(Outcome)(0),           // 1: quarry.catalog.Outcome
@@ -2930,40 +3125,43 @@ var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Lock)(nil),           // 7: quarry.catalog.Lock
 	(*Freeze)(nil),         // 8: quarry.catalog.Freeze
 	(*Decide)(nil),         // 9: quarry.catalog.Decide
-	(*Resolve)(nil),        // 10: quarry.catalog.Resolve
-	(*Thaw)(nil),           // 11: quarry.catalog.Thaw
-	(*Unlock)(nil),         // 12: quarry.catalog.Unlock
-	(*Unbind)(nil),         // 13: quarry.catalog.Unbind
-	(*Swap)(nil),           // 14: quarry.catalog.Swap
-	(*Review)(nil),         // 15: quarry.catalog.Review
-	(*Renew)(nil),          // 16: quarry.catalog.Renew
-	(*ExpireLease)(nil),    // 17: quarry.catalog.ExpireLease
-	(*Fence)(nil),          // 18: quarry.catalog.Fence
-	(*CloseSlab)(nil),      // 19: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),     // 20: quarry.catalog.MarkSealed
-	(*Released)(nil),       // 21: quarry.catalog.Released
-	(*ReserveCopy)(nil),    // 22: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),    // 23: quarry.catalog.ReplaceCopy
-	(*AbandonCopy)(nil),    // 24: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),          // 25: quarry.catalog.Sweep
-	(*Reconsider)(nil),     // 26: quarry.catalog.Reconsider
-	(*Notice)(nil),         // 27: quarry.catalog.Notice
-	(*Blocker)(nil),        // 28: quarry.catalog.Blocker
-	(*Result)(nil),         // 29: quarry.catalog.Result
-	(*Results)(nil),        // 30: quarry.catalog.Results
-	(entry.Code)(0),        // 31: quarry.entry.Code
-	(*Slab)(nil),           // 32: quarry.catalog.Slab
-	(*entry.Rulebook)(nil), // 33: quarry.entry.Rulebook
-	(*Pointer)(nil),        // 34: quarry.catalog.Pointer
-	(*Conditions)(nil),     // 35: quarry.catalog.Conditions
-	(*NewChunk)(nil),       // 36: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),   // 37: quarry.entry.Expiry
-	(entry.Tier)(0),        // 38: quarry.entry.Tier
-	(*Lease)(nil),          // 39: quarry.catalog.Lease
-	(*Info)(nil),           // 40: quarry.catalog.Info
-	(*Binding)(nil),        // 41: quarry.catalog.Binding
-	(*Transaction)(nil),    // 42: quarry.catalog.Transaction
-	(*Hold)(nil),           // 43: quarry.catalog.Hold
+	(*Assembly)(nil),       // 10: quarry.catalog.Assembly
+	(*ChosenPart)(nil),     // 11: quarry.catalog.ChosenPart
+	(*Resolve)(nil),        // 12: quarry.catalog.Resolve
+	(*Thaw)(nil),           // 13: quarry.catalog.Thaw
+	(*Unlock)(nil),         // 14: quarry.catalog.Unlock
+	(*Unbind)(nil),         // 15: quarry.catalog.Unbind
+	(*Swap)(nil),           // 16: quarry.catalog.Swap
+	(*Review)(nil),         // 17: quarry.catalog.Review
+	(*Renew)(nil),          // 18: quarry.catalog.Renew
+	(*ExpireLease)(nil),    // 19: quarry.catalog.ExpireLease
+	(*Fence)(nil),          // 20: quarry.catalog.Fence
+	(*CloseSlab)(nil),      // 21: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),     // 22: quarry.catalog.MarkSealed
+	(*Released)(nil),       // 23: quarry.catalog.Released
+	(*ReserveCopy)(nil),    // 24: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),    // 25: quarry.catalog.ReplaceCopy
+	(*AbandonCopy)(nil),    // 26: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),          // 27: quarry.catalog.Sweep
+	(*Reconsider)(nil),     // 28: quarry.catalog.Reconsider
+	(*Notice)(nil),         // 29: quarry.catalog.Notice
+	(*Blocker)(nil),        // 30: quarry.catalog.Blocker
+	(*Result)(nil),         // 31: quarry.catalog.Result
+	(*Results)(nil),        // 32: quarry.catalog.Results
+	(entry.Code)(0),        // 33: quarry.entry.Code
+	(*Slab)(nil),           // 34: quarry.catalog.Slab
+	(*entry.Rulebook)(nil), // 35: quarry.entry.Rulebook
+	(*Pointer)(nil),        // 36: quarry.catalog.Pointer
+	(*Conditions)(nil),     // 37: quarry.catalog.Conditions
+	(*NewChunk)(nil),       // 38: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),   // 39: quarry.entry.Expiry
+	(entry.Tier)(0),        // 40: quarry.entry.Tier
+	(*entry.Label)(nil),    // 41: quarry.entry.Label
+	(*Lease)(nil),          // 42: quarry.catalog.Lease
+	(*Info)(nil),           // 43: quarry.catalog.Info
+	(*Binding)(nil),        // 44: quarry.catalog.Binding
+	(*Transaction)(nil),    // 45: quarry.catalog.Transaction
+	(*Hold)(nil),           // 46: quarry.catalog.Hold
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -2972,55 +3170,59 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	7,  // 3: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
 	8,  // 4: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
 	9,  // 5: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	10, // 6: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	11, // 7: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	12, // 8: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	13, // 9: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	14, // 10: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	15, // 11: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
-	31, // 12: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	16, // 13: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	17, // 14: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	18, // 15: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	32, // 16: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	19, // 17: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	20, // 18: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	21, // 19: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	22, // 20: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	23, // 21: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	24, // 22: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	25, // 23: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	33, // 24: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
-	26, // 25: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
-	34, // 26: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	12, // 6: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	13, // 7: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	14, // 8: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	15, // 9: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	16, // 10: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	17, // 11: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
+	33, // 12: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	18, // 13: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	19, // 14: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	20, // 15: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	34, // 16: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	21, // 17: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	22, // 18: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	23, // 19: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	24, // 20: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	25, // 21: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	26, // 22: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	27, // 23: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	35, // 24: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
+	28, // 25: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
+	36, // 26: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
 	0,  // 27: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
 	4,  // 28: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	35, // 29: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	36, // 30: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	37, // 31: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	38, // 32: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	34, // 33: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	34, // 34: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	34, // 35: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	36, // 36: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	31, // 37: quarry.catalog.Review.code:type_name -> quarry.entry.Code
-	39, // 38: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 39: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
-	34, // 40: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 41: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	40, // 42: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	34, // 43: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	28, // 44: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	41, // 45: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	42, // 46: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	32, // 47: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	43, // 48: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	29, // 49: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	37, // 29: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	38, // 30: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	39, // 31: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	40, // 32: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	41, // 33: quarry.catalog.Change.label:type_name -> quarry.entry.Label
+	36, // 34: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	36, // 35: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	10, // 36: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	11, // 37: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	41, // 38: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
+	36, // 39: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	38, // 40: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	33, // 41: quarry.catalog.Review.code:type_name -> quarry.entry.Code
+	42, // 42: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 43: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
+	36, // 44: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 45: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	43, // 46: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	36, // 47: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	30, // 48: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	44, // 49: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	45, // 50: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	34, // 51: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	46, // 52: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	31, // 53: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -3040,6 +3242,7 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_Unlock)(nil),
 		(*Command_ForgetTransaction)(nil),
 		(*Command_Unbind)(nil),
+		(*Command_RequireRoster)(nil),
 		(*Command_Swap)(nil),
 		(*Command_Review)(nil),
 		(*Command_OfferCode)(nil),
@@ -3064,14 +3267,14 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_AdoptRules)(nil),
 		(*Command_Reconsider)(nil),
 	}
-	file_internal_catalog_commands_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_catalog_commands_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_commands_proto_rawDesc), len(file_internal_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

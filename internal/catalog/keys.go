@@ -17,6 +17,7 @@ const (
 	holdSpace    space = 'h' // slab                   → Hold
 	tenantSpace  space = 'k' // slab, offset           → Tenant
 	slabSpace    space = 's' // slab                   → Slab
+	partSpace    space = 'p' // file, number           → Part
 
 	rulebookSpace space = 'B' //                       → Rulebook
 

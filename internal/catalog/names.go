@@ -113,6 +113,9 @@ func (s *Shard) forgetFormers(name string) {
 // retire ends one name of a file, and with the last name the file.
 func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 	e.Links = slices.DeleteFunc(e.Links, func(l *entry.Link) bool { return l == link })
+	if entry.IsUpload(link.Name) {
+		s.forgetParts(e)
+	}
 	s.notify(entry.ShardOfName(link.Name, s.Shards),
 		&Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation}}})
 	if len(e.Links) == 1 {

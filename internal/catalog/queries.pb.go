@@ -38,6 +38,7 @@ type Query struct {
 	//	*Query_Audit
 	//	*Query_Summary
 	//	*Query_Unscrubbed
+	//	*Query_Parts
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,6 +180,15 @@ func (x *Query) GetUnscrubbed() *Page {
 	return nil
 }
 
+func (x *Query) GetParts() *ListParts {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Parts); ok {
+			return x.Parts
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -234,6 +244,10 @@ type Query_Unscrubbed struct {
 	Unscrubbed *Page `protobuf:"bytes,12,opt,name=unscrubbed,proto3,oneof"`
 }
 
+type Query_Parts struct {
+	Parts *ListParts `protobuf:"bytes,40,opt,name=parts,proto3,oneof"`
+}
+
 func (*Query_Look) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -255,6 +269,8 @@ func (*Query_Audit) isQuery_Kind() {}
 func (*Query_Summary) isQuery_Kind() {}
 
 func (*Query_Unscrubbed) isQuery_Kind() {}
+
+func (*Query_Parts) isQuery_Kind() {}
 
 // Look asks for a file's info and, if limit is set, for the extents of a range.
 type Look struct {
@@ -362,11 +378,14 @@ func (x *Look) GetConfinedTo() string {
 	return ""
 }
 
+// List asks for names in order. Those that are the same up to the first delimiter
+// after the prefix are a group, of which the first that is surely live is enough.
 type List struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         int32                  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Delimiter     string                 `protobuf:"bytes,40,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,14 +427,82 @@ func (x *List) GetPrefix() string {
 	return ""
 }
 
-func (x *List) GetAfter() string {
+func (x *List) GetAfter() []byte {
 	if x != nil {
 		return x.After
+	}
+	return nil
+}
+
+func (x *List) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *List) GetDelimiter() string {
+	if x != nil {
+		return x.Delimiter
 	}
 	return ""
 }
 
-func (x *List) GetLimit() int32 {
+// ListParts asks for an upload's info, and its parts by rising number.
+type ListParts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	After         int64                  `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         int32                  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListParts) Reset() {
+	*x = ListParts{}
+	mi := &file_internal_catalog_queries_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListParts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListParts) ProtoMessage() {}
+
+func (x *ListParts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_queries_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
+func (*ListParts) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListParts) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListParts) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ListParts) GetLimit() int32 {
 	if x != nil {
 		return x.Limit
 	}
@@ -431,7 +518,7 @@ type SlabIDs struct {
 
 func (x *SlabIDs) Reset() {
 	*x = SlabIDs{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[3]
+	mi := &file_internal_catalog_queries_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +530,7 @@ func (x *SlabIDs) String() string {
 func (*SlabIDs) ProtoMessage() {}
 
 func (x *SlabIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[3]
+	mi := &file_internal_catalog_queries_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +543,7 @@ func (x *SlabIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlabIDs.ProtoReflect.Descriptor instead.
 func (*SlabIDs) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SlabIDs) GetIds() []uint64 {
@@ -475,7 +562,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[4]
+	mi := &file_internal_catalog_queries_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +574,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[4]
+	mi := &file_internal_catalog_queries_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +587,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Page) GetAfter() uint64 {
@@ -521,7 +608,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[5]
+	mi := &file_internal_catalog_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +620,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[5]
+	mi := &file_internal_catalog_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +633,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Audit) GetFile() uint64 {
@@ -590,14 +677,15 @@ type Answer struct {
 	// How long the oldest file in the repack queue has been due.
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// To a Look with detail: the shard's time.
-	Now           int64 `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
+	Now           int64   `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
+	Parts         []*Part `protobuf:"bytes,40,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[6]
+	mi := &file_internal_catalog_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +697,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[6]
+	mi := &file_internal_catalog_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +710,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetResult() *Result {
@@ -765,19 +853,25 @@ func (x *Answer) GetNow() int64 {
 	return 0
 }
 
+func (x *Answer) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 type Listed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	// This shard cannot tell whether the name is live, or the file's size.
-	Unresolved    bool `protobuf:"varint,3,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
+	// Absent if this shard cannot tell whether the name is live.
+	Info          *Info `protobuf:"bytes,4,opt,name=info,proto3" json:"info,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_catalog_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +883,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_catalog_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +896,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Listed) GetName() string {
@@ -812,18 +906,11 @@ func (x *Listed) GetName() string {
 	return ""
 }
 
-func (x *Listed) GetSize() int64 {
+func (x *Listed) GetInfo() *Info {
 	if x != nil {
-		return x.Size
+		return x.Info
 	}
-	return 0
-}
-
-func (x *Listed) GetUnresolved() bool {
-	if x != nil {
-		return x.Unresolved
-	}
-	return false
+	return nil
 }
 
 type Chores struct {
@@ -844,7 +931,7 @@ type Chores struct {
 
 func (x *Chores) Reset() {
 	*x = Chores{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_catalog_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +943,7 @@ func (x *Chores) String() string {
 func (*Chores) ProtoMessage() {}
 
 func (x *Chores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_catalog_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +956,7 @@ func (x *Chores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chores.ProtoReflect.Descriptor instead.
 func (*Chores) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chores) GetSweep() bool {
@@ -935,7 +1022,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_catalog_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1034,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_catalog_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1047,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Use) GetSlab() uint64 {
@@ -995,7 +1082,7 @@ var File_internal_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/queries.proto\x12\x0equarry.catalog\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"\xa9\x04\n" +
+	"\x1einternal/catalog/queries.proto\x12\x0equarry.catalog\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"\xdc\x04\n" +
 	"\x05Query\x12*\n" +
 	"\x04look\x18\x01 \x01(\v2\x14.quarry.catalog.LookH\x00R\x04look\x12*\n" +
 	"\x04list\x18\x02 \x01(\v2\x14.quarry.catalog.ListH\x00R\x04list\x12,\n" +
@@ -1010,7 +1097,8 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\asummary\x18\v \x01(\v2\x14.quarry.catalog.PageH\x00R\asummary\x126\n" +
 	"\n" +
 	"unscrubbed\x18\f \x01(\v2\x14.quarry.catalog.PageH\x00R\n" +
-	"unscrubbedB\x06\n" +
+	"unscrubbed\x121\n" +
+	"\x05parts\x18( \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05partsB\x06\n" +
 	"\x04kind\"\xd9\x01\n" +
 	"\x04Look\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
@@ -1021,10 +1109,15 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x06resume\x18\x06 \x01(\bR\x06resume\x12\x16\n" +
 	"\x06detail\x18\a \x01(\bR\x06detail\x12\x1f\n" +
 	"\vconfined_to\x18\x0f \x01(\tR\n" +
-	"confinedTo\"J\n" +
+	"confinedTo\"h\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\x05R\x05limit\x12\x1c\n" +
+	"\tdelimiter\x18( \x01(\tR\tdelimiter\"K\n" +
+	"\tListParts\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x05R\x05limit\"\x1b\n" +
 	"\aSlabIDs\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\x1c\n" +
@@ -1032,7 +1125,7 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"3\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xc1\x05\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xed\x05\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1055,13 +1148,11 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x04uses\x18\x11 \x03(\v2\x13.quarry.catalog.UseR\x04uses\x121\n" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +
 	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12\x10\n" +
-	"\x03now\x18\x14 \x01(\x03R\x03now\"P\n" +
+	"\x03now\x18\x14 \x01(\x03R\x03now\x12*\n" +
+	"\x05parts\x18( \x03(\v2\x14.quarry.catalog.PartR\x05parts\"R\n" +
 	"\x06Listed\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1e\n" +
-	"\n" +
-	"unresolved\x18\x03 \x01(\bR\n" +
-	"unresolved\"\xbb\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x04info\x18\x04 \x01(\v2\x14.quarry.catalog.InfoR\x04infoJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xbb\x02\n" +
 	"\x06Chores\x12\x14\n" +
 	"\x05sweep\x18\x01 \x01(\bR\x05sweep\x12-\n" +
 	"\x06leases\x18\x02 \x03(\v2\x15.quarry.catalog.LeaseR\x06leases\x12)\n" +
@@ -1090,61 +1181,67 @@ func file_internal_catalog_queries_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_queries_proto_rawDescData
 }
 
-var file_internal_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_catalog_queries_proto_goTypes = []any{
 	(*Query)(nil),        // 0: quarry.catalog.Query
 	(*Look)(nil),         // 1: quarry.catalog.Look
 	(*List)(nil),         // 2: quarry.catalog.List
-	(*SlabIDs)(nil),      // 3: quarry.catalog.SlabIDs
-	(*Page)(nil),         // 4: quarry.catalog.Page
-	(*Audit)(nil),        // 5: quarry.catalog.Audit
-	(*Answer)(nil),       // 6: quarry.catalog.Answer
-	(*Listed)(nil),       // 7: quarry.catalog.Listed
-	(*Chores)(nil),       // 8: quarry.catalog.Chores
-	(*Use)(nil),          // 9: quarry.catalog.Use
-	(*Swap)(nil),         // 10: quarry.catalog.Swap
-	(*Target)(nil),       // 11: quarry.catalog.Target
-	(*Result)(nil),       // 12: quarry.catalog.Result
-	(*entry.Extent)(nil), // 13: quarry.entry.Extent
-	(*entry.Entry)(nil),  // 14: quarry.entry.Entry
-	(*Hold)(nil),         // 15: quarry.catalog.Hold
-	(*Slab)(nil),         // 16: quarry.catalog.Slab
-	(*Summary)(nil),      // 17: quarry.catalog.Summary
-	(*Lease)(nil),        // 18: quarry.catalog.Lease
-	(*Notice)(nil),       // 19: quarry.catalog.Notice
-	(entry.Code)(0),      // 20: quarry.entry.Code
+	(*ListParts)(nil),    // 3: quarry.catalog.ListParts
+	(*SlabIDs)(nil),      // 4: quarry.catalog.SlabIDs
+	(*Page)(nil),         // 5: quarry.catalog.Page
+	(*Audit)(nil),        // 6: quarry.catalog.Audit
+	(*Answer)(nil),       // 7: quarry.catalog.Answer
+	(*Listed)(nil),       // 8: quarry.catalog.Listed
+	(*Chores)(nil),       // 9: quarry.catalog.Chores
+	(*Use)(nil),          // 10: quarry.catalog.Use
+	(*Swap)(nil),         // 11: quarry.catalog.Swap
+	(*Target)(nil),       // 12: quarry.catalog.Target
+	(*Result)(nil),       // 13: quarry.catalog.Result
+	(*entry.Extent)(nil), // 14: quarry.entry.Extent
+	(*entry.Entry)(nil),  // 15: quarry.entry.Entry
+	(*Hold)(nil),         // 16: quarry.catalog.Hold
+	(*Slab)(nil),         // 17: quarry.catalog.Slab
+	(*Summary)(nil),      // 18: quarry.catalog.Summary
+	(*Part)(nil),         // 19: quarry.catalog.Part
+	(*Info)(nil),         // 20: quarry.catalog.Info
+	(*Lease)(nil),        // 21: quarry.catalog.Lease
+	(*Notice)(nil),       // 22: quarry.catalog.Notice
+	(entry.Code)(0),      // 23: quarry.entry.Code
 }
 var file_internal_catalog_queries_proto_depIdxs = []int32{
 	1,  // 0: quarry.catalog.Query.look:type_name -> quarry.catalog.Look
 	2,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
-	10, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
-	3,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
-	3,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
-	4,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
-	4,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
-	4,  // 7: quarry.catalog.Query.chores:type_name -> quarry.catalog.Page
-	5,  // 8: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
-	4,  // 9: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
-	4,  // 10: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
-	11, // 11: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
-	12, // 12: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	13, // 13: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	14, // 14: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	15, // 15: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	16, // 16: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	5,  // 17: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	7,  // 18: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	8,  // 19: quarry.catalog.Answer.chores:type_name -> quarry.catalog.Chores
-	9,  // 20: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	17, // 21: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	18, // 22: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
-	19, // 23: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
-	20, // 24: quarry.catalog.Chores.awaited_code:type_name -> quarry.entry.Code
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	11, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
+	4,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
+	4,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
+	5,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
+	5,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
+	5,  // 7: quarry.catalog.Query.chores:type_name -> quarry.catalog.Page
+	6,  // 8: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
+	5,  // 9: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
+	5,  // 10: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
+	3,  // 11: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
+	12, // 12: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
+	13, // 13: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	14, // 14: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	15, // 15: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	16, // 16: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	17, // 17: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	6,  // 18: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	8,  // 19: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	9,  // 20: quarry.catalog.Answer.chores:type_name -> quarry.catalog.Chores
+	10, // 21: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	18, // 22: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	19, // 23: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	20, // 24: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	21, // 25: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
+	22, // 26: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
+	23, // 27: quarry.catalog.Chores.awaited_code:type_name -> quarry.entry.Code
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_queries_proto_init() }
@@ -1166,6 +1263,7 @@ func file_internal_catalog_queries_proto_init() {
 		(*Query_Audit)(nil),
 		(*Query_Summary)(nil),
 		(*Query_Unscrubbed)(nil),
+		(*Query_Parts)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1173,7 +1271,7 @@ func file_internal_catalog_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_queries_proto_rawDesc), len(file_internal_catalog_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

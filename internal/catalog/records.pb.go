@@ -154,6 +154,8 @@ type Summary struct {
 	ScrubbedTo uint64 `protobuf:"varint,13,opt,name=scrubbed_to,json=scrubbedTo,proto3" json:"scrubbed_to,omitempty"`
 	// The sum over all holds.
 	SavedBytes int64 `protobuf:"varint,50,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
+	// No name is bound on the word of an older roster than this.
+	LeastRoster uint64 `protobuf:"varint,40,opt,name=least_roster,json=leastRoster,proto3" json:"least_roster,omitempty"`
 	// What the holds have lost: their written bytes less their live ones.
 	GarbageBytes int64 `protobuf:"varint,20,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	// The live bytes in striped slabs.
@@ -292,6 +294,13 @@ func (x *Summary) GetScrubbedTo() uint64 {
 func (x *Summary) GetSavedBytes() int64 {
 	if x != nil {
 		return x.SavedBytes
+	}
+	return 0
+}
+
+func (x *Summary) GetLeastRoster() uint64 {
+	if x != nil {
+		return x.LeastRoster
 	}
 	return 0
 }
@@ -521,7 +530,12 @@ type Info struct {
 	ExpiresAt int64 `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	Extents   int64 `protobuf:"varint,8,opt,name=extents,proto3" json:"extents,omitempty"`
 	// Where an append landed.
-	Offset        int64 `protobuf:"varint,9,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset int64 `protobuf:"varint,9,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The label's tag, which takes the place of the usual ETag.
+	Tag  string     `protobuf:"bytes,40,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tier entry.Tier `protobuf:"varint,41,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
+	// Only in the answer to a look.
+	Label         *entry.Label `protobuf:"bytes,42,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +633,104 @@ func (x *Info) GetOffset() int64 {
 	return 0
 }
 
+func (x *Info) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *Info) GetTier() entry.Tier {
+	if x != nil {
+		return x.Tier
+	}
+	return entry.Tier(0)
+}
+
+func (x *Info) GetLabel() *entry.Label {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
+// Part is one part of an upload, and where it lies in the upload's file.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        int64                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	WrittenAt     int64                  `protobuf:"varint,4,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
+	Label         *entry.Label           `protobuf:"bytes,5,opt,name=label,proto3" json:"label,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_internal_catalog_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Part) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Part) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Part) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *Part) GetWrittenAt() int64 {
+	if x != nil {
+		return x.WrittenAt
+	}
+	return 0
+}
+
+func (x *Part) GetLabel() *entry.Label {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
 // ExtentPage is some neighbouring extents of a layout, in order.
 type ExtentPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -629,7 +741,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_catalog_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +753,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_catalog_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +766,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -677,7 +789,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +801,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +814,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -740,7 +852,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +864,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +877,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -818,7 +930,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +942,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +955,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -944,7 +1056,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1068,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1081,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -1052,7 +1164,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1176,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1189,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -1189,7 +1301,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_internal_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1313,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1326,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Decline) GetLiveBytes() int64 {
@@ -1245,7 +1357,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1369,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1382,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tenant) GetFile() uint64 {
@@ -1311,7 +1423,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1435,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1448,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Copy) GetStore() string {
@@ -1364,7 +1476,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1488,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1501,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -1431,7 +1543,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1555,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1568,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -1564,7 +1676,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1688,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1701,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -1617,7 +1729,7 @@ var File_internal_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\xf7\x04\n" +
+	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\x9a\x05\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -1635,7 +1747,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\vscrubbed_to\x18\r \x01(\x04R\n" +
 	"scrubbedTo\x12\x1f\n" +
 	"\vsaved_bytes\x182 \x01(\x03R\n" +
-	"savedBytes\x12#\n" +
+	"savedBytes\x12!\n" +
+	"\fleast_roster\x18( \x01(\x04R\vleastRoster\x12#\n" +
 	"\rgarbage_bytes\x18\x14 \x01(\x03R\fgarbageBytes\x12#\n" +
 	"\rstriped_bytes\x18< \x01(\x03R\fstripedBytes\x12'\n" +
 	"\x0funstriped_files\x18= \x01(\x03R\x0eunstripedFiles\x12#\n" +
@@ -1653,7 +1766,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\apointer\x18\x01 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1b\n" +
 	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x120\n" +
 	"\aformers\x18\x03 \x03(\v2\x16.quarry.catalog.FormerR\aformers\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x8c\x02\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xf1\x02\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -1665,7 +1778,17 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12\x18\n" +
 	"\aextents\x18\b \x01(\x03R\aextents\x12\x16\n" +
-	"\x06offset\x18\t \x01(\x03R\x06offset\"<\n" +
+	"\x06offset\x18\t \x01(\x03R\x06offset\x12\x10\n" +
+	"\x03tag\x18( \x01(\tR\x03tag\x12&\n" +
+	"\x04tier\x18) \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12)\n" +
+	"\x05label\x18* \x01(\v2\x13.quarry.entry.LabelR\x05label\"\x98\x01\n" +
+	"\x04Part\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x1d\n" +
+	"\n" +
+	"written_at\x18\x04 \x01(\x03R\twrittenAt\x12)\n" +
+	"\x05label\x18\x05 \x01(\v2\x13.quarry.entry.LabelR\x05label\"<\n" +
 	"\n" +
 	"ExtentPage\x12.\n" +
 	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"o\n" +
@@ -1783,7 +1906,7 @@ func file_internal_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),        // 0: quarry.catalog.SlabKind
 	(SlabState)(0),       // 1: quarry.catalog.SlabState
@@ -1792,44 +1915,50 @@ var file_internal_catalog_records_proto_goTypes = []any{
 	(*Former)(nil),       // 4: quarry.catalog.Former
 	(*Binding)(nil),      // 5: quarry.catalog.Binding
 	(*Info)(nil),         // 6: quarry.catalog.Info
-	(*ExtentPage)(nil),   // 7: quarry.catalog.ExtentPage
-	(*Receipt)(nil),      // 8: quarry.catalog.Receipt
-	(*Conditions)(nil),   // 9: quarry.catalog.Conditions
-	(*Transaction)(nil),  // 10: quarry.catalog.Transaction
-	(*Lease)(nil),        // 11: quarry.catalog.Lease
-	(*Hold)(nil),         // 12: quarry.catalog.Hold
-	(*Decline)(nil),      // 13: quarry.catalog.Decline
-	(*Tenant)(nil),       // 14: quarry.catalog.Tenant
-	(*Copy)(nil),         // 15: quarry.catalog.Copy
-	(*Gap)(nil),          // 16: quarry.catalog.Gap
-	(*Slab)(nil),         // 17: quarry.catalog.Slab
-	(*NewChunk)(nil),     // 18: quarry.catalog.NewChunk
-	(*entry.Extent)(nil), // 19: quarry.entry.Extent
-	(entry.Code)(0),      // 20: quarry.entry.Code
-	(*entry.Chunk)(nil),  // 21: quarry.entry.Chunk
+	(*Part)(nil),         // 7: quarry.catalog.Part
+	(*ExtentPage)(nil),   // 8: quarry.catalog.ExtentPage
+	(*Receipt)(nil),      // 9: quarry.catalog.Receipt
+	(*Conditions)(nil),   // 10: quarry.catalog.Conditions
+	(*Transaction)(nil),  // 11: quarry.catalog.Transaction
+	(*Lease)(nil),        // 12: quarry.catalog.Lease
+	(*Hold)(nil),         // 13: quarry.catalog.Hold
+	(*Decline)(nil),      // 14: quarry.catalog.Decline
+	(*Tenant)(nil),       // 15: quarry.catalog.Tenant
+	(*Copy)(nil),         // 16: quarry.catalog.Copy
+	(*Gap)(nil),          // 17: quarry.catalog.Gap
+	(*Slab)(nil),         // 18: quarry.catalog.Slab
+	(*NewChunk)(nil),     // 19: quarry.catalog.NewChunk
+	(entry.Tier)(0),      // 20: quarry.entry.Tier
+	(*entry.Label)(nil),  // 21: quarry.entry.Label
+	(*entry.Extent)(nil), // 22: quarry.entry.Extent
+	(entry.Code)(0),      // 23: quarry.entry.Code
+	(*entry.Chunk)(nil),  // 24: quarry.entry.Chunk
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	4,  // 1: quarry.catalog.Binding.formers:type_name -> quarry.catalog.Former
-	19, // 2: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	6,  // 3: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	3,  // 4: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	9,  // 5: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	3,  // 6: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	20, // 7: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	13, // 8: quarry.catalog.Hold.decline:type_name -> quarry.catalog.Decline
-	0,  // 9: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 10: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	15, // 11: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	15, // 12: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	16, // 13: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	20, // 14: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	21, // 15: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	21, // 3: quarry.catalog.Info.label:type_name -> quarry.entry.Label
+	21, // 4: quarry.catalog.Part.label:type_name -> quarry.entry.Label
+	22, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	6,  // 6: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	3,  // 7: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	10, // 8: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	3,  // 9: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	23, // 10: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	14, // 11: quarry.catalog.Hold.decline:type_name -> quarry.catalog.Decline
+	0,  // 12: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 13: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	16, // 14: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	16, // 15: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	17, // 16: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	23, // 17: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	24, // 18: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_records_proto_init() }
@@ -1837,14 +1966,14 @@ func file_internal_catalog_records_proto_init() {
 	if File_internal_catalog_records_proto != nil {
 		return
 	}
-	file_internal_catalog_records_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_catalog_records_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_records_proto_rawDesc), len(file_internal_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

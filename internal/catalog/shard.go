@@ -112,6 +112,8 @@ func (s *Shard) apply(command *Command) *Result {
 		s.forgetTransaction(c.ForgetTransaction)
 	case *Command_Unbind:
 		s.unbind(c.Unbind.Name, c.Unbind.Generation)
+	case *Command_RequireRoster:
+		s.summary.LeastRoster = max(s.summary.LeastRoster, c.RequireRoster)
 	case *Command_Swap:
 		return s.swap(c.Swap)
 	case *Command_Review:

@@ -30,6 +30,9 @@ func (s *Shard) begin(c *Change, e *entry.Entry, link *entry.Link) *Result {
 }
 
 func (s *Shard) lock(c *Lock) *Result {
+	if c.Roster < s.summary.LeastRoster {
+		return ended(Outcome_OUTCOME_STALE_ROSTER)
+	}
 	binding := s.binding(c.Name)
 	if binding.LockedBy != 0 && binding.LockedBy != c.Transaction {
 		return blocked(&Blocker{Transaction: binding.LockedBy, Name: c.Name})
@@ -49,7 +52,7 @@ func (s *Shard) freeze(c *Freeze) *Result {
 	}
 	e.Link(c.Pointer.Generation).FrozenBy = c.Transaction
 	s.entries.put(e.Id, e)
-	return &Result{}
+	return &Result{Info: describe(e)}
 }
 
 func (s *Shard) decide(c *Decide) *Result {
@@ -86,7 +89,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return nil
 	case detour != nil:
 		return detour
-	case !t.Conditions.Hold(describe(e)):
+	case c.Unmet || !t.Conditions.Hold(describe(e)):
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	case c.Replaced != nil && !c.MayReplace:
 		return ended(Outcome_OUTCOME_EXISTS)
@@ -94,11 +97,16 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return s.issueReceipt(t.Key, t.Fingerprint, describe(e)) // A rename onto itself changes nothing.
 	case t.KeepsSource && len(e.Links) >= entry.MaxLinks:
 		return ended(Outcome_OUTCOME_TOO_MANY_LINKS)
+	case !s.hasParts(e, c.Assembly):
+		return ended(Outcome_OUTCOME_NO_SUCH_PART)
 	}
 	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
 	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true}
 	e.Links = append(e.Links, link)
 	e.Version++
+	if c.Assembly != nil {
+		s.assemble(e, c.Assembly, t.Destination)
+	}
 	s.entries.put(e.Id, e)
 	if !t.KeepsSource {
 		link.Origin = source.Origin

@@ -34,6 +34,8 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.look(q.Look)
 	case *Query_List:
 		return v.list(q.List)
+	case *Query_Parts:
+		return v.listParts(q.Parts)
 	case *Query_Check:
 		return v.check(q.Check)
 	case *Query_Slabs:
@@ -87,6 +89,7 @@ func (v *View) look(q *Look) *Answer {
 		return answered(Outcome_OUTCOME_NO_LEASE)
 	}
 	a := &Answer{Result: &Result{Info: describe(e)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
+	a.Result.Info.Label = e.Label
 	switch {
 	case q.Resume && e.Progress.Cursor != 0:
 		a.From = e.Progress.Cursor
@@ -122,30 +125,6 @@ func (v *View) check(c *Swap) *Answer {
 	}
 	_, _, refusal := v.compare(c)
 	return &Answer{Result: refusal}
-}
-
-func (v *View) list(q *List) *Answer {
-	// Names that only remember their formers are passed over, but not without end.
-	const mostVisited = 16 * MaxPage
-	a, visited := &Answer{}, 0
-	from := bindingKey(max(q.GetPrefix(), q.GetAfter()+"\x00"))
-	// No name holds the byte 0xff, as names are UTF-8.
-	v.r.Scan(from, bindingKey(q.GetPrefix()+"\xff"), func(key, value []byte) bool {
-		if a.More = len(a.Listed) >= min(int(q.GetLimit()), MaxPage) || visited == mostVisited; a.More {
-			return false
-		}
-		visited++
-		a.LastName = string(key[1:])
-		v.bindings.remember(a.LastName, decode[Binding](key, value))
-		switch e, _, detour := v.locate(&Target{Name: a.LastName}); {
-		case detour != nil || e != nil && e.ExpiresAt() <= v.now:
-			a.Listed = append(a.Listed, &Listed{Name: a.LastName, Unresolved: true})
-		case e != nil:
-			a.Listed = append(a.Listed, &Listed{Name: a.LastName, Size: e.Size})
-		}
-		return true
-	})
-	return a
 }
 
 // Due visits the files whose repack is due, oldest first, each with its round.

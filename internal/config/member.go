@@ -15,28 +15,48 @@ const reservedPorts = 2
 
 // Member is a node's place in the cluster.
 type Member struct {
-	ID        uint64 `json:"id"`
-	Name      string `json:"name"`
-	Role      Role   `json:"role"`
-	Rack      string `json:"rack"`
-	Host      string `json:"host"`
-	Bind      string `json:"bind"`
-	PeerPort  int    `json:"peer_port"`
-	HTTPPort  int    `json:"http_port"`
-	PublicTLS bool   `json:"public_tls,omitempty"`
+	ID       uint64 `json:"id"`
+	Name     string `json:"name"`
+	Role     Role   `json:"role"`
+	Rack     string `json:"rack"`
+	Host     string `json:"host"`
+	Bind     string `json:"bind"`
+	PeerPort int    `json:"peer_port"`
+	HTTPPort int    `json:"http_port"`
+	// S3Port is a gateway's, just above its HTTPPort.
+	S3Port    int  `json:"s3_port,omitempty"`
+	PublicTLS bool `json:"public_tls,omitempty"`
 }
 
 // URL is where the node serves HTTP.
-func (m Member) URL() string {
-	if m.PublicTLS {
-		return "https://" + joinPort(m.Host, m.HTTPPort)
+func (m Member) URL() string { return m.url(m.HTTPPort) }
+
+// S3URL is where the node serves S3, if it does.
+func (m Member) S3URL() string {
+	if m.S3Port == 0 {
+		return ""
 	}
-	return "http://" + joinPort(m.Host, m.HTTPPort)
+	return m.url(m.S3Port)
+}
+
+func (m Member) url(port int) string {
+	if m.PublicTLS {
+		return "https://" + joinPort(m.Host, port)
+	}
+	return "http://" + joinPort(m.Host, port)
 }
 
 // ListenAddresses are the addresses that the node binds.
 func (m Member) ListenAddresses() (peer, http string) {
 	return joinPort(m.Bind, m.PeerPort), joinPort(m.Bind, m.HTTPPort)
+}
+
+// S3Listen is the address that the node binds for S3, if it serves that.
+func (m Member) S3Listen() string {
+	if m.S3Port == 0 {
+		return ""
+	}
+	return joinPort(m.Bind, m.S3Port)
 }
 
 func joinPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
@@ -84,7 +104,7 @@ func (m *Member) takePorts(lowest int, others []Member) error {
 	taken := map[int]bool{}
 	for _, other := range others {
 		if other.Host == m.Host {
-			taken[other.PeerPort], taken[other.HTTPPort] = true, true
+			taken[other.PeerPort], taken[other.HTTPPort], taken[other.S3Port] = true, true, true
 		}
 	}
 	next := func() int {
@@ -95,10 +115,13 @@ func (m *Member) takePorts(lowest int, others []Member) error {
 		taken[port] = true
 		return port
 	}
-	if m.Role == Gateway && !taken[lowest] {
-		m.HTTPPort = lowest
-	} else {
+	switch {
+	case m.Role != Gateway:
 		m.HTTPPort = next()
+	case taken[lowest]:
+		m.HTTPPort, m.S3Port = next(), next()
+	default:
+		m.HTTPPort, m.S3Port = lowest, lowest+1
 	}
 	if m.PeerPort = next(); m.PeerPort > math.MaxUint16 {
 		return fmt.Errorf("host %s has no ports left above %d for %s", m.Host, lowest, m.Name)

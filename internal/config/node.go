@@ -28,7 +28,9 @@ type Node struct {
 	Listen  string `json:"listen"`
 	// HTTPListen serves /metrics and /healthz, and on a gateway the public API.
 	HTTPListen string `json:"http_listen"`
-	// PublicTLS makes a gateway serve HTTPListen over TLS.
+	// S3Listen is where a gateway serves S3.
+	S3Listen string `json:"s3_listen,omitempty"`
+	// PublicTLS makes a gateway serve both over TLS.
 	PublicTLS bool `json:"public_tls,omitempty"`
 	// Token and AdminToken are given to gateways only.
 	Token      string `json:"token,omitempty"`

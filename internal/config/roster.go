@@ -126,6 +126,7 @@ func (r *Roster) node(m Member) Node {
 		Address: joinPort(m.Host, m.PeerPort), PublicTLS: m.PublicTLS, Cluster: r.Cluster,
 	}
 	node.Listen, node.HTTPListen = m.ListenAddresses()
+	node.S3Listen = m.S3Listen()
 	if m.Role == Gateway {
 		node.Token, node.AdminToken = r.Token, r.AdminToken
 	}

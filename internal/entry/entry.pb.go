@@ -689,6 +689,185 @@ func (x *Progress) GetPostponedUntil() int64 {
 	return 0
 }
 
+// Field is a name and its value.
+type Field struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Field) Reset() {
+	*x = Field{}
+	mi := &file_internal_entry_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Field) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Field) ProtoMessage() {}
+
+func (x *Field) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_entry_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Field.ProtoReflect.Descriptor instead.
+func (*Field) Descriptor() ([]byte, []int) {
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Field) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Field) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+// PartRun is some consecutive parts of one length.
+type PartRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartRun) Reset() {
+	*x = PartRun{}
+	mi := &file_internal_entry_entry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartRun) ProtoMessage() {}
+
+func (x *PartRun) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_entry_entry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartRun.ProtoReflect.Descriptor instead.
+func (*PartRun) Descriptor() ([]byte, []int) {
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PartRun) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *PartRun) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+// Label is what a file's writer said about it. Quarry keeps it without reading it,
+// and never changes one in place.
+type Label struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as a content type. They stay until the next put.
+	Fields []*Field `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty"`
+	// The rest is true only of the content as it was put, and goes with its first change:
+	// an ETag without its quotes, checksums, and the parts that it was uploaded in.
+	Tag           string     `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	Sums          []*Field   `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty"`
+	Parts         []*PartRun `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Label) Reset() {
+	*x = Label{}
+	mi := &file_internal_entry_entry_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Label) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Label) ProtoMessage() {}
+
+func (x *Label) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_entry_entry_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Label.ProtoReflect.Descriptor instead.
+func (*Label) Descriptor() ([]byte, []int) {
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Label) GetFields() []*Field {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Label) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *Label) GetSums() []*Field {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+func (x *Label) GetParts() []*PartRun {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 // Entry is a file's record. All but its last few extents are stored apart, in pages.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -712,6 +891,7 @@ type Entry struct {
 	Links       []*Link   `protobuf:"bytes,13,rep,name=links,proto3" json:"links,omitempty"`
 	Tier        Tier      `protobuf:"varint,14,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
 	Progress    *Progress `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
+	Label       *Label    `protobuf:"bytes,40,opt,name=label,proto3" json:"label,omitempty"`
 	// The extents from last_page_from on, encoded. Those before it are in closed pages.
 	LastPage     []byte `protobuf:"bytes,60,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
 	LastPageFrom int64  `protobuf:"varint,61,opt,name=last_page_from,json=lastPageFrom,proto3" json:"last_page_from,omitempty"`
@@ -725,7 +905,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_entry_entry_proto_msgTypes[6]
+	mi := &file_internal_entry_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +917,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[6]
+	mi := &file_internal_entry_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +930,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetId() uint64 {
@@ -858,6 +1038,13 @@ func (x *Entry) GetProgress() *Progress {
 	return nil
 }
 
+func (x *Entry) GetLabel() *Label {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
 func (x *Entry) GetLastPage() []byte {
 	if x != nil {
 		return x.LastPage
@@ -896,14 +1083,16 @@ type Rule struct {
 	// For a new file that asks for none: a time to live, never a fixed moment.
 	Expiry *Expiry `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// How long a file stays hot without a write. Zero leaves that to other rules.
-	ColdAfter     int64 `protobuf:"varint,5,opt,name=cold_after,json=coldAfter,proto3" json:"cold_after,omitempty"`
+	ColdAfter int64 `protobuf:"varint,5,opt,name=cold_after,json=coldAfter,proto3" json:"cold_after,omitempty"`
+	// How long after its start a new upload in parts is given up. Zero leaves that to other rules.
+	AbortAfter    int64 `protobuf:"varint,40,opt,name=abort_after,json=abortAfter,proto3" json:"abort_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_entry_entry_proto_msgTypes[7]
+	mi := &file_internal_entry_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1104,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[7]
+	mi := &file_internal_entry_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1117,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rule) GetBucket() string {
@@ -966,6 +1155,13 @@ func (x *Rule) GetColdAfter() int64 {
 	return 0
 }
 
+func (x *Rule) GetAbortAfter() int64 {
+	if x != nil {
+		return x.AbortAfter
+	}
+	return 0
+}
+
 // Rulebook is the rules of all buckets. One that has been shared is never changed.
 type Rulebook struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -978,7 +1174,7 @@ type Rulebook struct {
 
 func (x *Rulebook) Reset() {
 	*x = Rulebook{}
-	mi := &file_internal_entry_entry_proto_msgTypes[8]
+	mi := &file_internal_entry_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1186,7 @@ func (x *Rulebook) String() string {
 func (*Rulebook) ProtoMessage() {}
 
 func (x *Rulebook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[8]
+	mi := &file_internal_entry_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1199,7 @@ func (x *Rulebook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rulebook.ProtoReflect.Descriptor instead.
 func (*Rulebook) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rulebook) GetRevision() uint64 {
@@ -1072,7 +1268,18 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\x0estaged_extents\x18\b \x01(\x03R\rstagedExtents\x12!\n" +
 	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\x125\n" +
 	"\fawaited_code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12'\n" +
-	"\x0fpostponed_until\x18F \x01(\x03R\x0epostponedUntil\"\xff\x04\n" +
+	"\x0fpostponed_until\x18F \x01(\x03R\x0epostponedUntil\"1\n" +
+	"\x05Field\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"7\n" +
+	"\aPartRun\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\x9c\x01\n" +
+	"\x05Label\x12+\n" +
+	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
+	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xaa\x05\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1091,18 +1298,21 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\fexpiry_check\x18\f \x01(\x03R\vexpiryCheck\x12(\n" +
 	"\x05links\x18\r \x03(\v2\x12.quarry.entry.LinkR\x05links\x12&\n" +
 	"\x04tier\x18\x0e \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x122\n" +
-	"\bprogress\x18\x0f \x01(\v2\x16.quarry.entry.ProgressR\bprogress\x12\x1b\n" +
+	"\bprogress\x18\x0f \x01(\v2\x16.quarry.entry.ProgressR\bprogress\x12)\n" +
+	"\x05label\x18( \x01(\v2\x13.quarry.entry.LabelR\x05label\x12\x1b\n" +
 	"\tlast_page\x18< \x01(\fR\blastPage\x12$\n" +
 	"\x0elast_page_from\x18= \x01(\x03R\flastPageFrom\x12#\n" +
 	"\rcooling_check\x18\x14 \x01(\x03R\fcoolingCheck\x12\x1b\n" +
-	"\twarmed_at\x18\x15 \x01(\x03R\bwarmedAt\"\x97\x01\n" +
+	"\twarmed_at\x18\x15 \x01(\x03R\bwarmedAt\"\xb8\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12,\n" +
 	"\x06expiry\x18\x04 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
 	"\n" +
-	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\"P\n" +
+	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
+	"\vabort_after\x18( \x01(\x03R\n" +
+	"abortAfter\"P\n" +
 	"\bRulebook\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules*3\n" +
@@ -1130,7 +1340,7 @@ func file_internal_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_entry_entry_proto_goTypes = []any{
 	(Code)(0),           // 0: quarry.entry.Code
 	(Anchor)(0),         // 1: quarry.entry.Anchor
@@ -1141,9 +1351,12 @@ var file_internal_entry_entry_proto_goTypes = []any{
 	(*Expiry)(nil),      // 6: quarry.entry.Expiry
 	(*Link)(nil),        // 7: quarry.entry.Link
 	(*Progress)(nil),    // 8: quarry.entry.Progress
-	(*Entry)(nil),       // 9: quarry.entry.Entry
-	(*Rule)(nil),        // 10: quarry.entry.Rule
-	(*Rulebook)(nil),    // 11: quarry.entry.Rulebook
+	(*Field)(nil),       // 9: quarry.entry.Field
+	(*PartRun)(nil),     // 10: quarry.entry.PartRun
+	(*Label)(nil),       // 11: quarry.entry.Label
+	(*Entry)(nil),       // 12: quarry.entry.Entry
+	(*Rule)(nil),        // 13: quarry.entry.Rule
+	(*Rulebook)(nil),    // 14: quarry.entry.Rulebook
 }
 var file_internal_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -1151,17 +1364,21 @@ var file_internal_entry_entry_proto_depIdxs = []int32{
 	3,  // 2: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
 	1,  // 3: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
 	0,  // 4: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
-	6,  // 5: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
-	7,  // 6: quarry.entry.Entry.links:type_name -> quarry.entry.Link
-	2,  // 7: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	8,  // 8: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
-	6,  // 9: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	10, // 10: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 5: quarry.entry.Label.fields:type_name -> quarry.entry.Field
+	9,  // 6: quarry.entry.Label.sums:type_name -> quarry.entry.Field
+	10, // 7: quarry.entry.Label.parts:type_name -> quarry.entry.PartRun
+	6,  // 8: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
+	7,  // 9: quarry.entry.Entry.links:type_name -> quarry.entry.Link
+	2,  // 10: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
+	8,  // 11: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
+	11, // 12: quarry.entry.Entry.label:type_name -> quarry.entry.Label
+	6,  // 13: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	13, // 14: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_entry_entry_proto_init() }
@@ -1175,7 +1392,7 @@ func file_internal_entry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_entry_entry_proto_rawDesc), len(file_internal_entry_entry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

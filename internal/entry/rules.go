@@ -45,6 +45,11 @@ func (b *Rulebook) ColdAfter(name string) int64 {
 	return Never
 }
 
+// AbortAfter is how long an upload to this name may take, or zero if no rule says.
+func (b *Rulebook) AbortAfter(name string) int64 {
+	return b.deciding(name, (*Rule).GetAbortAfter).GetAbortAfter()
+}
+
 // CoolsAt is when the rule of one of a file's names makes it cold, or Never.
 func (b *Rulebook) CoolsAt(e *Entry) int64 {
 	after := Never

@@ -25,6 +25,8 @@ type Request struct {
 	Conditions     *catalog.Conditions
 	// KeepDestination makes a rename fail if its destination exists.
 	KeepDestination bool
+	// DestinationConditions must hold for the file that a rename replaces, or for its absence.
+	DestinationConditions *catalog.Conditions
 	// Offset is where to overwrite, or to truncate.
 	Offset int64
 	// Expiry is nil for that of the bucket's rules, and entry.Permanent for none.
@@ -33,7 +35,12 @@ type Request struct {
 	// Body is for append, put and overwrite. Its Length is -1 if unknown.
 	Body   io.Reader
 	Length int64
+	// Verify, if set, is called once the body is in, and may still refuse it. It returns
+	// the label of a put, a part or a first append. With a label, Tier counts too.
+	Verify func() (*entry.Label, error)
 
+	// assembly makes a rename the completion of an upload.
+	assembly *catalog.Assembly
 	// sender is the key that the request came with, if that is one of the roster's.
 	sender *keyring.Key
 }
@@ -44,6 +51,11 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 	if err := s.check(ctx, request); err != nil {
 		return nil, err
 	}
+	return s.change(ctx, request)
+}
+
+// change carries out a request that has been checked.
+func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info, err error) {
 	request.sender = keyring.From(ctx)
 	w := write{request: request, route: s.newRoute(&catalog.Target{Name: request.Name})}
 	defer w.body.release()
@@ -53,6 +65,11 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 		}
 		if err := s.receive(ctx, request, &w.body); err != nil {
 			return nil, err
+		}
+		if request.Verify != nil {
+			if w.label, err = request.Verify(); err != nil {
+				return nil, err
+			}
 		}
 		if err := request.sender.Check(ctx); err != nil {
 			return nil, err // A body can be kept open for longer than a revocation may take.
@@ -98,6 +115,7 @@ type write struct {
 	request *Request
 	key     []byte
 	body    body
+	label   *entry.Label
 	route   route
 	// reply is to the last attempt that was made along with other writes.
 	reply commitReply
@@ -112,7 +130,7 @@ func (w *write) command(writer uint64) *catalog.Command {
 	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
 		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.body.fingerprint, Conditions: r.Conditions,
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
-		Attempt: w.attempt, Confined: r.sender.Scoped(),
+		Attempt: w.attempt, Confined: r.sender.Scoped(), Label: w.label,
 	}}}
 }
 
@@ -197,6 +215,6 @@ func (s *Service) checkFormers(ctx context.Context, r *route, binding *catalog.B
 			break
 		}
 	}
-	r.target = &catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision}
+	r.target = &catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision, Roster: r.target.Roster}
 	return replayed, nil
 }

@@ -18,7 +18,6 @@ import (
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
-	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -38,6 +37,9 @@ var (
 	ErrInvalid         = errors.New("bad request")
 	ErrNotFound        = errors.New("no such file")
 	ErrNoSuchBucket    = errors.New("no such bucket")
+	ErrNoSuchUpload    = errors.New("no such upload: it was completed or aborted, or has expired")
+	ErrNoSuchPart      = errors.New("the upload has no such part")
+	ErrBucketNotEmpty  = errors.New("the bucket is not empty")
 	ErrExists          = errors.New("the name is taken")
 	ErrConditionFailed = errors.New("a condition of the request does not hold")
 	ErrKeyReused       = errors.New("the idempotency key was used before with another body")
@@ -47,6 +49,12 @@ var (
 )
 
 var errOtherBucket = fmt.Errorf("%w: the name is a link to a file of another bucket, which only a key for all buckets may use", keyring.ErrForbidden)
+
+// Two kinds of ErrInvalid.
+var (
+	ErrLongKey    = fmt.Errorf("%w: a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
+	ErrBucketName = fmt.Errorf("%w", ErrInvalid)
+)
 
 // ErrUncertain is a refusal that proves nothing, because an earlier attempt at the
 // same write got no answer.
@@ -79,39 +87,13 @@ func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, 
 // checkName accepts "bucket/key" in a bucket that exists.
 func (s *Service) checkName(ctx context.Context, name string) error {
 	bucket, key, _ := strings.Cut(name, "/")
-	if key == "" || len(key) > MaxKeyBytes || !utf8.ValidString(key) {
+	if len(key) > MaxKeyBytes {
+		return ErrLongKey
+	}
+	if key == "" || !utf8.ValidString(key) {
 		return fmt.Errorf("%w: a name is bucket/key, and a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
 	}
 	return s.checkBucket(ctx, bucket)
-}
-
-func (s *Service) checkBucket(ctx context.Context, bucket string) error {
-	if s.meta.Roster().HasBucket(bucket) {
-		return nil
-	}
-	_, err := s.rosterWith(ctx, bucket)
-	return err
-}
-
-// rosterWith returns the newest roster, which must have a bucket.
-func (s *Service) rosterWith(ctx context.Context, bucket string) (*roster.Roster, error) {
-	current, err := s.meta.RefreshRoster(ctx)
-	if err == nil && !current.HasBucket(bucket) {
-		err = fmt.Errorf("%w: %q", ErrNoSuchBucket, bucket)
-	}
-	return current, err
-}
-
-// CreateBucket makes a bucket, unless it exists.
-func (s *Service) CreateBucket(ctx context.Context, bucket string) error {
-	if err := roster.CheckBucketName(bucket); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	current, err := s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Bucket{Bucket: bucket}})
-	if err == nil && !current.HasBucket(bucket) {
-		err = fmt.Errorf("%w: a cluster has at most %d buckets", ErrInvalid, roster.MaxBuckets)
-	}
-	return err
 }
 
 // shardOf returns the shard to ask next about a target.
@@ -130,6 +112,7 @@ type route struct {
 }
 
 func (s *Service) newRoute(target *catalog.Target) route {
+	target.Roster = s.vouch(target.Name)
 	return route{target, s.rt.Elapsed() + patience, task.Backoff{First: time.Millisecond, Longest: 200 * time.Millisecond}}
 }
 
@@ -152,6 +135,10 @@ func (s *Service) detour(ctx context.Context, r *route, result *catalog.Result) 
 		if err := s.meta.Unblock(ctx, result.Blocker); err != nil {
 			return err
 		}
+	case catalog.Outcome_OUTCOME_STALE_ROSTER:
+		if err := s.keepBucket(ctx, next.Name); err != nil {
+			return err
+		}
 	case catalog.Outcome_OUTCOME_ABORTED:
 		r.backoff.Sleep(ctx, s.rt)
 	case catalog.Outcome_OUTCOME_NO_LEASE, catalog.Outcome_OUTCOME_FENCED:
@@ -159,6 +146,7 @@ func (s *Service) detour(ctx context.Context, r *route, result *catalog.Result) 
 	default:
 		return refusal(result.Outcome)
 	}
+	next.Roster = s.vouch(next.Name)
 	r.target = next
 	return nil
 }
@@ -169,6 +157,8 @@ func refusal(outcome catalog.Outcome) error {
 		return ErrNotFound
 	case catalog.Outcome_OUTCOME_CONDITION_FAILED:
 		return ErrConditionFailed
+	case catalog.Outcome_OUTCOME_NO_SUCH_PART:
+		return ErrNoSuchPart
 	case catalog.Outcome_OUTCOME_EXISTS:
 		return ErrExists
 	case catalog.Outcome_OUTCOME_KEY_REUSED:

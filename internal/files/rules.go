@@ -43,11 +43,18 @@ func (s *Service) SetBucketRules(ctx context.Context, bucket string, rules []*en
 		change.Revision = current.Rulebook.GetRevision()
 		current, err = s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_SetRules{SetRules: change}})
 	}
-	if err != nil || current.Rulebook == nil {
+	if err != nil {
 		return err
 	}
-	// A shard that this misses gets the rules from its reclaimer.
-	err = s.meta.EachShard(func(shard uint32) error {
+	return s.announceRules(ctx, current)
+}
+
+// announceRules hands the rules to every shard. One that this misses gets them from its reclaimer.
+func (s *Service) announceRules(ctx context.Context, current *roster.Roster) error {
+	if current.Rulebook == nil {
+		return nil
+	}
+	err := s.meta.EachShard(func(shard uint32) error {
 		_, err := s.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.Rulebook}})
 		return err
 	})
@@ -69,9 +76,9 @@ func CheckRules(rules []*entry.Rule) error {
 		switch {
 		case len(rule.Prefix) > MaxKeyBytes || len(rule.Name) > maxRuleNameBytes || !utf8.ValidString(rule.Prefix) || !utf8.ValidString(rule.Name):
 			flaw = fmt.Sprintf("a prefix is at most %d bytes of UTF-8, and a name at most %d", MaxKeyBytes, maxRuleNameBytes)
-		case rule.Expiry == nil && rule.ColdAfter == 0:
-			flaw = "it needs a TTL, a time after which files go cold, or both"
-		case rule.Expiry != nil && (ttl <= 0 || rule.Expiry.At != 0), rule.ColdAfter < 0, max(ttl, rule.ColdAfter) > int64(entry.MaxTTL):
+		case rule.Expiry == nil && rule.ColdAfter == 0 && rule.AbortAfter == 0:
+			flaw = "it needs a TTL, or a time after which files go cold or uploads are aborted"
+		case rule.Expiry != nil && (ttl <= 0 || rule.Expiry.At != 0), min(rule.ColdAfter, rule.AbortAfter) < 0, max(ttl, rule.ColdAfter, rule.AbortAfter) > int64(entry.MaxTTL):
 			flaw = "its times must be spans of more than zero, up to a hundred years"
 		default:
 			continue

@@ -59,7 +59,7 @@ func (s *Service) stageAndCommit(writes ...*write) {
 	bytes, commandBytes := 0, 0
 	for _, w := range writes {
 		bytes += len(w.body.small)
-		commandBytes += bookkeepingBytes + len(w.request.Name) + w.request.Conditions.SizeVT()
+		commandBytes += bookkeepingBytes + len(w.request.Name) + w.request.Conditions.SizeVT() + w.label.SizeVT()
 	}
 	stager := s.smallWrites
 	if bytes > smallBytes {

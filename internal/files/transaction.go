@@ -17,12 +17,16 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 		_ = s.meta.Finish(context.WithoutCancel(ctx), held)
 	}()
 
-	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination}
+	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: s.vouch(t.Destination)}
 	locked, err := s.meta.Do(ctx, entry.ShardOfName(t.Destination, s.meta.Shards()), &catalog.Command{Kind: &catalog.Command_Lock{Lock: lock}})
+	if locked.GetOutcome() == catalog.Outcome_OUTCOME_STALE_ROSTER {
+		return &catalog.Result{Outcome: catalog.Outcome_OUTCOME_ABORTED}, s.keepBucket(ctx, t.Destination)
+	}
 	if err != nil || locked.Outcome != catalog.Outcome_OUTCOME_DONE {
 		return locked, err
 	}
 	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource && !w.request.KeepDestination, Displaced: locked.Pointer.GetGeneration()}
+	var replaced *catalog.Info
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer}
 		frozen, err := s.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
@@ -30,9 +34,10 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED:
 			return frozen, err
 		case frozen.Outcome == catalog.Outcome_OUTCOME_DONE:
-			decide.Replaced = held.Pointer
+			decide.Replaced, replaced = held.Pointer, frozen.Info
 		}
 	}
+	decide.Unmet, decide.Assembly = !w.request.DestinationConditions.Hold(replaced), w.request.assembly
 	result, err := w.take(s.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
 	if result.GetOutcome() == catalog.Outcome_OUTCOME_EXISTS && !t.KeepsSource {
 		return nil, ErrConditionFailed

@@ -12,12 +12,6 @@ import (
 	"fernhill.example/quarry/internal/meta"
 )
 
-// Range is the bytes [From, To) of a file. A negative From counts from its end.
-type Range struct{ From, To int64 }
-
-// Whole is all of a file.
-var Whole = Range{0, entry.MaxSize}
-
 // version is the layout of a range at one moment, with its slabs kept alive.
 type version struct {
 	// first is the first page of the layout; the others wait in rest.
@@ -114,6 +108,10 @@ func (s *Service) Stat(ctx context.Context, name string) (*catalog.Info, error) 
 	if err := s.checkName(ctx, name); err != nil {
 		return nil, err
 	}
+	return s.stat(ctx, name)
+}
+
+func (s *Service) stat(ctx context.Context, name string) (*catalog.Info, error) {
 	v, err := s.find(ctx, &catalog.Look{Target: &catalog.Target{Name: name}}, s.ask)
 	if err != nil {
 		return nil, err

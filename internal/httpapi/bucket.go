@@ -21,11 +21,12 @@ type bucketJSON struct {
 }
 
 type ruleJSON struct {
-	Name             string `json:"name,omitempty"`
-	Prefix           string `json:"prefix"`
-	TTLSeconds       uint32 `json:"ttl_seconds,omitempty"`
-	TTLAnchor        string `json:"ttl_anchor,omitempty"`
-	ColdAfterSeconds uint32 `json:"cold_after_seconds,omitempty"`
+	Name              string `json:"name,omitempty"`
+	Prefix            string `json:"prefix"`
+	TTLSeconds        uint32 `json:"ttl_seconds,omitempty"`
+	TTLAnchor         string `json:"ttl_anchor,omitempty"`
+	ColdAfterSeconds  uint32 `json:"cold_after_seconds,omitempty"`
+	AbortAfterSeconds uint32 `json:"abort_after_seconds,omitempty"`
 }
 
 var anchorNames = []string{entry.Anchor_ANCHOR_CREATED: "created", entry.Anchor_ANCHOR_MODIFIED: "modified"}
@@ -40,6 +41,7 @@ func (x *exchange) putBucket() error {
 	rules := make([]*entry.Rule, len(settings.Rules))
 	for i, r := range settings.Rules {
 		rules[i] = &entry.Rule{Name: r.Name, Prefix: r.Prefix, ColdAfter: int64(r.ColdAfterSeconds) * int64(time.Second)}
+		rules[i].AbortAfter = int64(r.AbortAfterSeconds) * int64(time.Second)
 		anchor := slices.Index(anchorNames, r.TTLAnchor)
 		if r.TTLAnchor != "" && (anchor < 0 || r.TTLSeconds == 0) {
 			return invalid("rule %d: ttl_anchor is created or modified, and goes with ttl_seconds", i+1)
@@ -68,6 +70,7 @@ func (x *exchange) getBucket() error {
 	settings := bucketJSON{Rules: make([]ruleJSON, len(rules))}
 	for i, r := range rules {
 		settings.Rules[i] = ruleJSON{Name: r.Name, Prefix: r.Prefix, ColdAfterSeconds: uint32(r.ColdAfter / int64(time.Second))}
+		settings.Rules[i].AbortAfterSeconds = uint32(r.AbortAfter / int64(time.Second))
 		if r.Expiry != nil {
 			settings.Rules[i].TTLSeconds, settings.Rules[i].TTLAnchor = uint32(r.Expiry.Ttl/int64(time.Second)), anchorNames[r.Expiry.Anchor]
 		}

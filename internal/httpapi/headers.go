@@ -9,6 +9,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
 )
 
 // describe sets the headers that describe a version. They are spelt as net/http
@@ -44,7 +45,7 @@ func (f fields) header(name string) (string, bool) {
 
 // conditions returns nil if the request has none.
 func (f fields) conditions() (*catalog.Conditions, error) {
-	c := catalog.Conditions{Match: f.tags("If-Match"), NoneMatch: f.tags("If-None-Match")}
+	c := catalog.Conditions{Match: files.ParseTags(f["If-Match"]), NoneMatch: files.ParseTags(f["If-None-Match"])}
 	if text, ok := f.header("Quarry-If-Size"); ok {
 		size, err := wholeNumber("Quarry-If-Size", text)
 		if err != nil {
@@ -60,18 +61,6 @@ func (f fields) conditions() (*catalog.Conditions, error) {
 		return nil, nil
 	}
 	return c.CloneVT(), nil
-}
-
-func (f fields) tags(name string) (tags []string) {
-	if list, ok := f.header(name); ok {
-		for tag := range strings.SplitSeq(list, ",") {
-			if tag = strings.TrimSpace(tag); tag != "*" && !strings.HasSuffix(tag, `"`) {
-				tag = `"` + tag + `"`
-			}
-			tags = append(tags, tag)
-		}
-	}
-	return tags
 }
 
 // expiry returns nil if the request says nothing.

@@ -12,33 +12,6 @@ import (
 	"fernhill.example/quarry/internal/files"
 )
 
-// byteRange returns the one range that a request asks for. As HTTP has it, a
-// header that is malformed or asks for several is answered with the whole file.
-func (x *exchange) byteRange() (part files.Range, partial bool) {
-	spec, ok := strings.CutPrefix(x.r.Header.Get("Range"), "bytes=")
-	firstText, lastText, dashed := strings.Cut(strings.TrimSpace(spec), "-")
-	if !ok || !dashed {
-		return files.Whole, false
-	}
-	position := func(text string) (int64, bool) {
-		number, _ := strconv.ParseUint(text, 10, 64) // Too large a number comes back as the largest.
-		return int64(min(number, entry.MaxSize)), text != "" && strings.Trim(text, "0123456789") == ""
-	}
-	first, hasFirst := position(firstText)
-	last, hasLast := position(lastText)
-	switch {
-	case hasFirst && hasLast && first <= last:
-		return files.Range{From: first, To: last + 1}, true
-	case hasFirst && lastText == "":
-		return files.Range{From: first, To: entry.MaxSize}, true
-	case firstText == "" && hasLast && last == 0:
-		return files.Range{}, true
-	case firstText == "" && hasLast:
-		return files.Range{From: -last, To: entry.MaxSize}, true
-	}
-	return files.Whole, false
-}
-
 // rangeIsStale reports whether If-Range names another version than this one.
 func (x *exchange) rangeIsStale(info *catalog.Info) bool {
 	tag, given := x.header("If-Range")
@@ -46,7 +19,7 @@ func (x *exchange) rangeIsStale(info *catalog.Info) bool {
 }
 
 func (x *exchange) get() error {
-	part, partial := x.byteRange()
+	part, partial := files.ParseRange(x.r.Header.Get("Range"))
 	reader, err := x.Files.Open(x.r.Context(), x.name, part)
 	if err == nil && partial && x.rangeIsStale(reader.Info) {
 		reader.Close()
@@ -74,11 +47,8 @@ func (x *exchange) head() error {
 		return err
 	}
 	var served *files.Range
-	if part, partial := x.byteRange(); partial && !x.rangeIsStale(info) {
-		if part.From < 0 {
-			part.From = max(info.Size+part.From, 0)
-		}
-		served = &files.Range{From: part.From, To: min(part.To, info.Size)}
+	if part, partial := files.ParseRange(x.r.Header.Get("Range")); partial && !x.rangeIsStale(info) {
+		served = new(part.Within(info.Size))
 	}
 	_, err = x.beginRead(info, served)
 	return err

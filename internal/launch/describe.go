@@ -3,6 +3,7 @@ package launch
 import (
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/keyring"
 )
 
 // ClusterFile, in a cluster's directory, is what clients load.
@@ -15,6 +16,10 @@ func Describe(roster *config.Roster) client.Cluster {
 		cluster.Nodes = append(cluster.Nodes, client.Node{Name: member.Name, Role: string(member.Role), HTTP: member.URL()})
 		if member.Role == config.Gateway {
 			cluster.Gateways = append(cluster.Gateways, member.URL())
+		}
+		if cluster.S3.Endpoint == "" && member.S3Port != 0 {
+			cluster.S3.Endpoint = member.S3URL()
+			cluster.S3.AccessKey, cluster.S3.SecretKey = keyring.DefaultS3(roster.AdminToken)
 		}
 		if member.PublicTLS {
 			cluster.CA = roster.CA

@@ -72,7 +72,10 @@ func (p *process) checkPorts(ctx context.Context) error {
 		return nil
 	}
 	peer, http := p.member.ListenAddresses()
-	for _, address := range []string{http, peer} {
+	for _, address := range []string{http, peer, p.member.S3Listen()} {
+		if address == "" {
+			continue
+		}
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 		if err != nil {
 			return fmt.Errorf("%s cannot have its port: %w", p.member.Name, err)

@@ -18,6 +18,7 @@ import (
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/metrics"
 	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/s3api"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -41,7 +42,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	network := rpc.NewClient(identity.PeerTLS())
 	defer network.Close()
 	registry := prometheus.NewRegistry()
-	n, door, err := assemble(World{c, task.System(), network, logger}, identity, path, registry)
+	n, doors, err := assemble(World{c, task.System(), network, logger}, identity, path, registry)
 	if err != nil {
 		return err
 	}
@@ -52,22 +53,23 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		return err
 	}
 	defer peers.Close()
-	public, err := httpapi.Listen(c.HTTPListen)
-	if err != nil {
-		return err
+	n.jobs = append(n.jobs, func(ctx context.Context) error {
+		return rpc.Serve(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Mux))
+	})
+	for address, handler := range map[string]http.Handler{c.HTTPListen: n.withMetrics(doors.native, registry), c.S3Listen: doors.s3} {
+		if address == "" {
+			continue
+		}
+		public, err := httpapi.Listen(address)
+		if err != nil {
+			return err
+		}
+		defer public.Close()
+		if c.PublicTLS {
+			public = tls.NewListener(public, identity.PublicTLSConfig())
+		}
+		n.jobs = append(n.jobs, func(ctx context.Context) error { return httpapi.Serve(ctx, public, handler, logger) })
 	}
-	defer public.Close()
-	if c.PublicTLS {
-		public = tls.NewListener(public, identity.PublicTLSConfig())
-	}
-	n.jobs = append(n.jobs,
-		func(ctx context.Context) error {
-			return rpc.Serve(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Mux))
-		},
-		func(ctx context.Context) error {
-			return httpapi.Serve(ctx, public, n.withMetrics(door, registry), logger)
-		},
-	)
 	if c.Role == config.Gateway {
 		n.always(func(ctx context.Context) { easeCollector(ctx, n.Runtime) })
 	}
@@ -75,22 +77,25 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	return n.Run(ctx)
 }
 
-// assemble returns a node on real disks, and what it serves over HTTP beside its metrics.
-func assemble(w World, identity *config.Identity, path string, registry *prometheus.Registry) (n *Node, door http.Handler, err error) {
-	door = http.NotFoundHandler()
+// doors are what a node serves over HTTP beside its metrics.
+type doors struct{ native, s3 http.Handler }
+
+// assemble returns a node on real disks, and its doors.
+func assemble(w World, identity *config.Identity, path string, registry *prometheus.Registry) (n *Node, door doors, err error) {
+	door.native = http.NotFoundHandler()
 	if w.Config.Role == config.Repacker {
 		return NewRepacker(w), door, nil
 	}
 	dir, err := disk.Open(filepath.Join(path, map[config.Role]string{config.Meta: "log", config.Store: "slabs", config.Gateway: "scratch"}[w.Config.Role]))
 	if err != nil {
-		return nil, nil, err
+		return nil, door, err
 	}
 	dir = metrics.MeasureDisk(registry, dir)
 	switch w.Config.Role {
 	case config.Meta:
 		state, err := kv.OpenPebble(filepath.Join(path, "state"), w.Logger)
 		if err != nil {
-			return nil, nil, err
+			return nil, door, err
 		}
 		if n, err = NewMeta(w, MetaDisk{Log: dir, Store: state, Founding: identity.Founding()}); err == nil && identity.Founding() {
 			err = identity.Founded()
@@ -102,14 +107,16 @@ func assemble(w World, identity *config.Identity, path string, registry *prometh
 	case config.Gateway:
 		g, err := NewGateway(w, dir)
 		if err != nil {
-			return nil, nil, err
+			return nil, door, err
 		}
 		requests := g.measureRequests(registry)
-		return g.Node, httpapi.New(httpapi.Config{
+		door.s3 = s3api.New(s3api.Config{Files: g.Files, Keys: g.Keys, Metrics: requests.Door("s3"), Logger: w.Logger})
+		door.native = httpapi.New(httpapi.Config{
 			Files: g.Files, Repacker: g.Repacker, Inspector: g.Inspector,
 			Keys: g.Keys, Metrics: requests.Door("http"), Logger: w.Logger,
-		}), nil
+		})
+		return g.Node, door, nil
 	default:
-		return nil, nil, fmt.Errorf("%q is not a role", w.Config.Role)
+		return nil, door, fmt.Errorf("%q is not a role", w.Config.Role)
 	}
 }

@@ -47,6 +47,7 @@ func Founding(cluster config.Cluster) *Roster {
 func (r *Roster) Apply(command *Command) *Roster {
 	next := &Roster{Version: r.Version + 1, Nodes: r.Nodes, Buckets: r.Buckets, Groups: r.Groups}
 	next.Keys, next.Revocations, next.Rulebook = r.Keys, r.Revocations, r.Rulebook
+	next.Dooms = r.Dooms
 	switch c := command.GetKind().(type) {
 	case *Command_Node:
 		i, known := r.find(c.Node.GetName())
@@ -65,6 +66,18 @@ func (r *Roster) Apply(command *Command) *Roster {
 			return r
 		}
 		next.Buckets = slices.Insert(slices.Clone(r.Buckets), i, c.Bucket)
+	case *Command_DoomBucket:
+		if !next.doom(c.DoomBucket) {
+			return r
+		}
+	case *Command_SpareBucket:
+		if !next.spare(c.SpareBucket) {
+			return r
+		}
+	case *Command_DeleteBucket:
+		if !next.deleteBucket(c.DeleteBucket) {
+			return r
+		}
 	case *Command_AddKey:
 		if !next.addKey(c.AddKey) {
 			return r

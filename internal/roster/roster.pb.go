@@ -140,7 +140,9 @@ type Roster struct {
 	// Sorted by id.
 	Keys []*Key `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
 	// How many keys were ever revoked.
-	Revocations   uint64          `protobuf:"varint,11,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations uint64 `protobuf:"varint,11,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	// The buckets that someone is trying to delete.
+	Dooms         []*Doom         `protobuf:"bytes,40,rep,name=dooms,proto3" json:"dooms,omitempty"`
 	Rulebook      *entry.Rulebook `protobuf:"bytes,15,opt,name=rulebook,proto3" json:"rulebook,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -218,11 +220,71 @@ func (x *Roster) GetRevocations() uint64 {
 	return 0
 }
 
+func (x *Roster) GetDooms() []*Doom {
+	if x != nil {
+		return x.Dooms
+	}
+	return nil
+}
+
 func (x *Roster) GetRulebook() *entry.Rulebook {
 	if x != nil {
 		return x.Rulebook
 	}
 	return nil
+}
+
+// Doom is the intent to delete a bucket, and the roster's version that first had it.
+type Doom struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doom) Reset() {
+	*x = Doom{}
+	mi := &file_internal_roster_roster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doom) ProtoMessage() {}
+
+func (x *Doom) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doom.ProtoReflect.Descriptor instead.
+func (*Doom) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Doom) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Doom) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type Group struct {
@@ -235,7 +297,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_roster_roster_proto_msgTypes[1]
+	mi := &file_internal_roster_roster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +309,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[1]
+	mi := &file_internal_roster_roster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +322,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{1}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Group) GetReplicas() []uint64 {
@@ -288,7 +350,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_roster_roster_proto_msgTypes[2]
+	mi := &file_internal_roster_roster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +362,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[2]
+	mi := &file_internal_roster_roster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +375,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{2}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetId() uint64 {
@@ -388,7 +450,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_internal_roster_roster_proto_msgTypes[3]
+	mi := &file_internal_roster_roster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +462,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[3]
+	mi := &file_internal_roster_roster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +475,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{3}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Key) GetId() string {
@@ -463,7 +525,7 @@ type AddKey struct {
 
 func (x *AddKey) Reset() {
 	*x = AddKey{}
-	mi := &file_internal_roster_roster_proto_msgTypes[4]
+	mi := &file_internal_roster_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +537,7 @@ func (x *AddKey) String() string {
 func (*AddKey) ProtoMessage() {}
 
 func (x *AddKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[4]
+	mi := &file_internal_roster_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +550,7 @@ func (x *AddKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddKey.ProtoReflect.Descriptor instead.
 func (*AddKey) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{4}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AddKey) GetKey() *Key {
@@ -511,6 +573,9 @@ type Command struct {
 	//
 	//	*Command_Node
 	//	*Command_Bucket
+	//	*Command_DoomBucket
+	//	*Command_SpareBucket
+	//	*Command_DeleteBucket
 	//	*Command_AddKey
 	//	*Command_RevokeKey
 	//	*Command_SetRules
@@ -521,7 +586,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_roster_roster_proto_msgTypes[5]
+	mi := &file_internal_roster_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +598,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[5]
+	mi := &file_internal_roster_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +611,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{5}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -572,6 +637,33 @@ func (x *Command) GetBucket() string {
 		}
 	}
 	return ""
+}
+
+func (x *Command) GetDoomBucket() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DoomBucket); ok {
+			return x.DoomBucket
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetSpareBucket() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SpareBucket); ok {
+			return x.SpareBucket
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetDeleteBucket() *Doom {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DeleteBucket); ok {
+			return x.DeleteBucket
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetAddKey() *AddKey {
@@ -614,6 +706,19 @@ type Command_Bucket struct {
 	Bucket string `protobuf:"bytes,2,opt,name=bucket,proto3,oneof"`
 }
 
+type Command_DoomBucket struct {
+	DoomBucket string `protobuf:"bytes,40,opt,name=doom_bucket,json=doomBucket,proto3,oneof"`
+}
+
+type Command_SpareBucket struct {
+	SpareBucket string `protobuf:"bytes,41,opt,name=spare_bucket,json=spareBucket,proto3,oneof"`
+}
+
+type Command_DeleteBucket struct {
+	// Takes effect only if this very doom still stands.
+	DeleteBucket *Doom `protobuf:"bytes,42,opt,name=delete_bucket,json=deleteBucket,proto3,oneof"`
+}
+
 type Command_AddKey struct {
 	AddKey *AddKey `protobuf:"bytes,10,opt,name=add_key,json=addKey,proto3,oneof"`
 }
@@ -629,6 +734,12 @@ type Command_SetRules struct {
 func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_Bucket) isCommand_Kind() {}
+
+func (*Command_DoomBucket) isCommand_Kind() {}
+
+func (*Command_SpareBucket) isCommand_Kind() {}
+
+func (*Command_DeleteBucket) isCommand_Kind() {}
 
 func (*Command_AddKey) isCommand_Kind() {}
 
@@ -649,7 +760,7 @@ type SetRules struct {
 
 func (x *SetRules) Reset() {
 	*x = SetRules{}
-	mi := &file_internal_roster_roster_proto_msgTypes[6]
+	mi := &file_internal_roster_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +772,7 @@ func (x *SetRules) String() string {
 func (*SetRules) ProtoMessage() {}
 
 func (x *SetRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[6]
+	mi := &file_internal_roster_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +785,7 @@ func (x *SetRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRules.ProtoReflect.Descriptor instead.
 func (*SetRules) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{6}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetRules) GetBucket() string {
@@ -702,7 +813,7 @@ var File_internal_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\x1a\x1ainternal/entry/entry.proto\"\x93\x02\n" +
+	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\x1a\x1ainternal/entry/entry.proto\"\xbe\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -710,8 +821,12 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x14.quarry.roster.GroupR\x06groups\x12&\n" +
 	"\x04keys\x18\n" +
 	" \x03(\v2\x12.quarry.roster.KeyR\x04keys\x12 \n" +
-	"\vrevocations\x18\v \x01(\x04R\vrevocations\x122\n" +
-	"\brulebook\x18\x0f \x01(\v2\x16.quarry.entry.RulebookR\brulebook\"#\n" +
+	"\vrevocations\x18\v \x01(\x04R\vrevocations\x12)\n" +
+	"\x05dooms\x18( \x03(\v2\x13.quarry.roster.DoomR\x05dooms\x122\n" +
+	"\brulebook\x18\x0f \x01(\v2\x16.quarry.entry.RulebookR\brulebook\"8\n" +
+	"\x04Doom\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"#\n" +
 	"\x05Group\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\x04R\breplicas\"\xbd\x01\n" +
 	"\x04Node\x12\x0e\n" +
@@ -732,10 +847,14 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"created_at\x18\x05 \x01(\x03R\tcreatedAt\"P\n" +
 	"\x06AddKey\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.quarry.roster.KeyR\x03key\x12 \n" +
-	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"\xe1\x01\n" +
+	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"\xe5\x02\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x12\x18\n" +
-	"\x06bucket\x18\x02 \x01(\tH\x00R\x06bucket\x120\n" +
+	"\x06bucket\x18\x02 \x01(\tH\x00R\x06bucket\x12!\n" +
+	"\vdoom_bucket\x18( \x01(\tH\x00R\n" +
+	"doomBucket\x12#\n" +
+	"\fspare_bucket\x18) \x01(\tH\x00R\vspareBucket\x12:\n" +
+	"\rdelete_bucket\x18* \x01(\v2\x13.quarry.roster.DoomH\x00R\fdeleteBucket\x120\n" +
 	"\aadd_key\x18\n" +
 	" \x01(\v2\x15.quarry.roster.AddKeyH\x00R\x06addKey\x12\x1f\n" +
 	"\n" +
@@ -772,37 +891,40 @@ func file_internal_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_roster_roster_proto_goTypes = []any{
 	(Disk)(0),              // 0: quarry.roster.Disk
 	(Right)(0),             // 1: quarry.roster.Right
 	(*Roster)(nil),         // 2: quarry.roster.Roster
-	(*Group)(nil),          // 3: quarry.roster.Group
-	(*Node)(nil),           // 4: quarry.roster.Node
-	(*Key)(nil),            // 5: quarry.roster.Key
-	(*AddKey)(nil),         // 6: quarry.roster.AddKey
-	(*Command)(nil),        // 7: quarry.roster.Command
-	(*SetRules)(nil),       // 8: quarry.roster.SetRules
-	(*entry.Rulebook)(nil), // 9: quarry.entry.Rulebook
-	(*entry.Rule)(nil),     // 10: quarry.entry.Rule
+	(*Doom)(nil),           // 3: quarry.roster.Doom
+	(*Group)(nil),          // 4: quarry.roster.Group
+	(*Node)(nil),           // 5: quarry.roster.Node
+	(*Key)(nil),            // 6: quarry.roster.Key
+	(*AddKey)(nil),         // 7: quarry.roster.AddKey
+	(*Command)(nil),        // 8: quarry.roster.Command
+	(*SetRules)(nil),       // 9: quarry.roster.SetRules
+	(*entry.Rulebook)(nil), // 10: quarry.entry.Rulebook
+	(*entry.Rule)(nil),     // 11: quarry.entry.Rule
 }
 var file_internal_roster_roster_proto_depIdxs = []int32{
-	4,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
-	3,  // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
-	5,  // 2: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
-	9,  // 3: quarry.roster.Roster.rulebook:type_name -> quarry.entry.Rulebook
-	0,  // 4: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
-	1,  // 5: quarry.roster.Key.right:type_name -> quarry.roster.Right
-	5,  // 6: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
-	4,  // 7: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	6,  // 8: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	8,  // 9: quarry.roster.Command.set_rules:type_name -> quarry.roster.SetRules
-	10, // 10: quarry.roster.SetRules.rules:type_name -> quarry.entry.Rule
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
+	4,  // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
+	6,  // 2: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
+	3,  // 3: quarry.roster.Roster.dooms:type_name -> quarry.roster.Doom
+	10, // 4: quarry.roster.Roster.rulebook:type_name -> quarry.entry.Rulebook
+	0,  // 5: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
+	1,  // 6: quarry.roster.Key.right:type_name -> quarry.roster.Right
+	6,  // 7: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	5,  // 8: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	3,  // 9: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.Doom
+	7,  // 10: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	9,  // 11: quarry.roster.Command.set_rules:type_name -> quarry.roster.SetRules
+	11, // 12: quarry.roster.SetRules.rules:type_name -> quarry.entry.Rule
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_roster_roster_proto_init() }
@@ -810,9 +932,12 @@ func file_internal_roster_roster_proto_init() {
 	if File_internal_roster_roster_proto != nil {
 		return
 	}
-	file_internal_roster_roster_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_roster_roster_proto_msgTypes[6].OneofWrappers = []any{
 		(*Command_Node)(nil),
 		(*Command_Bucket)(nil),
+		(*Command_DoomBucket)(nil),
+		(*Command_SpareBucket)(nil),
+		(*Command_DeleteBucket)(nil),
 		(*Command_AddKey)(nil),
 		(*Command_RevokeKey)(nil),
 		(*Command_SetRules)(nil),
@@ -823,7 +948,7 @@ func file_internal_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_roster_roster_proto_rawDesc), len(file_internal_roster_roster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,117 @@
+package s3api
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"hash"
+	"io"
+	"strconv"
+	"strings"
+)
+
+var errIncompleteBody = badRequest("IncompleteBody", "the body is not as long as it says, or its chunks are malformed")
+
+// chunkedBody decodes aws-chunked. It hands a chunk's bytes on before it has seen their
+// signature hold, so only its io.EOF vouches for them.
+type chunkedBody struct {
+	from *bufio.Reader
+	// signature is nil if the chunks have none.
+	signature *signature
+	sum       hash.Hash
+	claimed   string
+	left      int64
+	begun     bool
+	// trailer is the checksum that followed the last chunk.
+	trailer struct{ name, value string }
+}
+
+func newChunkedBody(from io.Reader, s *signature) *chunkedBody {
+	return &chunkedBody{from: bufio.NewReader(from), signature: s, sum: sha256.New()}
+}
+
+// Read must not be called again after an error.
+func (c *chunkedBody) Read(buffer []byte) (int, error) {
+	if c.left == 0 {
+		if err := c.nextChunk(); err != nil {
+			return 0, err
+		}
+	}
+	count, err := c.from.Read(buffer[:min(int64(len(buffer)), c.left)])
+	if c.left -= int64(count); c.signature != nil {
+		c.sum.Write(buffer[:count])
+	}
+	if err != nil {
+		return count, errIncompleteBody
+	}
+	return count, nil
+}
+
+func (c *chunkedBody) nextChunk() error {
+	if c.begun {
+		if line, err := c.line(); err != nil || line != "" {
+			return errIncompleteBody
+		}
+		if err := c.verifyChunk(); err != nil {
+			return err
+		}
+	}
+	line, err := c.line()
+	size, claimed, _ := strings.Cut(line, ";chunk-signature=")
+	length, malformed := strconv.ParseUint(size, 16, 63)
+	if err != nil || malformed != nil {
+		return errIncompleteBody
+	}
+	if c.left, c.claimed, c.begun = int64(length), claimed, true; length > 0 {
+		return nil
+	}
+	if err := c.verifyChunk(); err != nil {
+		return err
+	}
+	return c.readTrailer()
+}
+
+func (c *chunkedBody) verifyChunk() error {
+	if c.signature == nil {
+		return nil
+	}
+	defer c.sum.Reset()
+	return c.signature.verifyChunk(c.claimed, c.sum.Sum(nil))
+}
+
+var errMalformedTrailer = badRequest("MalformedTrailerError", "the body must end in the one checksum that x-amz-trailer names")
+
+// readTrailer returns io.EOF if all is well. Clients differ in where they leave empty lines.
+func (c *chunkedBody) readTrailer() error {
+	const mostLines = 8
+	var claimed string
+	for range mostLines {
+		line, err := c.line()
+		name, value, _ := strings.Cut(line, ":")
+		switch {
+		case err != nil && err != io.EOF:
+			return errIncompleteBody
+		case name == "x-amz-trailer-signature":
+			claimed = value
+		case line != "" && c.trailer.name != "":
+			return errMalformedTrailer
+		case line != "":
+			c.trailer.name, c.trailer.value = strings.ToLower(name), strings.TrimSpace(value)
+		}
+		if err == nil {
+			continue
+		}
+		if c.signature != nil && c.trailer.name != "" {
+			if err := c.signature.verifyTrailer(claimed, c.trailer.name+":"+c.trailer.value+"\n"); err != nil {
+				return err
+			}
+		}
+		return io.EOF
+	}
+	return errMalformedTrailer
+}
+
+// line is bounded by the reader's buffer.
+func (c *chunkedBody) line() (string, error) {
+	line, err := c.from.ReadSlice('\n')
+	return strings.TrimRight(string(line), "\r\n"), err
+}

@@ -1,0 +1,133 @@
+package s3api
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/keyring"
+)
+
+// source is one version of an object, as a stream. It must be closed.
+type source struct {
+	*io.PipeReader
+	name   string
+	info   *catalog.Info
+	length int64
+}
+
+// openSource starts to read what x-amz-copy-source names, if the caller may.
+func (x *exchange) openSource(part files.Range) (*source, error) {
+	escaped, version, _ := strings.Cut(x.header("X-Amz-Copy-Source"), "?versionId=")
+	name, err := url.PathUnescape(escaped)
+	name = strings.TrimPrefix(name, "/")
+	bucket, key, _ := strings.Cut(name, "/")
+	switch {
+	case err != nil || bucket == "" || key == "":
+		return nil, invalidArgument("x-amz-copy-source is bucket/key, URL-encoded")
+	case version != "":
+		return nil, notImplemented("versions")
+	case x.r.ContentLength != 0:
+		return nil, invalidRequest("a copy has no body")
+	}
+	if err := x.caller.Allow(keyring.Read, bucket); err != nil {
+		return nil, err
+	}
+	reader, err := x.Files.Open(x.ctx, name, part)
+	if err != nil {
+		return nil, err
+	}
+	if unchanged, err := x.judgeRead("x-amz-copy-source-", reader.Info); unchanged || err != nil {
+		reader.Close()
+		return nil, files.ErrConditionFailed
+	}
+	from, to := io.Pipe()
+	s := &source{from, name, reader.Info, reader.Range.To - reader.Range.From}
+	go func() {
+		defer reader.Close()
+		_, err := reader.WriteTo(to)
+		to.CloseWithError(err)
+	}()
+	return s, nil
+}
+
+type copyResult struct {
+	ETag, LastModified string
+	Checksums          []element
+	ChecksumType       string `xml:",omitempty"`
+}
+
+func (x *exchange) copy() error {
+	fields, tier, err := x.attributes()
+	named, namedErr := x.namedAlgorithm("X-Amz-Checksum-Algorithm")
+	directive := cmp.Or(x.header("X-Amz-Metadata-Directive"), "COPY")
+	if err := cmp.Or(err, namedErr); err != nil {
+		return err
+	} else if directive != "COPY" && directive != "REPLACE" {
+		return invalidArgument("x-amz-metadata-directive is COPY or REPLACE")
+	}
+	from, err := x.openSource(files.Whole)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	if directive == "COPY" {
+		fields = from.info.Label.GetFields()
+	}
+	conditions, ontoItself := x.conditions(""), from.name == x.name()
+	if ontoItself {
+		if directive == "COPY" && named == "" && !x.has("X-Amz-Storage-Class") {
+			return invalidRequest("a copy of an object onto itself must change its metadata or storage class")
+		}
+		if !conditions.Hold(from.info) {
+			return files.ErrConditionFailed
+		}
+		// It means to change attributes only, so it must not undo an append that comes between.
+		conditions = &catalog.Conditions{Match: []string{from.info.ETag()}}
+	}
+	inherited, _ := checksumOf(from.info.Label)
+	b := newBody(from, from.length, cmp.Or(named, inherited))
+	info, err := x.store(b, fields, tier, conditions)
+	if ontoItself && errors.Is(err, files.ErrConditionFailed) {
+		return refuse(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
+	} else if err != nil {
+		return err
+	}
+	result := copyResult{ETag: info.ETag(), LastModified: timestamp(info.ModifiedAt), Checksums: checksumElements(b.label(nil))}
+	if result.Checksums != nil {
+		result.ChecksumType = fullObject
+	}
+	return x.answerDocument("CopyObjectResult", result)
+}
+
+func (x *exchange) copyPart() error {
+	part, partial := files.ParseRange(x.header("X-Amz-Copy-Source-Range"))
+	if x.has("X-Amz-Copy-Source-Range") && (!partial || part.From >= part.To || part.To == entry.MaxSize) {
+		return invalidArgument("x-amz-copy-source-range is bytes=FIRST-LAST")
+	}
+	number, a, err := x.beginPart()
+	if err != nil {
+		return err
+	}
+	from, err := x.openSource(part)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	if partial && part.To > from.info.Size {
+		return invalidArgument("the source has only %d bytes", from.info.Size)
+	}
+	b := newBody(from, from.length, a)
+	info, err := x.storePart(b, number)
+	if err != nil {
+		return err
+	}
+	label := b.label(nil)
+	return x.answerDocument("CopyPartResult", copyResult{ETag: quoted(label.Tag), LastModified: timestamp(info.ModifiedAt), Checksums: checksumElements(label)})
+}

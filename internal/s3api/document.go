@@ -1,0 +1,86 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"io"
+	"net/http"
+	"time"
+
+	"fernhill.example/quarry/internal/files"
+)
+
+const (
+	namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+	// maxDocumentBytes is room for 10,000 parts with their checksums.
+	maxDocumentBytes = 4 << 20
+)
+
+// readDocument decodes an XML body, and leaves the value as it is if there is none.
+func (x *exchange) readDocument(value any) error {
+	b, err := x.openBody("")
+	if err != nil {
+		return err
+	}
+	if b.length > maxDocumentBytes {
+		return badRequest("MaxMessageLengthExceeded", "this request's body has at most %d bytes", maxDocumentBytes)
+	}
+	if !x.documents.TryAcquire(b.length) {
+		return files.ErrOverloaded
+	}
+	defer x.documents.Release(b.length)
+	text := make([]byte, b.length)
+	if _, err := io.ReadFull(b, text); err != nil {
+		return err
+	}
+	if err := cmp.Or(b.verify(), x.caller.Check(x.ctx)); err != nil || len(text) == 0 {
+		return err
+	}
+	if err := xml.Unmarshal(text, value); err != nil {
+		return malformedXML("the body cannot be read: %v", err)
+	}
+	return nil
+}
+
+// unknown collects the elements that a struct has no field for, as they may change its meaning.
+type unknown []struct{ XMLName xml.Name }
+
+func (u unknown) refuse() error {
+	if len(u) > 0 {
+		return notImplemented("the element %s", u[0].XMLName.Local)
+	}
+	return nil
+}
+
+// element is one whose name is not fixed.
+type element struct {
+	XMLName xml.Name
+	Text    string `xml:",chardata"`
+}
+
+func (x *exchange) answerDocument(root string, value any) error {
+	x.w.Header().Set("Content-Type", "application/xml")
+	x.answer(http.StatusOK)
+	return encode(x.w, xml.Name{Space: namespace, Local: root}, value)
+}
+
+func encode(w io.Writer, root xml.Name, value any) error {
+	if _, err := io.WriteString(w, xml.Header); err != nil {
+		return err
+	}
+	return xml.NewEncoder(w).EncodeElement(value, xml.StartElement{Name: root})
+}
+
+// modified is in whole seconds, so that headers and documents agree.
+func modified(nanoseconds int64) time.Time {
+	return time.Unix(0, nanoseconds).UTC().Truncate(time.Second)
+}
+
+func timestamp(nanoseconds int64) string {
+	return modified(nanoseconds).Format("2006-01-02T15:04:05.000Z")
+}
+
+// owner owns everything, as Quarry has keys but no accounts.
+type owner struct{ ID, DisplayName string }
+
+func theOwner() *owner { return &owner{"quarry", "quarry"} }

@@ -1,0 +1,132 @@
+// Package s3api is the S3 door, as docs/s3.md describes it. It translates and
+// authenticates, and has no rules of its own.
+package s3api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/metrics"
+)
+
+const (
+	// maxRequests bounds the requests in progress, and so the memory that they hold.
+	maxRequests = 16 << 10
+	// documentMemory bounds the XML bodies that are in memory at once.
+	documentMemory = 128 << 20
+)
+
+// Config is what the door leads to.
+type Config struct {
+	Files   *files.Service
+	Keys    *keyring.Ring
+	Metrics metrics.Door
+	Logger  *slog.Logger
+}
+
+type door struct {
+	Config
+	requests, documents *semaphore.Weighted
+}
+
+// New returns the handler of a port that serves nothing but S3, with buckets in the path.
+func New(c Config) http.Handler {
+	return &door{c, semaphore.NewWeighted(maxRequests), semaphore.NewWeighted(documentMemory)}
+}
+
+// exchange is one request and its answer.
+type exchange struct {
+	*door
+	ctx   context.Context
+	w     http.ResponseWriter
+	r     *http.Request
+	query url.Values
+	// bucket and key are empty where the path has none.
+	bucket, key string
+
+	caller    *keyring.Key
+	signature *signature
+	// status is set once the status line is out, and an error can only break the connection.
+	status int
+}
+
+func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	began, x := time.Now(), &exchange{door: d, ctx: r.Context(), w: w, r: r}
+	x.bucket, x.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	operation, err := x.serve()
+	brokenOff := err != nil && x.status != 0
+	switch {
+	case brokenOff:
+		if x.status = http.StatusServiceUnavailable; r.Context().Err() == nil {
+			d.Logger.Warn("an S3 answer was broken off", "name", x.name(), "cause", err)
+		}
+	case err != nil:
+		x.fail(problemOf(err))
+	case x.status == 0:
+		x.answer(http.StatusOK)
+	}
+	d.Metrics.Served(r.Context(), operation, x.status, time.Since(began))
+	if brokenOff {
+		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
+	}
+}
+
+func (x *exchange) serve() (operation string, err error) {
+	if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
+		return "", invalidArgument("the query cannot be read: %v", err)
+	}
+	if err := x.authenticate(); err != nil {
+		return "", err
+	}
+	route, err := x.route()
+	if err != nil {
+		return "", err
+	}
+	if err := route.allow(x.caller, x.bucket); err != nil {
+		return route.name, err
+	}
+	if err := x.understand(route); err != nil {
+		return route.name, err
+	}
+	if !x.requests.TryAcquire(1) {
+		return route.name, files.ErrOverloaded
+	}
+	defer x.requests.Release(1)
+	return route.name, route.serve(x)
+}
+
+func (x *exchange) name() string { return x.bucket + "/" + x.key }
+
+func (x *exchange) answer(status int) {
+	x.status = status
+	x.w.WriteHeader(status)
+}
+
+// header returns all values of a header as one, and has whether it is there at all.
+func (x *exchange) header(name string) string { return strings.Join(x.r.Header.Values(name), ",") }
+func (x *exchange) has(name string) bool      { return len(x.r.Header.Values(name)) > 0 }
+
+// number returns a parameter that is a whole number, or otherwise if it is absent.
+func (x *exchange) number(parameter string, otherwise int64) (int64, error) {
+	if x.query.Get(parameter) == "" {
+		return otherwise, nil
+	}
+	return wholeNumber(parameter, x.query.Get(parameter))
+}
+
+func wholeNumber(what, text string) (int64, error) {
+	number, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, invalidArgument("%s must be a whole number, not %q", what, text)
+	}
+	return int64(number), nil
+}
