@@ -19,6 +19,7 @@ linters:
             - fernhill.example/quarry/internal/repack$
             - fernhill.example/quarry/internal/reclaim$
             - fernhill.example/quarry/internal/repair$
+            - fernhill.example/quarry/internal/members$
             - fernhill.example/quarry/internal/inspect$
             - fernhill.example/quarry/internal/chunks$
             - fernhill.example/quarry/internal/census$
@@ -48,6 +49,30 @@ linters:
             - fernhill.example/quarry/internal/repack$
             - fernhill.example/quarry/internal/reclaim$
             - fernhill.example/quarry/internal/repair$
+            - fernhill.example/quarry/internal/members$
+            - fernhill.example/quarry/internal/inspect$
+            - fernhill.example/quarry/internal/chunks$
+            - fernhill.example/quarry/internal/census$
+            - fernhill.example/quarry/internal/lease$
+            - fernhill.example/quarry/internal/keyring$
+            - fernhill.example/quarry/internal/meta$
+            - fernhill.example/quarry/internal/store$
+            - fernhill.example/quarry/internal/placement$
+            - fernhill.example/quarry/internal/catalog$
+            - fernhill.example/quarry/internal/roster$
+            - fernhill.example/quarry/internal/raftgroup$
+            - fernhill.example/quarry/internal/slab$
+            - fernhill.example/quarry/internal/entry$
+            - fernhill.example/quarry/internal/config$
+            - fernhill.example/quarry/internal/task$
+            - fernhill.example/quarry/internal/disk$
+            - fernhill.example/quarry/internal/kv$
+            - fernhill.example/quarry/internal/rpc$
+          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+        membership:
+          files: ["**/internal/members/*.go", "!$test"]
+          list-mode: lax
+          allow:
             - fernhill.example/quarry/internal/inspect$
             - fernhill.example/quarry/internal/chunks$
             - fernhill.example/quarry/internal/census$

@@ -26,6 +26,7 @@ const (
 	ErrIdempotencyConflict Code = "idempotency_conflict"
 	ErrInputsChanged       Code = "inputs_changed"
 	ErrPreconditionFailed  Code = "precondition_failed"
+	ErrRefused             Code = "refused"
 	ErrTooLarge            Code = "too_large"
 	ErrRangeNotSatisfiable Code = "range_not_satisfiable"
 	ErrExpiryInPast        Code = "expiry_in_past"

@@ -300,6 +300,7 @@ type Command struct {
 	//	*Command_ReserveCopy
 	//	*Command_ReplaceCopy
 	//	*Command_AbandonCopy
+	//	*Command_BarStores
 	//	*Command_Sweep
 	//	*Command_ForgetNotice
 	//	*Command_ScrubbedTo
@@ -608,6 +609,15 @@ func (x *Command) GetAbandonCopy() *AbandonCopy {
 	return nil
 }
 
+func (x *Command) GetBarStores() *BarredStores {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BarStores); ok {
+			return x.BarStores
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSweep() *Sweep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Sweep); ok {
@@ -780,6 +790,10 @@ type Command_AbandonCopy struct {
 	AbandonCopy *AbandonCopy `protobuf:"bytes,29,opt,name=abandon_copy,json=abandonCopy,proto3,oneof"`
 }
 
+type Command_BarStores struct {
+	BarStores *BarredStores `protobuf:"bytes,35,opt,name=bar_stores,json=barStores,proto3,oneof"`
+}
+
 type Command_Sweep struct {
 	// Housekeeping.
 	Sweep *Sweep `protobuf:"bytes,26,opt,name=sweep,proto3,oneof"`
@@ -859,6 +873,8 @@ func (*Command_ReserveCopy) isCommand_Kind() {}
 func (*Command_ReplaceCopy) isCommand_Kind() {}
 
 func (*Command_AbandonCopy) isCommand_Kind() {}
+
+func (*Command_BarStores) isCommand_Kind() {}
 
 func (*Command_Sweep) isCommand_Kind() {}
 
@@ -2859,7 +2875,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xb4\r\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xf3\r\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18< \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x12*\n" +
@@ -2895,7 +2911,9 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\rclear_suspect\x18\x17 \x01(\x04H\x00R\fclearSuspect\x12@\n" +
 	"\freserve_copy\x18\x18 \x01(\v2\x1b.quarry.catalog.ReserveCopyH\x00R\vreserveCopy\x12@\n" +
 	"\freplace_copy\x18\x19 \x01(\v2\x1b.quarry.catalog.ReplaceCopyH\x00R\vreplaceCopy\x12@\n" +
-	"\fabandon_copy\x18\x1d \x01(\v2\x1b.quarry.catalog.AbandonCopyH\x00R\vabandonCopy\x12-\n" +
+	"\fabandon_copy\x18\x1d \x01(\v2\x1b.quarry.catalog.AbandonCopyH\x00R\vabandonCopy\x12=\n" +
+	"\n" +
+	"bar_stores\x18# \x01(\v2\x1c.quarry.catalog.BarredStoresH\x00R\tbarStores\x12-\n" +
 	"\x05sweep\x18\x1a \x01(\v2\x15.quarry.catalog.SweepH\x00R\x05sweep\x12%\n" +
 	"\rforget_notice\x18\x1b \x01(\x04H\x00R\fforgetNotice\x12!\n" +
 	"\vscrubbed_to\x18\x1c \x01(\x04H\x00R\n" +
@@ -3150,18 +3168,19 @@ var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Results)(nil),        // 32: quarry.catalog.Results
 	(entry.Code)(0),        // 33: quarry.entry.Code
 	(*Slab)(nil),           // 34: quarry.catalog.Slab
-	(*entry.Rulebook)(nil), // 35: quarry.entry.Rulebook
-	(*Pointer)(nil),        // 36: quarry.catalog.Pointer
-	(*Conditions)(nil),     // 37: quarry.catalog.Conditions
-	(*NewChunk)(nil),       // 38: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),   // 39: quarry.entry.Expiry
-	(entry.Tier)(0),        // 40: quarry.entry.Tier
-	(*entry.Label)(nil),    // 41: quarry.entry.Label
-	(*Lease)(nil),          // 42: quarry.catalog.Lease
-	(*Info)(nil),           // 43: quarry.catalog.Info
-	(*Binding)(nil),        // 44: quarry.catalog.Binding
-	(*Transaction)(nil),    // 45: quarry.catalog.Transaction
-	(*Hold)(nil),           // 46: quarry.catalog.Hold
+	(*BarredStores)(nil),   // 35: quarry.catalog.BarredStores
+	(*entry.Rulebook)(nil), // 36: quarry.entry.Rulebook
+	(*Pointer)(nil),        // 37: quarry.catalog.Pointer
+	(*Conditions)(nil),     // 38: quarry.catalog.Conditions
+	(*NewChunk)(nil),       // 39: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),   // 40: quarry.entry.Expiry
+	(entry.Tier)(0),        // 41: quarry.entry.Tier
+	(*entry.Label)(nil),    // 42: quarry.entry.Label
+	(*Lease)(nil),          // 43: quarry.catalog.Lease
+	(*Info)(nil),           // 44: quarry.catalog.Info
+	(*Binding)(nil),        // 45: quarry.catalog.Binding
+	(*Transaction)(nil),    // 46: quarry.catalog.Transaction
+	(*Hold)(nil),           // 47: quarry.catalog.Hold
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -3187,42 +3206,43 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	24, // 20: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
 	25, // 21: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
 	26, // 22: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	27, // 23: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	35, // 24: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
-	28, // 25: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
-	36, // 26: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 27: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 28: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	37, // 29: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	38, // 30: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	39, // 31: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	40, // 32: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	41, // 33: quarry.catalog.Change.label:type_name -> quarry.entry.Label
-	36, // 34: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	36, // 35: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	10, // 36: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	11, // 37: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	41, // 38: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
-	36, // 39: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	38, // 40: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	33, // 41: quarry.catalog.Review.code:type_name -> quarry.entry.Code
-	42, // 42: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 43: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
-	36, // 44: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 45: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	43, // 46: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	36, // 47: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	30, // 48: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	44, // 49: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	45, // 50: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	34, // 51: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	46, // 52: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	31, // 53: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	35, // 23: quarry.catalog.Command.bar_stores:type_name -> quarry.catalog.BarredStores
+	27, // 24: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	36, // 25: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
+	28, // 26: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
+	37, // 27: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	0,  // 28: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 29: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	38, // 30: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	39, // 31: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	40, // 32: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	41, // 33: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	42, // 34: quarry.catalog.Change.label:type_name -> quarry.entry.Label
+	37, // 35: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	37, // 36: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	10, // 37: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	11, // 38: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	42, // 39: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
+	37, // 40: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	39, // 41: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	33, // 42: quarry.catalog.Review.code:type_name -> quarry.entry.Code
+	43, // 43: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 44: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
+	37, // 45: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 46: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	44, // 47: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	37, // 48: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	30, // 49: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	45, // 50: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	46, // 51: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	34, // 52: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	47, // 53: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	31, // 54: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -3261,6 +3281,7 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_ReserveCopy)(nil),
 		(*Command_ReplaceCopy)(nil),
 		(*Command_AbandonCopy)(nil),
+		(*Command_BarStores)(nil),
 		(*Command_Sweep)(nil),
 		(*Command_ForgetNotice)(nil),
 		(*Command_ScrubbedTo)(nil),

@@ -18,6 +18,7 @@ const (
 	tenantSpace  space = 'k' // slab, offset           → Tenant
 	slabSpace    space = 's' // slab                   → Slab
 	partSpace    space = 'p' // file, number           → Part
+	barredSpace  space = 'w' //                        → BarredStores
 
 	rulebookSpace space = 'B' //                       → Rulebook
 

@@ -1725,6 +1725,61 @@ func (x *NewChunk) GetEnd() int64 {
 	return 0
 }
 
+// BarredStores are those on which a shard records no further copy.
+type BarredStores struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the roster that they were taken from. The highest stands.
+	RosterVersion uint64 `protobuf:"varint,1,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	// Sorted.
+	Stores        []string `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BarredStores) Reset() {
+	*x = BarredStores{}
+	mi := &file_internal_catalog_records_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BarredStores) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BarredStores) ProtoMessage() {}
+
+func (x *BarredStores) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_records_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BarredStores.ProtoReflect.Descriptor instead.
+func (*BarredStores) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BarredStores) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *BarredStores) GetStores() []string {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
 var File_internal_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_records_proto_rawDesc = "" +
@@ -1882,7 +1937,10 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\bNewChunk\x12)\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x13.quarry.entry.ChunkR\x05chunk\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end*K\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"M\n" +
+	"\fBarredStores\x12%\n" +
+	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12\x16\n" +
+	"\x06stores\x18\x02 \x03(\tR\x06stores*K\n" +
 	"\bSlabKind\x12\x15\n" +
 	"\x11SLAB_KIND_STAGING\x10\x00\x12\x14\n" +
 	"\x10SLAB_KIND_UPLOAD\x10\x01\x12\x12\n" +
@@ -1906,7 +1964,7 @@ func file_internal_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),        // 0: quarry.catalog.SlabKind
 	(SlabState)(0),       // 1: quarry.catalog.SlabState
@@ -1928,32 +1986,33 @@ var file_internal_catalog_records_proto_goTypes = []any{
 	(*Gap)(nil),          // 17: quarry.catalog.Gap
 	(*Slab)(nil),         // 18: quarry.catalog.Slab
 	(*NewChunk)(nil),     // 19: quarry.catalog.NewChunk
-	(entry.Tier)(0),      // 20: quarry.entry.Tier
-	(*entry.Label)(nil),  // 21: quarry.entry.Label
-	(*entry.Extent)(nil), // 22: quarry.entry.Extent
-	(entry.Code)(0),      // 23: quarry.entry.Code
-	(*entry.Chunk)(nil),  // 24: quarry.entry.Chunk
+	(*BarredStores)(nil), // 20: quarry.catalog.BarredStores
+	(entry.Tier)(0),      // 21: quarry.entry.Tier
+	(*entry.Label)(nil),  // 22: quarry.entry.Label
+	(*entry.Extent)(nil), // 23: quarry.entry.Extent
+	(entry.Code)(0),      // 24: quarry.entry.Code
+	(*entry.Chunk)(nil),  // 25: quarry.entry.Chunk
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	4,  // 1: quarry.catalog.Binding.formers:type_name -> quarry.catalog.Former
-	20, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	21, // 3: quarry.catalog.Info.label:type_name -> quarry.entry.Label
-	21, // 4: quarry.catalog.Part.label:type_name -> quarry.entry.Label
-	22, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	21, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	22, // 3: quarry.catalog.Info.label:type_name -> quarry.entry.Label
+	22, // 4: quarry.catalog.Part.label:type_name -> quarry.entry.Label
+	23, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
 	6,  // 6: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
 	3,  // 7: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
 	10, // 8: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
 	3,  // 9: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	23, // 10: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	24, // 10: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
 	14, // 11: quarry.catalog.Hold.decline:type_name -> quarry.catalog.Decline
 	0,  // 12: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
 	1,  // 13: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
 	16, // 14: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
 	16, // 15: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
 	17, // 16: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	23, // 17: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	24, // 18: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	24, // 17: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	25, // 18: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1973,7 +2032,7 @@ func file_internal_catalog_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_records_proto_rawDesc), len(file_internal_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -150,6 +150,8 @@ func (s *Shard) apply(command *Command) *Result {
 		return s.replaceCopy(c.ReplaceCopy)
 	case *Command_AbandonCopy:
 		s.abandonCopy(c.AbandonCopy)
+	case *Command_BarStores:
+		s.barStores(c.BarStores)
 	case *Command_ScrubbedTo:
 		s.summary.ScrubbedTo = c.ScrubbedTo
 	case *Command_AdoptRules:

@@ -56,6 +56,9 @@ func (s *Shard) createSlab(c *Slab) *Result {
 	if !s.isOpen(c.Writer, c.Serial) {
 		return ended(Outcome_OUTCOME_FENCED)
 	}
+	if s.barred(c.Copies...) {
+		return ended(Outcome_OUTCOME_CONDITION_FAILED)
+	}
 	if !c.Code.Known() || c.Code.Striped() && (c.Kind != SlabKind_SLAB_KIND_PACK || len(c.Copies) != c.Code.Width()) {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
@@ -131,6 +134,9 @@ func (s *Shard) reserveCopy(c *ReserveCopy) *Result {
 	slab := s.slab(c.Slab)
 	if !slab.Final() {
 		return ended(Outcome_OUTCOME_NOT_FOUND)
+	}
+	if s.barred(&Copy{Store: c.Store}) {
+		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	}
 	slab.Pending = &Copy{Store: c.Store, Id: slab.Code.CopyID(entry.FragmentOf(c.Old), slab.NextCopy)}
 	slab.NextCopy++

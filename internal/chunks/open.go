@@ -56,7 +56,9 @@ func (c *Client) openIn(ctx context.Context, kind catalog.SlabKind, code entry.C
 		wanted.Copies = append(wanted.Copies, &catalog.Copy{Store: name})
 	}
 	result, err := c.meta.Do(ctx, home, &catalog.Command{Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}})
-	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
+	if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CONDITION_FAILED {
+		err = fmt.Errorf("%w: one of %v is being drained", meta.ErrUnavailable, stores)
+	} else if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
 		if err = c.session.Refresh(ctx, home); err == nil {
 			err = fmt.Errorf("%w: the lease in shard %d had lapsed", meta.ErrUnavailable, home)
 		}

@@ -21,26 +21,31 @@ const (
 
 // cluster says where the cluster is that the user means, and with which key to go there.
 func (a *app) cluster() (client.Cluster, error) {
-	cluster, err := a.loadCluster()
+	path, err := a.clusterFile()
+	if err != nil {
+		return client.Cluster{}, err
+	}
+	cluster, err := client.LoadCluster(path)
 	if token := os.Getenv(tokenVariable); token != "" {
 		cluster.Token, cluster.AdminToken = token, token
 	}
 	return cluster, err
 }
 
-func (a *app) loadCluster() (client.Cluster, error) {
+// clusterFile finds the cluster.json that the user means.
+func (a *app) clusterFile() (string, error) {
 	if path := cmp.Or(a.clusterPath, os.Getenv(clusterVariable)); path != "" {
 		if info, err := os.Stat(path); err == nil && info.IsDir() {
 			path = filepath.Join(path, launch.ClusterFile)
 		}
-		return client.LoadCluster(path)
+		return path, nil
 	}
 	for _, path := range []string{filepath.Join(defaultDir, launch.ClusterFile), lastCluster()} {
 		if _, err := os.Stat(path); err == nil {
-			return client.LoadCluster(path)
+			return path, nil
 		}
 	}
-	return client.Cluster{}, errors.New(`found no cluster: start one with "quarry up", or name its cluster.json with --cluster`)
+	return "", errors.New(`found no cluster: start one with "quarry up", or name its cluster.json with --cluster`)
 }
 
 // pointer is the file in which "quarry up" leaves the path of its cluster.json.

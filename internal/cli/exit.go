@@ -55,7 +55,7 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return exitNotFound, ""
 	case is(client.ErrInputsChanged, client.ErrChanged):
 		return exitConflict, "Someone else wrote to the file meanwhile; try again."
-	case is(client.ErrExists, client.ErrPreconditionFailed, client.ErrIdempotencyConflict):
+	case is(client.ErrRefused, client.ErrExists, client.ErrPreconditionFailed, client.ErrIdempotencyConflict):
 		return exitConflict, ""
 	case is(client.ErrUnauthorized, client.ErrForbidden):
 		return exitDenied, "Check that the token is this cluster's; \"quarry key list\" says what each key may do."

@@ -89,9 +89,12 @@ func describeDeployment(w io.Writer, out string, added []config.Member) {
 	fmt.Fprintf(w, "Move each node's folder from %s to /etc/quarry on its host, and run it there.\n", config.IdentityDir(out, ""))
 	fmt.Fprintln(w, "\nHOST\tPORTS\tCOMMAND")
 	for _, m := range added {
-		fmt.Fprintf(w, "%s\t%d %d\tquarry %s --identity /etc/quarry/%s --dir /var/lib/quarry/%[5]s\n",
-			m.Host, m.HTTPPort, m.PeerPort, m.Role, m.Name)
+		fmt.Fprintf(w, "%s\t%d %d\t%s\n", m.Host, m.HTTPPort, m.PeerPort, startCommand(m))
 	}
 	fmt.Fprintf(w, "\nGive clients %s.\n", filepath.Join(out, launch.ClusterFile))
 	fmt.Fprintf(w, "Keep %s safe and off the hosts: it admits new nodes.\n", filepath.Join(out, config.RosterFile))
+}
+
+func startCommand(m config.Member) string {
+	return fmt.Sprintf("quarry %s --identity /etc/quarry/%s --dir /var/lib/quarry/%[2]s", m.Role, m.Name)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -50,7 +51,9 @@ func nodeCommand(role config.Role, short string) *cobra.Command {
 				return err
 			}
 			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)).With("node", identity.Name)
-			if err := node.Run(ctx, identity, dir, logger); err != nil {
+			if err := node.Run(ctx, identity, dir, logger); errors.Is(err, node.ErrRemoved) {
+				logger.Warn(node.ErrRemoved.Error()) // No failure, which a service manager would answer with a restart.
+			} else if err != nil {
 				return fmt.Errorf("%s: %w", identity.Name, err)
 			}
 			return nil

@@ -55,6 +55,7 @@ On a folder that was used before, the same cluster comes back.`,
 	shape.IntVar(&options.Repackers, "repackers", 1, "repackers")
 	shape.IntVar(&options.Shards, "shards", 16, "metadata shards")
 	shape.IntVar(&options.Replicas, "replicas", 0, "meta nodes that hold each shard (default 3, or all if there are fewer)")
+	shape.IntVar(&options.Racks, "racks", 0, "racks to deal the nodes over (default: each node its own)")
 	shape.DurationVar(&options.ExpiryGranularity, "expiry-granularity", config.DefaultExpiryGranularity,
 		"the unit to which chunks' lifetimes are rounded up")
 	shape.BoolVar(&options.InsecureHTTP, "insecure-http", false, insecureHTTPHelp)

@@ -61,6 +61,9 @@ func (i *Identity) read() error {
 	return err
 }
 
+// Dir is the directory that the identity was loaded from.
+func (i *Identity) Dir() string { return i.dir }
+
 func (i *Identity) path(name string) string { return filepath.Join(i.dir, name) }
 
 // PeerTLS is mutual TLS between the cluster's nodes, for either end of a connection.

@@ -26,6 +26,10 @@ type Member struct {
 	// S3Port is a gateway's, just above its HTTPPort.
 	S3Port    int  `json:"s3_port,omitempty"`
 	PublicTLS bool `json:"public_tls,omitempty"`
+	// Replaces names the member whose place this one was added to take.
+	Replaces string `json:"replaces,omitempty"`
+	// Removed members stay in the roster, so that no id, name or port is given out twice.
+	Removed bool `json:"removed,omitempty"`
 }
 
 // URL is where the node serves HTTP.

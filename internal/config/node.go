@@ -36,6 +36,9 @@ type Node struct {
 	Token      string `json:"token,omitempty"`
 	AdminToken string `json:"admin_token,omitempty"`
 
+	// Contacts are addresses at which to ask for the cluster, should its founders be gone.
+	Contacts []string `json:"contacts,omitempty"`
+
 	Cluster Cluster `json:"cluster"`
 }
 

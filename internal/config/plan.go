@@ -22,8 +22,8 @@ const (
 	defaultReplicas          = 3
 )
 
-// minStores is the number of copies that each write needs.
-const minStores = 3
+// MinStores is the number of copies that each write needs.
+const MinStores = 3
 
 // Plan is the cluster that an operator asks for.
 type Plan struct {
@@ -90,8 +90,8 @@ func (p Plan) Validate() error {
 	switch metas := p.count(Meta); {
 	case metas == 0:
 		return errors.New("a cluster needs a meta node")
-	case p.count(Store) < minStores:
-		return fmt.Errorf("a cluster needs at least %d stores, one for each copy", minStores)
+	case p.count(Store) < MinStores:
+		return fmt.Errorf("a cluster needs at least %d stores, one for each copy", MinStores)
 	case p.count(Gateway) == 0:
 		return errors.New("a cluster needs a gateway")
 	case p.Replicas > metas:

@@ -76,7 +76,8 @@ func (r *Roster) Grow(plan Plan) error {
 	if cmp.Or(plan.Shards, fixed.Shards) != fixed.Shards ||
 		cmp.Or(plan.Replicas, fixed.Replicas) != fixed.Replicas ||
 		cmp.Or(plan.ExpiryGranularity, fixed.ExpiryGranularity) != fixed.ExpiryGranularity {
-		return fmt.Errorf("the cluster was founded with %d shards, %d replicas and an expiry granularity of %s, which cannot change",
+		return fmt.Errorf("the cluster was founded with %d shards, %d replicas and an expiry granularity of %s, which cannot change here "+
+			`("quarry node replicas" changes the replicas)`,
 			fixed.Shards, fixed.Replicas, fixed.ExpiryGranularity)
 	}
 	members, err := plan.place(r.Members)
@@ -123,7 +124,7 @@ func (r *Roster) Save(dir string) ([]Member, error) {
 func (r *Roster) node(m Member) Node {
 	node := Node{
 		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack,
-		Address: joinPort(m.Host, m.PeerPort), PublicTLS: m.PublicTLS, Cluster: r.Cluster,
+		Address: joinPort(m.Host, m.PeerPort), PublicTLS: m.PublicTLS, Cluster: r.Cluster, Contacts: r.contacts(),
 	}
 	node.Listen, node.HTTPListen = m.ListenAddresses()
 	node.S3Listen = m.S3Listen()

@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/metrics"
 	"fernhill.example/quarry/internal/repack"
 )
@@ -27,6 +28,7 @@ type Config struct {
 	Files     *files.Service
 	Repacker  *repack.Repacker
 	Inspector inspect.Inspector
+	Members   members.Operator
 	Keys      *keyring.Ring
 	Metrics   metrics.Door
 	Logger    *slog.Logger

@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/repack"
 )
 
@@ -40,6 +41,8 @@ var knownErrors = []struct {
 	{files.ErrExists, http.StatusConflict, "exists"},
 	{files.ErrKeyReused, http.StatusConflict, "idempotency_conflict"},
 	{repack.ErrInputsChanged, http.StatusConflict, "inputs_changed"},
+	{members.ErrNoSuchNode, http.StatusNotFound, "not_found"},
+	{members.ErrRefused, http.StatusConflict, "refused"},
 	{files.ErrConditionFailed, http.StatusPreconditionFailed, "precondition_failed"},
 	{files.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
 	{files.ErrOverloaded, http.StatusTooManyRequests, "overloaded"},

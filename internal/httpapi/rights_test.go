@@ -58,6 +58,10 @@ var attempts = []attempt{
 	{"create_key", "POST /v1/keys", `{"name": "n", "right": "read", "buckets": ["{A}"]}`, "", "cluster", ""},
 	{"list_keys", "GET /v1/keys", "", "", "cluster", ""},
 	{"revoke_key", "DELETE /v1/keys/QKNONE", "", "", "cluster", ""},
+	{"list_nodes", "GET /v1/nodes", "", "", "cluster", ""},
+	{"change_node", "POST /v1/nodes/store-1?undrain", "", "", "cluster", ""},
+	{"remove_node", "DELETE /v1/nodes/store-99", "", "", "cluster", ""},
+	{"set_replicas", "PUT /v1/replicas?count=3", "", "", "cluster", ""},
 }
 
 func TestEveryOperationHasAnAttempt(t *testing.T) {

@@ -91,6 +91,10 @@ var clusterRoutes = []clusterRoute{
 	{http.MethodPost, "/v1/keys", operation{"create_key", (*exchange).createKey}},
 	{http.MethodGet, "/v1/keys", operation{"list_keys", (*exchange).listKeys}},
 	{http.MethodDelete, "/v1/keys/", operation{"revoke_key", (*exchange).revokeKey}},
+	{http.MethodGet, "/v1/nodes", operation{"list_nodes", (*exchange).listNodes}},
+	{http.MethodPost, "/v1/nodes/", operation{"change_node", (*exchange).changeNode}},
+	{http.MethodDelete, "/v1/nodes/", operation{"remove_node", (*exchange).removeNode}},
+	{http.MethodPut, "/v1/replicas", operation{"set_replicas", (*exchange).setReplicas}},
 }
 
 func (x *exchange) routeCluster() (operation, error) {

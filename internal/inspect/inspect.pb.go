@@ -235,8 +235,14 @@ type GroupReport struct {
 	SurveyedEpoch   uint64   `protobuf:"varint,6,opt,name=surveyed_epoch,json=surveyedEpoch,proto3" json:"surveyed_epoch,omitempty"`
 	EndangeredSlabs int64    `protobuf:"varint,7,opt,name=endangered_slabs,json=endangeredSlabs,proto3" json:"endangered_slabs,omitempty"`
 	UnreadableSlabs int64    `protobuf:"varint,8,opt,name=unreadable_slabs,json=unreadableSlabs,proto3" json:"unreadable_slabs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One for each store that the shard has barred and that is being drained.
+	Remainders []*Remainder `protobuf:"bytes,30,rep,name=remainders,proto3" json:"remainders,omitempty"`
+	// The last round of rebalancing of which the shard has done its part.
+	RebalancedRound uint64 `protobuf:"varint,31,opt,name=rebalanced_round,json=rebalancedRound,proto3" json:"rebalanced_round,omitempty"`
+	// The entry.Code of the slabs that need the most stores.
+	WidestCode    int32 `protobuf:"varint,32,opt,name=widest_code,json=widestCode,proto3" json:"widest_code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -325,6 +331,88 @@ func (x *GroupReport) GetUnreadableSlabs() int64 {
 	return 0
 }
 
+func (x *GroupReport) GetRemainders() []*Remainder {
+	if x != nil {
+		return x.Remainders
+	}
+	return nil
+}
+
+func (x *GroupReport) GetRebalancedRound() uint64 {
+	if x != nil {
+		return x.RebalancedRound
+	}
+	return 0
+}
+
+func (x *GroupReport) GetWidestCode() int32 {
+	if x != nil {
+		return x.WidestCode
+	}
+	return 0
+}
+
+// Remainder is what a shard still has on a draining store. It never grows.
+type Remainder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	DrainedAt     uint64                 `protobuf:"varint,2,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
+	Copies        int64                  `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remainder) Reset() {
+	*x = Remainder{}
+	mi := &file_internal_inspect_inspect_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remainder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remainder) ProtoMessage() {}
+
+func (x *Remainder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_inspect_inspect_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remainder.ProtoReflect.Descriptor instead.
+func (*Remainder) Descriptor() ([]byte, []int) {
+	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Remainder) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *Remainder) GetDrainedAt() uint64 {
+	if x != nil {
+		return x.DrainedAt
+	}
+	return 0
+}
+
+func (x *Remainder) GetCopies() int64 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
 var File_internal_inspect_inspect_proto protoreflect.FileDescriptor
 
 const file_internal_inspect_inspect_proto_rawDesc = "" +
@@ -345,7 +433,7 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\x81\x02\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\x88\x03\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -354,7 +442,18 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\tcaught_up\x18\x05 \x03(\x04R\bcaughtUp\x12%\n" +
 	"\x0esurveyed_epoch\x18\x06 \x01(\x04R\rsurveyedEpoch\x12)\n" +
 	"\x10endangered_slabs\x18\a \x01(\x03R\x0fendangeredSlabs\x12)\n" +
-	"\x10unreadable_slabs\x18\b \x01(\x03R\x0funreadableSlabsB*Z(fernhill.example/quarry/internal/inspectb\x06proto3"
+	"\x10unreadable_slabs\x18\b \x01(\x03R\x0funreadableSlabs\x129\n" +
+	"\n" +
+	"remainders\x18\x1e \x03(\v2\x19.quarry.inspect.RemainderR\n" +
+	"remainders\x12)\n" +
+	"\x10rebalanced_round\x18\x1f \x01(\x04R\x0frebalancedRound\x12\x1f\n" +
+	"\vwidest_code\x18  \x01(\x05R\n" +
+	"widestCode\"X\n" +
+	"\tRemainder\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
+	"\n" +
+	"drained_at\x18\x02 \x01(\x04R\tdrainedAt\x12\x16\n" +
+	"\x06copies\x18\x03 \x01(\x03R\x06copiesB*Z(fernhill.example/quarry/internal/inspectb\x06proto3"
 
 var (
 	file_internal_inspect_inspect_proto_rawDescOnce sync.Once
@@ -368,21 +467,23 @@ func file_internal_inspect_inspect_proto_rawDescGZIP() []byte {
 	return file_internal_inspect_inspect_proto_rawDescData
 }
 
-var file_internal_inspect_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_inspect_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_inspect_inspect_proto_goTypes = []any{
 	(*ReportRequest)(nil), // 0: quarry.inspect.ReportRequest
 	(*Report)(nil),        // 1: quarry.inspect.Report
 	(*Appends)(nil),       // 2: quarry.inspect.Appends
 	(*GroupReport)(nil),   // 3: quarry.inspect.GroupReport
+	(*Remainder)(nil),     // 4: quarry.inspect.Remainder
 }
 var file_internal_inspect_inspect_proto_depIdxs = []int32{
 	3, // 0: quarry.inspect.Report.groups:type_name -> quarry.inspect.GroupReport
 	2, // 1: quarry.inspect.Report.appends:type_name -> quarry.inspect.Appends
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: quarry.inspect.GroupReport.remainders:type_name -> quarry.inspect.Remainder
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_inspect_inspect_proto_init() }
@@ -396,7 +497,7 @@ func file_internal_inspect_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_inspect_inspect_proto_rawDesc), len(file_internal_inspect_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,7 +28,7 @@ func (o observation) problems() []Problem {
 		behind := 0
 		for group, members := range o.roster.Groups {
 			leader := leaders[uint32(group)]
-			if leader != nil && slices.Contains(members.Replicas, node.Id) && !slices.Contains(leader.CaughtUp, node.Id) {
+			if leader != nil && slices.Contains(members.Replicas, node.Id) && !slices.Contains(members.Joining, node.Id) && !slices.Contains(leader.CaughtUp, node.Id) {
 				behind++
 			}
 		}
@@ -59,7 +59,7 @@ func down(node *roster.Node) Problem {
 		config.Gateway:  "Its leases will lapse, and what it left unfinished will be reclaimed.",
 		config.Repacker: "Other repackers, if there are any, take over its files.",
 	}
-	advice := "Start it again; an empty directory will do if its disk is lost."
+	advice := `Start it again; an empty directory will do if its disk is lost. If it is gone for good, run "quarry node replace ` + node.Name + `".`
 	if node.Role == string(config.Meta) {
 		advice += " Restart no other meta node meanwhile."
 	}

@@ -148,11 +148,7 @@ func (in Inspector) observe(ctx context.Context) observation {
 	ctx, cancel = in.Runtime.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	task.All(in.Runtime, func() {
-		task.Each(in.Runtime, len(nodes.Nodes), len(nodes.Nodes), func(i int) {
-			if report := (&Report{}); in.Stores.Network.Call(ctx, nodes.Nodes[i].Address, reportRoute, &ReportRequest{}, report) == nil {
-				seen.reports[i] = report
-			}
-		})
+		seen.reports = in.Reports(ctx, nodes.Nodes)
 	}, func() {
 		_ = in.Meta.EachShard(func(shard uint32) (err error) {
 			seen.summaries[shard-1], err = in.Meta.Ask(ctx, shard, catalog.SummaryQuery())

@@ -24,11 +24,12 @@ type Options struct {
 	Listen                            string
 	Meta, Stores, Gateways, Repackers int
 	Shards, Replicas                  int
-	ExpiryGranularity                 time.Duration
-	InsecureHTTP                      bool
+	// Racks is how many racks each role is dealt over. Zero gives each node its own.
+	Racks             int
+	ExpiryGranularity time.Duration
+	InsecureHTTP      bool
 }
 
-// plan gives each node a rack of its own, as each fails on its own.
 func (o Options) plan() (config.Plan, error) {
 	host, portText, err := net.SplitHostPort(o.Listen)
 	if err != nil {
@@ -38,8 +39,8 @@ func (o Options) plan() (config.Plan, error) {
 	if err != nil || port <= 0 {
 		return config.Plan{}, fmt.Errorf("listen address %q needs a fixed port", o.Listen)
 	}
-	if o.Repackers < 0 {
-		return config.Plan{}, errors.New("the number of repackers cannot be negative")
+	if o.Repackers < 0 || o.Racks < 0 {
+		return config.Plan{}, errors.New("the number of repackers or racks cannot be negative")
 	}
 	public, private := config.Host{Host: host}, config.Host{Host: loopback}
 	switch {
@@ -55,6 +56,9 @@ func (o Options) plan() (config.Plan, error) {
 	add := func(host config.Host, role config.Role, count int) {
 		for index := range count {
 			host.Roles, host.Rack = []config.Role{role}, fmt.Sprintf("%s-%d", role, index+1)
+			if o.Racks > 0 {
+				host.Rack = fmt.Sprintf("rack-%d", index%o.Racks+1)
+			}
 			plan.Hosts = append(plan.Hosts, host)
 		}
 	}

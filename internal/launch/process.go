@@ -22,6 +22,8 @@ type process struct {
 	member                 config.Member
 	identity, dir, logPath string
 	argv                   []string
+	// detached keeps the node out of the reach of its starter's terminal.
+	detached bool
 
 	// child is set if Up started the node, and exited is closed once it is reaped.
 	child  *exec.Cmd
@@ -54,7 +56,7 @@ func (p *process) start() (int, error) {
 		return 0, err
 	}
 	defer log.Close()
-	child := &exec.Cmd{Path: p.argv[0], Args: p.argv, Stdout: log, Stderr: log}
+	child := &exec.Cmd{Path: p.argv[0], Args: p.argv, Stdout: log, Stderr: log, SysProcAttr: &syscall.SysProcAttr{Setsid: p.detached}}
 	if err := child.Start(); err != nil {
 		return 0, fmt.Errorf("start %s: %w", p.member.Name, err)
 	}

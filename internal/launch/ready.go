@@ -30,7 +30,9 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		go func() {
 			select {
 			case <-p.exited:
-				abort(p.failure())
+				if !p.child.ProcessState.Success() { // A node that was removed ends by itself.
+					abort(p.failure())
+				}
 			case <-ctx.Done():
 			}
 		}()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -22,6 +23,7 @@ const (
 // finish their requests and take back their leases.
 func (c *Cluster) Stop(ctx context.Context) error {
 	ctx = context.WithoutCancel(ctx)
+	c.adoptNewcomers()
 	var stateless []*process
 	for _, p := range c.processes {
 		p.signal(syscall.SIGCONT)
@@ -30,6 +32,20 @@ func (c *Cluster) Stop(ctx context.Context) error {
 		}
 	}
 	return errors.Join(stop(ctx, stateless), stop(ctx, c.processes), c.claim.Close())
+}
+
+// adoptNewcomers finds the nodes that were added while the cluster ran.
+func (c *Cluster) adoptNewcomers() {
+	dir := filepath.Dir(c.Path)
+	roster, err := config.LoadRoster(dir)
+	if err != nil {
+		return // Then none can have been added.
+	}
+	for _, member := range roster.Members {
+		if !slices.ContainsFunc(c.processes, func(p *process) bool { return p.member.Name == member.Name }) {
+			c.processes = append(c.processes, newProcess(c.program, dir, member))
+		}
+	}
 }
 
 func stop(ctx context.Context, processes []*process) error {

@@ -22,6 +22,7 @@ type Cluster struct {
 	// Founded says that the cluster is new, and so has the shape that was asked for.
 	Founded bool
 
+	program   string
 	claim     io.Closer
 	processes []*process
 }
@@ -40,7 +41,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Path: filepath.Join(dir, ClusterFile), claim: claim}
+	cluster := &Cluster{Path: filepath.Join(dir, ClusterFile), program: options.Program, claim: claim}
 	if err := cluster.start(ctx, dir, options); err != nil {
 		return nil, errors.Join(err, cluster.Stop(ctx))
 	}
@@ -55,7 +56,7 @@ func (c *Cluster) start(ctx context.Context, dir string, options Options) error 
 	if err != nil {
 		return err
 	}
-	for _, member := range roster.Members {
+	for _, member := range roster.Present() {
 		c.processes = append(c.processes, newProcess(options.Program, dir, member))
 	}
 	// Ports are checked before they are saved, so that the next try may choose others.

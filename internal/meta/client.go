@@ -42,7 +42,9 @@ type Client struct {
 
 type groupClient struct {
 	// leader is the node to try first.
-	leader   atomic.Uint64
+	leader atomic.Uint64
+	// misses counts the attempts since the last answer.
+	misses   atomic.Int64
 	commands *task.Batcher[*commandCall]
 	queries  *task.Batcher[*queryCall]
 }
@@ -87,7 +89,7 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 	leader, deadline := &c.groups[group].leader, c.rt.Elapsed()+patience
 	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
 	for vouchedFor := uint64(0); ctx.Err() == nil && c.rt.Elapsed() < deadline; vouchedFor = response.Leader {
-		replicas, believed := c.Roster().Groups[group].Replicas, leader.Load()
+		replicas, believed := c.Roster().Groups[group].Holders(), leader.Load()
 		node := cmp.Or(believed, replicas[0])
 		if node != vouchedFor {
 			node = c.silent.avoid(node, replicas, c.rt.Elapsed())
@@ -99,12 +101,14 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 			if node != believed {
 				leader.CompareAndSwap(believed, node)
 			}
+			c.groups[group].misses.Store(0)
 			return response, repeated, nil
 		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
 			return nil, false, ErrOverloaded
 		case err == nil && response.Status == Status_STATUS_UNKNOWN, err != nil && !errors.Is(err, rpc.ErrNotSent):
 			repeated = true
 		}
+		c.groups[group].misses.Add(1)
 		if ctx.Err() == nil {
 			leader.CompareAndSwap(believed, cmp.Or(response.Leader, after(node, replicas)))
 		}

@@ -80,7 +80,7 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 	}
 	defer view.Close()
 	if node := request.Node; node != nil {
-		if s.pulses.heard(node.Id); !node.EqualVT(s.applied.Load().Node(node.Name)) {
+		if s.pulses.heard(node.Id); !s.applied.Load().Reflects(node) {
 			if err := s.record(ctx, node); err != nil {
 				return nil, err
 			}

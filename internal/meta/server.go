@@ -73,7 +73,7 @@ func Open(c Config) (*Server, error) {
 	var err error
 	s.host, err = raftgroup.Open(raftgroup.Config{
 		ID: s.id, Runtime: c.Runtime, Network: c.Network, Dir: c.Log, Store: c.Store, Logger: c.Logger,
-		Address: c.Client.address, NewMachine: s.newMachine, Founding: founding,
+		Address: c.Client.address, NewMachine: s.newMachine, Founding: founding, MayVote: s.mayVote,
 		SegmentBytes: c.SegmentBytes, RetainBytes: c.RetainBytes,
 	})
 	return s, err
@@ -127,6 +127,8 @@ func (s *Server) Run(ctx context.Context) (err error) {
 			s.spreadLeaders()
 			s.markSilentNodes(ctx)
 		})
+	}, func() {
+		task.Every(ctx, s.rt, steerPause, func() { s.followRoster(ctx) })
 	})
 	s.scans.closeAll()
 	return err

@@ -19,6 +19,7 @@ import (
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/lease"
+	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/reclaim"
 	"fernhill.example/quarry/internal/repack"
@@ -35,6 +36,8 @@ type World struct {
 	Runtime task.Runtime
 	Network rpc.Network
 	Logger  *slog.Logger
+	// Memory is a directory that outlives the node's data.
+	Memory disk.Dir
 }
 
 // Node is an assembled node. Serve its Mux, and Run it.
@@ -56,6 +59,7 @@ type Node struct {
 func newNode(w World) *Node {
 	n := &Node{World: w, Mux: rpc.Mux{}, Meta: meta.NewClient(w.Runtime, w.Network, w.Config.Cluster), boot: w.Runtime.Random() | 1}
 	n.disk = func() roster.Disk { return roster.Disk_DISK_FINE }
+	n.join()
 	inspect.ServeReports(n.Mux, n.report)
 	n.always(func(ctx context.Context) { n.Meta.Heartbeat(ctx, n.describe) })
 	return n
@@ -121,6 +125,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	repairer := repair.New(n.census(), server.Leading, w.Logger)
 	n.jobs = append(n.jobs, server.Run)
 	n.always(repairer.Run)
+	n.always(members.Steward{Operator: n.Operator(), Logger: w.Logger, Leading: server.Leading}.Run)
 	n.collectors = metaMetrics{n, server, repairer}.all()
 	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Leading: server.Leading}.Run)
 	n.reporters = append(n.reporters, func(report *inspect.Report) {
@@ -129,6 +134,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 			report.Groups = append(report.Groups, &inspect.GroupReport{
 				Group: g.Group, Term: g.Term, Waiting: g.Waiting, Leads: g.Leader == w.Config.ID, CaughtUp: g.CaughtUp,
 				SurveyedEpoch: health.Epoch, EndangeredSlabs: health.Endangered, UnreadableSlabs: health.Unreadable,
+				Remainders: remainders(health), RebalancedRound: health.RebalancedRound, WidestCode: int32(health.Widest),
 			})
 		}
 	})

@@ -39,10 +39,14 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	if err := disk.Claim(dir, string(c.Role), c.Cluster.ID, c.Name); err != nil {
 		return err
 	}
+	memory, err := disk.Open(identity.Dir())
+	if err != nil {
+		return err
+	}
 	network := rpc.NewClient(identity.PeerTLS())
 	defer network.Close()
 	registry := prometheus.NewRegistry()
-	n, doors, err := assemble(World{c, task.System(), network, logger}, identity, path, registry)
+	n, doors, err := assemble(World{c, task.System(), network, logger, memory}, identity, path, registry)
 	if err != nil {
 		return err
 	}
@@ -112,7 +116,7 @@ func assemble(w World, identity *config.Identity, path string, registry *prometh
 		requests := g.measureRequests(registry)
 		door.s3 = s3api.New(s3api.Config{Files: g.Files, Keys: g.Keys, Metrics: requests.Door("s3"), Logger: w.Logger})
 		door.native = httpapi.New(httpapi.Config{
-			Files: g.Files, Repacker: g.Repacker, Inspector: g.Inspector,
+			Files: g.Files, Repacker: g.Repacker, Inspector: g.Inspector, Members: g.Operator(),
 			Keys: g.Keys, Metrics: requests.Door("http"), Logger: w.Logger,
 		})
 		return g.Node, door, nil

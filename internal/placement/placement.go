@@ -84,13 +84,21 @@ func (p *Picker) Pick(count int, kept ...string) []string {
 
 // PickFor is Pick for a slab of any code.
 func (p *Picker) PickFor(code entry.Code, count int, kept ...string) []string {
-	return p.pick(code, count, kept, func(n *roster.Node) bool { return p.responsive(n) && n.Disk == roster.Disk_DISK_FINE })
+	return p.pick(code, count, kept, func(n *roster.Node) bool { return p.responsive(n) && n.TakesCopies() })
+}
+
+// PickWilling is PickFor for one store, among those that are willing. It returns "" if there is none.
+func (p *Picker) PickWilling(code entry.Code, kept []string, willing func(store string) bool) string {
+	if stores := p.pick(code, 1, kept, func(n *roster.Node) bool { return p.responsive(n) && n.TakesCopies() && willing(n.Name) }); stores != nil {
+		return stores[0]
+	}
+	return ""
 }
 
 // PickAny is the last resort after Pick: it tries stores that were slow, and then
 // those said to be down. It returns nil only if too few disks have room.
 func (p *Picker) PickAny(code entry.Code) []string {
-	hasRoom := func(n *roster.Node) bool { return n.Disk == roster.Disk_DISK_FINE }
+	hasRoom := (*roster.Node).TakesCopies
 	if stores := p.pick(code, code.Width(), nil, func(n *roster.Node) bool { return hasRoom(n) && n.Serving() }); stores != nil {
 		return stores
 	}

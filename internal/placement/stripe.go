@@ -19,7 +19,7 @@ func perRack(code entry.Code, stores []*roster.Node) int {
 }
 
 // TakesSlabs reports whether the roster lets a store have new slabs.
-func TakesSlabs(n *roster.Node) bool { return n.Serving() && n.Disk == roster.Disk_DISK_FINE }
+func TakesSlabs(n *roster.Node) bool { return n.Serving() && n.TakesCopies() }
 
 // ColdCode returns the widest code that new slabs can have now.
 func ColdCode(current *roster.Roster) entry.Code {

@@ -98,11 +98,25 @@ func (g *group) setMembers(next members) {
 // can add the node again.
 func (h *Host) Drop(group uint32) {
 	g := h.group(group)
+	g.do(func() { g.drop() })
+}
+
+// DropUnchanged is Drop for a replica that has applied nothing since it gave that
+// status, and so cannot have been made a member again meanwhile.
+func (h *Host) DropUnchanged(since GroupStatus) (dropped bool) {
+	g := h.group(since.Group)
 	g.do(func() {
-		g.abandonIncoming()
-		g.stop()
-		g.applier.submit(job{drop: true})
+		if dropped = g.lead == nil && g.applied.Index == since.Applied; dropped {
+			g.drop()
+		}
 	})
+	return dropped
+}
+
+func (g *group) drop() {
+	g.abandonIncoming()
+	g.stop()
+	g.applier.submit(job{drop: true})
 }
 
 func (a *applier) drop() {

@@ -53,9 +53,9 @@ func (g *group) tickElection() {
 
 func (g *group) gateCandidate(from uint64, m *Message) {
 	switch {
-	case g.applied.Retired:
-		// Enough dropped replicas would elect one that has not heard of its own
-		// removal, and revive the group as it was then.
+	case g.applied.Index == 0 && !g.host.votesWhileEmpty(g.id, g.applied):
+		// Enough dropped or wiped replicas would elect one that has not heard of
+		// their removal, and revive the group as it was then.
 	case m.kind() == raftpb.MsgVote && m.Term == g.known.term && g.known.vote == from:
 		// The library would repeat its vote. But the candidate may be back with
 		// an old disk, and must not lead the same term twice.
@@ -67,6 +67,13 @@ func (g *group) gateCandidate(from uint64, m *Message) {
 		g.election.candidateBoot = m.Boot
 		g.step(toRaftMessage(from, g.self, m))
 	}
+}
+
+func (h *Host) votesWhileEmpty(group uint32, state *State) bool {
+	if h.config.MayVote != nil {
+		return h.config.MayVote(group)
+	}
+	return !state.Retired
 }
 
 // gateVote holds granted votes back until they are a quorum, and this

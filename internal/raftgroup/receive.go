@@ -39,7 +39,8 @@ func (h *Host) receiveEnvelope(request []byte) error {
 			continue
 		}
 		g := h.group(m.Group)
-		if g == nil && (m.kind() == raftpb.MsgHeartbeat || m.kind() == raftpb.MsgApp || m.kind() == raftpb.MsgPreVote) {
+		if g == nil && (m.kind() == raftpb.MsgHeartbeat || m.kind() == raftpb.MsgApp ||
+			m.kind() == raftpb.MsgPreVote && h.votesWhileEmpty(m.Group, &State{})) {
 			g = h.groupOrBlank(m.Group)
 		}
 		g.do(func() { g.receive(envelope.From, m) })

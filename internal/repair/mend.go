@@ -10,7 +10,6 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/census"
 	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
 )
@@ -23,12 +22,13 @@ const (
 
 var errNoRoom = errors.New("no store can take another copy")
 
-// mendAll returns how many slabs it mended. The more stores there are, the more
-// it mends at once.
+// atOnce is how many copies a shard makes at a time: over all shards, about one for each store.
+func (r *Repairer) atOnce() int { return 1 + len(r.Meta.Roster().Nodes)/r.Meta.Shards() }
+
+// mendAll returns how many slabs it mended.
 func (r *Repairer) mendAll(ctx context.Context, patients []patient) int64 {
 	var mended atomic.Int64
-	atOnce := 1 + len(r.Meta.Roster().Nodes)/r.Meta.Shards()
-	task.Each(r.Runtime, len(patients), atOnce, func(i int) {
+	task.Each(r.Runtime, len(patients), r.atOnce(), func(i int) {
 		if r.mend(ctx, patients[i]) {
 			mended.Add(1)
 			r.mended.Add(1)
@@ -44,7 +44,7 @@ func (r *Repairer) mend(ctx context.Context, p patient) bool {
 	slab := p.slab
 	for _, bad := range p.bad {
 		var err error
-		if slab, err = r.replace(ctx, slab, bad); errors.Is(err, errNoRoom) {
+		if slab, err = r.replace(ctx, slab, bad, r.target(slab, bad)); errors.Is(err, errNoRoom) {
 			return false
 		} else if err != nil {
 			r.logger.Warn("a copy could not be replaced", "slab", p.slab.Id, "store", bad.Store, "cause", err)
@@ -59,8 +59,7 @@ func (r *Repairer) mend(ctx context.Context, p patient) bool {
 
 // replace makes a new copy under a new id, puts it in the old one's place once it
 // is fsynced and verified, and only then deletes the old one.
-func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog.Copy) (*catalog.Slab, error) {
-	target := r.target(slab, old)
+func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog.Copy, target string) (*catalog.Slab, error) {
 	if target == "" {
 		return nil, errNoRoom
 	}
@@ -95,16 +94,10 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 
 // target prefers the old copy's own store, which keeps the copy set as it was.
 func (r *Repairer) target(slab *catalog.Slab, old *catalog.Copy) string {
-	if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).Disk == roster.Disk_DISK_FINE {
+	if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).TakesCopies() {
 		return old.Store
 	}
-	var kept []string
-	for _, held := range slab.Copies {
-		if held.Id != old.Id {
-			kept = append(kept, held.Store)
-		}
-	}
-	if stores := r.picker.PickFor(slab.Code, 1, kept...); stores != nil {
+	if stores := r.picker.PickFor(slab.Code, 1, keptBeside(slab, old)...); stores != nil {
 		return stores[0]
 	}
 	return ""

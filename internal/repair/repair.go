@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
@@ -36,6 +37,11 @@ type Health struct {
 	Epoch uint64
 	// Endangered slabs lack a good copy, and unreadable ones have none within reach.
 	Endangered, Unreadable int64
+	// Widest is the code of the slabs that need the most stores.
+	Widest     entry.Code
+	Remainders []Remainder
+	// RebalancedRound is the last round of rebalancing of which the shard has done its part.
+	RebalancedRound uint64
 }
 
 // Repairer looks after the slabs of the shards that a meta node leads.
@@ -79,19 +85,23 @@ func (r *Repairer) setHealth(shard uint32, health Health) {
 
 // Run works until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	_ = r.Meta.EachShard(func(shard uint32) error {
-		task.All(r.Runtime, func() { r.watch(ctx, shard) }, func() { r.scrub(ctx, shard) })
-		return nil
+	task.All(r.Runtime, func() { r.keepBars(ctx) }, func() {
+		_ = r.Meta.EachShard(func(shard uint32) error {
+			task.All(r.Runtime, func() { r.watch(ctx, shard) }, func() { r.scrub(ctx, shard) })
+			return nil
+		})
 	})
 }
 
 func (r *Repairer) watch(ctx context.Context, shard uint32) {
 	var nextSurvey, nextSuspects, lastLed time.Duration
 	var suspects suspectQueue
+	var moves mover
+	var plannedRound uint64
 	task.Every(ctx, r.Runtime, checkPause, func() {
 		epoch, began := r.observeStores(), r.Runtime.Elapsed()
 		if _, leading := r.leading(shard); !leading {
-			if nextSurvey = 0; began-lastLed > handover {
+			if nextSurvey, moves.plan = 0, nil; began-lastLed > handover {
 				r.setHealth(shard, Health{})
 			}
 			return
@@ -103,7 +113,10 @@ func (r *Repairer) watch(ctx context.Context, shard uint32) {
 				nextSurvey = 0
 			}
 		}
-		if r.Health(shard).Epoch == epoch && began < nextSurvey {
+		if r.Health(shard).Epoch == epoch && began < nextSurvey && r.Meta.Roster().Rebalance.GetRound() == plannedRound {
+			if moves.advance(ctx, r, shard) {
+				nextSurvey = 0
+			}
 			return
 		}
 		found, err := r.survey(ctx, shard)
@@ -112,12 +125,14 @@ func (r *Repairer) watch(ctx context.Context, shard uint32) {
 			return
 		}
 		found.Epoch, found.Endangered = epoch, max(found.Endangered, suspects.unmended)
+		found.Remainders, found.RebalancedRound = found.plan.remainders, r.Health(shard).RebalancedRound
 		r.setHealth(shard, found.Health)
+		moves.plan, plannedRound = found.plan, found.plan.roster.Rebalance.GetRound()
 		took := r.Runtime.Elapsed() - began
 		switch {
 		case r.mendAll(ctx, found.patients) > 0:
 			nextSurvey = 0
-		case found.Endangered > 0:
+		case found.Endangered > 0 || found.plan.awaitsSlabs():
 			nextSurvey = began + min(max(troubledSurveyPause, 10*took), 10*troubledSurveyPause)
 		default:
 			nextSurvey = began + min(max(quietSurveyPause, 100*took), 10*quietSurveyPause)
@@ -148,5 +163,6 @@ func (r *Repairer) lost(store string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	since, down := r.downSince[store]
-	return down && r.Runtime.Elapsed()-since >= Grace || r.seen.Node(store).GetDisk() == roster.Disk_DISK_FAILED
+	node := r.seen.Node(store)
+	return down && (r.Runtime.Elapsed()-since >= Grace || node.Draining()) || node.GetDisk() == roster.Disk_DISK_FAILED
 }

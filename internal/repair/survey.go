@@ -27,12 +27,17 @@ type findings struct {
 	Health
 	// patients holds the most endangered slabs first.
 	patients []patient
+	plan     *movePlan
 }
 
 // survey compares all of a shard's slab records with the stores.
 func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, err error) {
+	if found.plan, err = r.beginPlan(ctx, shard); err != nil {
+		return found, err
+	}
 	err = r.EachPage(ctx, shard, func(slabs []*catalog.Slab) error {
 		slabs = slices.DeleteFunc(slabs, func(s *catalog.Slab) bool { return s.State == catalog.SlabState_SLAB_STATE_CONDEMNED })
+		found.plan.countRemainders(slabs)
 		r.abandonUnfinished(ctx, shard, slabs)
 		// An open slab has no length yet. What the shards have committed stands in for it.
 		holdings, err := r.Holdings(ctx, slices.DeleteFunc(slices.Clone(slabs), (*catalog.Slab).Final))
@@ -40,6 +45,7 @@ func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, er
 			found.Endangered++ // Nobody can vouch for them, but the others need not wait for a shard that is down.
 		}
 		for i, infos := range r.Copies(ctx, slabs) {
+			found.Widest = max(found.Widest, slabs[i].Code)
 			length := max(slabs[i].Length, holdings[slabs[i].Id].End)
 			if length == 0 || !slabs[i].Final() && holdings[slabs[i].Id].LiveBytes == 0 {
 				continue
@@ -47,6 +53,8 @@ func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, er
 			p := r.diagnose(ctx, slabs[i], length, infos)
 			if p.good < len(infos) {
 				found.Endangered++
+			} else if p.slab.Final() {
+				found.plan.consider(p.slab)
 			}
 			if p.spare() < 0 {
 				found.Unreadable++

@@ -48,14 +48,15 @@ func (r *Roster) Apply(command *Command) *Roster {
 	next := &Roster{Version: r.Version + 1, Nodes: r.Nodes, Buckets: r.Buckets, Groups: r.Groups}
 	next.Keys, next.Revocations, next.Rulebook = r.Keys, r.Revocations, r.Rulebook
 	next.Dooms = r.Dooms
+	next.Removed, next.Replicas, next.Rebalance = r.Removed, r.Replicas, r.Rebalance
 	switch c := command.GetKind().(type) {
 	case *Command_Node:
 		i, known := r.find(c.Node.GetName())
 		switch {
 		case known && r.Nodes[i].Id == c.Node.GetId():
 			next.Nodes = slices.Clone(r.Nodes)
-			next.Nodes[i] = c.Node
-		case !known && c.Node.GetId() != 0 && r.NodeByID(c.Node.GetId()) == nil:
+			next.Nodes[i] = asRecorded(c.Node, r.Nodes[i])
+		case !known && c.Node.GetId() != 0 && r.NodeByID(c.Node.GetId()) == nil && !r.WasRemoved(c.Node.Name):
 			next.Nodes = slices.Insert(slices.Clone(r.Nodes), i, c.Node)
 		default:
 			return r
@@ -92,7 +93,9 @@ func (r *Roster) Apply(command *Command) *Roster {
 		}
 		next.Rulebook = r.Rulebook.With(c.SetRules.Bucket, c.SetRules.Rules)
 	default:
-		return r
+		if !next.changeMembers(command) {
+			return r
+		}
 	}
 	return next
 }
@@ -164,12 +167,12 @@ func AlternateRacks(nodes []*Node) []*Node {
 	return slices.SortedStableFunc(slices.Values(nodes), func(a, b *Node) int { return cmp.Compare(place(a), place(b)) })
 }
 
-// StoresEpoch changes whenever a store starts, stops or loses its disk: whenever
+// StoresEpoch changes whenever a store starts, stops, drains or loses its disk: whenever
 // what was known about the copies may have become untrue.
 func (r *Roster) StoresEpoch() uint64 {
 	hash := xxhash.New()
 	for _, n := range r.WithRole(config.Store) {
-		_, _ = fmt.Fprintln(hash, n.Id, n.Boot, n.Serving()) // It cannot fail.
+		_, _ = fmt.Fprintln(hash, n.Id, n.Boot, n.Serving(), n.DrainedAt) // It cannot fail.
 	}
 	return hash.Sum64()
 }

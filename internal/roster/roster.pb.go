@@ -137,6 +137,12 @@ type Roster struct {
 	Buckets []string `protobuf:"bytes,3,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// Indexed by group: the root first, then the shards.
 	Groups []*Group `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Nodes that have left for good: their ids and names are never admitted again.
+	Removed []*Node `protobuf:"bytes,30,rep,name=removed,proto3" json:"removed,omitempty"`
+	// How many replicas the operator wants of each group. Zero: as founded.
+	Replicas int32 `protobuf:"varint,31,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// The latest plan to even out the stores.
+	Rebalance *Rebalance `protobuf:"bytes,32,opt,name=rebalance,proto3" json:"rebalance,omitempty"`
 	// Sorted by id.
 	Keys []*Key `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
 	// How many keys were ever revoked.
@@ -202,6 +208,27 @@ func (x *Roster) GetBuckets() []string {
 func (x *Roster) GetGroups() []*Group {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Roster) GetRemoved() []*Node {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *Roster) GetReplicas() int32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Roster) GetRebalance() *Rebalance {
+	if x != nil {
+		return x.Rebalance
 	}
 	return nil
 }
@@ -289,8 +316,16 @@ func (x *Doom) GetVersion() uint64 {
 
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ids of meta nodes. The first should lead.
-	Replicas      []uint64 `protobuf:"varint,1,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	// Ids of the meta nodes that should hold it. The first should lead.
+	Replicas []uint64 `protobuf:"varint,1,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	// Those of the replicas that have not caught up yet, and so have no vote.
+	Joining []uint64 `protobuf:"varint,2,rep,packed,name=joining,proto3" json:"joining,omitempty"`
+	// Former replicas, which may still be members.
+	Leaving []uint64 `protobuf:"varint,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	// The group's leader has yet to say that its members are the replicas.
+	Moving bool `protobuf:"varint,4,opt,name=moving,proto3" json:"moving,omitempty"`
+	// Rises with each change of plan, so that a late report on an earlier one does nothing.
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +367,151 @@ func (x *Group) GetReplicas() []uint64 {
 	return nil
 }
 
+func (x *Group) GetJoining() []uint64 {
+	if x != nil {
+		return x.Joining
+	}
+	return nil
+}
+
+func (x *Group) GetLeaving() []uint64 {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
+func (x *Group) GetMoving() bool {
+	if x != nil {
+		return x.Moving
+	}
+	return false
+}
+
+func (x *Group) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// Rebalance says which stores give copies to which. Each shard works out from it,
+// and from nothing else, which of its slabs move.
+type Rebalance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// Sorted by store.
+	Tilts         []*Tilt `protobuf:"bytes,2,rep,name=tilts,proto3" json:"tilts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebalance) Reset() {
+	*x = Rebalance{}
+	mi := &file_internal_roster_roster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebalance) ProtoMessage() {}
+
+func (x *Rebalance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
+func (*Rebalance) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Rebalance) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Rebalance) GetTilts() []*Tilt {
+	if x != nil {
+		return x.Tilts
+	}
+	return nil
+}
+
+// Tilt is how far a store is from its fair share.
+type Tilt struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Store       string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	StoredBytes int64                  `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// Negative if it has less than its share.
+	SurplusBytes  int64 `protobuf:"varint,3,opt,name=surplus_bytes,json=surplusBytes,proto3" json:"surplus_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tilt) Reset() {
+	*x = Tilt{}
+	mi := &file_internal_roster_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tilt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tilt) ProtoMessage() {}
+
+func (x *Tilt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tilt.ProtoReflect.Descriptor instead.
+func (*Tilt) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tilt) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *Tilt) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Tilt) GetSurplusBytes() int64 {
+	if x != nil {
+		return x.SurplusBytes
+	}
+	return 0
+}
+
 type Node struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -343,14 +523,16 @@ type Node struct {
 	Boot uint64 `protobuf:"varint,6,opt,name=boot,proto3" json:"boot,omitempty"`
 	Disk Disk   `protobuf:"varint,7,opt,name=disk,proto3,enum=quarry.roster.Disk" json:"disk,omitempty"`
 	// The root group has not heard from it for a while.
-	Down          bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
+	Down bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
+	// The roster's version when the operator had it drained; zero while it is in service.
+	DrainedAt     uint64 `protobuf:"varint,30,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_roster_roster_proto_msgTypes[3]
+	mi := &file_internal_roster_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +544,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[3]
+	mi := &file_internal_roster_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +557,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{3}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetId() uint64 {
@@ -434,6 +616,13 @@ func (x *Node) GetDown() bool {
 	return false
 }
 
+func (x *Node) GetDrainedAt() uint64 {
+	if x != nil {
+		return x.DrainedAt
+	}
+	return 0
+}
+
 // Key holds no secret. Gateways derive that from the id.
 type Key struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -450,7 +639,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_internal_roster_roster_proto_msgTypes[4]
+	mi := &file_internal_roster_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +651,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[4]
+	mi := &file_internal_roster_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +664,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{4}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Key) GetId() string {
@@ -525,7 +714,7 @@ type AddKey struct {
 
 func (x *AddKey) Reset() {
 	*x = AddKey{}
-	mi := &file_internal_roster_roster_proto_msgTypes[5]
+	mi := &file_internal_roster_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +726,7 @@ func (x *AddKey) String() string {
 func (*AddKey) ProtoMessage() {}
 
 func (x *AddKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[5]
+	mi := &file_internal_roster_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +739,7 @@ func (x *AddKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddKey.ProtoReflect.Descriptor instead.
 func (*AddKey) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{5}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddKey) GetKey() *Key {
@@ -576,6 +765,13 @@ type Command struct {
 	//	*Command_DoomBucket
 	//	*Command_SpareBucket
 	//	*Command_DeleteBucket
+	//	*Command_Drain
+	//	*Command_Undrain
+	//	*Command_Remove
+	//	*Command_Replicas
+	//	*Command_Moves
+	//	*Command_Rebalance
+	//	*Command_Progress
 	//	*Command_AddKey
 	//	*Command_RevokeKey
 	//	*Command_SetRules
@@ -586,7 +782,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_roster_roster_proto_msgTypes[6]
+	mi := &file_internal_roster_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +794,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[6]
+	mi := &file_internal_roster_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +807,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{6}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -661,6 +857,69 @@ func (x *Command) GetDeleteBucket() *Doom {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_DeleteBucket); ok {
 			return x.DeleteBucket
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDrain() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Drain); ok {
+			return x.Drain
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetUndrain() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Undrain); ok {
+			return x.Undrain
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetRemove() *Remove {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Remove); ok {
+			return x.Remove
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReplicas() int32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Replicas); ok {
+			return x.Replicas
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetMoves() *Moves {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Moves); ok {
+			return x.Moves
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRebalance() *Rebalance {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Rebalance); ok {
+			return x.Rebalance
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetProgress() *Progress {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Progress); ok {
+			return x.Progress
 		}
 	}
 	return nil
@@ -719,6 +978,37 @@ type Command_DeleteBucket struct {
 	DeleteBucket *Doom `protobuf:"bytes,42,opt,name=delete_bucket,json=deleteBucket,proto3,oneof"`
 }
 
+type Command_Drain struct {
+	// The operator's. The first two name a node.
+	Drain string `protobuf:"bytes,30,opt,name=drain,proto3,oneof"`
+}
+
+type Command_Undrain struct {
+	Undrain string `protobuf:"bytes,31,opt,name=undrain,proto3,oneof"`
+}
+
+type Command_Remove struct {
+	Remove *Remove `protobuf:"bytes,32,opt,name=remove,proto3,oneof"`
+}
+
+type Command_Replicas struct {
+	Replicas int32 `protobuf:"varint,33,opt,name=replicas,proto3,oneof"`
+}
+
+type Command_Moves struct {
+	// The plans of the root group's leader.
+	Moves *Moves `protobuf:"bytes,34,opt,name=moves,proto3,oneof"`
+}
+
+type Command_Rebalance struct {
+	Rebalance *Rebalance `protobuf:"bytes,35,opt,name=rebalance,proto3,oneof"`
+}
+
+type Command_Progress struct {
+	// A group's leader on how far a move has come.
+	Progress *Progress `protobuf:"bytes,36,opt,name=progress,proto3,oneof"`
+}
+
 type Command_AddKey struct {
 	AddKey *AddKey `protobuf:"bytes,10,opt,name=add_key,json=addKey,proto3,oneof"`
 }
@@ -741,6 +1031,20 @@ func (*Command_SpareBucket) isCommand_Kind() {}
 
 func (*Command_DeleteBucket) isCommand_Kind() {}
 
+func (*Command_Drain) isCommand_Kind() {}
+
+func (*Command_Undrain) isCommand_Kind() {}
+
+func (*Command_Remove) isCommand_Kind() {}
+
+func (*Command_Replicas) isCommand_Kind() {}
+
+func (*Command_Moves) isCommand_Kind() {}
+
+func (*Command_Rebalance) isCommand_Kind() {}
+
+func (*Command_Progress) isCommand_Kind() {}
+
 func (*Command_AddKey) isCommand_Kind() {}
 
 func (*Command_RevokeKey) isCommand_Kind() {}
@@ -760,7 +1064,7 @@ type SetRules struct {
 
 func (x *SetRules) Reset() {
 	*x = SetRules{}
-	mi := &file_internal_roster_roster_proto_msgTypes[7]
+	mi := &file_internal_roster_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +1076,7 @@ func (x *SetRules) String() string {
 func (*SetRules) ProtoMessage() {}
 
 func (x *SetRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[7]
+	mi := &file_internal_roster_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +1089,7 @@ func (x *SetRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRules.ProtoReflect.Descriptor instead.
 func (*SetRules) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{7}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetRules) GetBucket() string {
@@ -809,16 +1113,239 @@ func (x *SetRules) GetRevision() uint64 {
 	return 0
 }
 
+// Remove takes out a node that was found empty after this draining.
+type Remove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	DrainedAt     uint64                 `protobuf:"varint,2,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remove) Reset() {
+	*x = Remove{}
+	mi := &file_internal_roster_roster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remove) ProtoMessage() {}
+
+func (x *Remove) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remove.ProtoReflect.Descriptor instead.
+func (*Remove) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Remove) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Remove) GetDrainedAt() uint64 {
+	if x != nil {
+		return x.DrainedAt
+	}
+	return 0
+}
+
+type Moves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Moves         []*Move                `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moves) Reset() {
+	*x = Moves{}
+	mi := &file_internal_roster_roster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moves) ProtoMessage() {}
+
+func (x *Moves) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moves.ProtoReflect.Descriptor instead.
+func (*Moves) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Moves) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// Move gives a group other replicas, or another order of them.
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The generation that it was planned from.
+	Generation    uint64   `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Replicas      []uint64 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_internal_roster_roster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Move) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Move) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Move) GetReplicas() []uint64 {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// Progress says that a joining replica has caught up; or, without one, that the move is over.
+type Progress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	CaughtUp      uint64                 `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_internal_roster_roster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Progress) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Progress) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Progress) GetCaughtUp() uint64 {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return 0
+}
+
 var File_internal_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\x1a\x1ainternal/entry/entry.proto\"\xbe\x02\n" +
+	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\x1a\x1ainternal/entry/entry.proto\"\xc1\x03\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
 	"\abuckets\x18\x03 \x03(\tR\abuckets\x12,\n" +
-	"\x06groups\x18\x04 \x03(\v2\x14.quarry.roster.GroupR\x06groups\x12&\n" +
+	"\x06groups\x18\x04 \x03(\v2\x14.quarry.roster.GroupR\x06groups\x12-\n" +
+	"\aremoved\x18\x1e \x03(\v2\x13.quarry.roster.NodeR\aremoved\x12\x1a\n" +
+	"\breplicas\x18\x1f \x01(\x05R\breplicas\x126\n" +
+	"\trebalance\x18  \x01(\v2\x18.quarry.roster.RebalanceR\trebalance\x12&\n" +
 	"\x04keys\x18\n" +
 	" \x03(\v2\x12.quarry.roster.KeyR\x04keys\x12 \n" +
 	"\vrevocations\x18\v \x01(\x04R\vrevocations\x12)\n" +
@@ -826,9 +1353,22 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\brulebook\x18\x0f \x01(\v2\x16.quarry.entry.RulebookR\brulebook\"8\n" +
 	"\x04Doom\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"#\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8f\x01\n" +
 	"\x05Group\x12\x1a\n" +
-	"\breplicas\x18\x01 \x03(\x04R\breplicas\"\xbd\x01\n" +
+	"\breplicas\x18\x01 \x03(\x04R\breplicas\x12\x18\n" +
+	"\ajoining\x18\x02 \x03(\x04R\ajoining\x12\x18\n" +
+	"\aleaving\x18\x03 \x03(\x04R\aleaving\x12\x16\n" +
+	"\x06moving\x18\x04 \x01(\bR\x06moving\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"L\n" +
+	"\tRebalance\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
+	"\x05tilts\x18\x02 \x03(\v2\x13.quarry.roster.TiltR\x05tilts\"d\n" +
+	"\x04Tilt\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
+	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xdc\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -837,7 +1377,9 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04boot\x18\x06 \x01(\x04R\x04boot\x12'\n" +
 	"\x04disk\x18\a \x01(\x0e2\x13.quarry.roster.DiskR\x04disk\x12\x12\n" +
-	"\x04down\x18\b \x01(\bR\x04down\"\x8e\x01\n" +
+	"\x04down\x18\b \x01(\bR\x04down\x12\x1d\n" +
+	"\n" +
+	"drained_at\x18\x1e \x01(\x04R\tdrainedAt\"\x8e\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
@@ -847,14 +1389,21 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"created_at\x18\x05 \x01(\x03R\tcreatedAt\"P\n" +
 	"\x06AddKey\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.quarry.roster.KeyR\x03key\x12 \n" +
-	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"\xe5\x02\n" +
+	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"\x87\x05\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x12\x18\n" +
 	"\x06bucket\x18\x02 \x01(\tH\x00R\x06bucket\x12!\n" +
 	"\vdoom_bucket\x18( \x01(\tH\x00R\n" +
 	"doomBucket\x12#\n" +
 	"\fspare_bucket\x18) \x01(\tH\x00R\vspareBucket\x12:\n" +
-	"\rdelete_bucket\x18* \x01(\v2\x13.quarry.roster.DoomH\x00R\fdeleteBucket\x120\n" +
+	"\rdelete_bucket\x18* \x01(\v2\x13.quarry.roster.DoomH\x00R\fdeleteBucket\x12\x16\n" +
+	"\x05drain\x18\x1e \x01(\tH\x00R\x05drain\x12\x1a\n" +
+	"\aundrain\x18\x1f \x01(\tH\x00R\aundrain\x12/\n" +
+	"\x06remove\x18  \x01(\v2\x15.quarry.roster.RemoveH\x00R\x06remove\x12\x1c\n" +
+	"\breplicas\x18! \x01(\x05H\x00R\breplicas\x12,\n" +
+	"\x05moves\x18\" \x01(\v2\x14.quarry.roster.MovesH\x00R\x05moves\x128\n" +
+	"\trebalance\x18# \x01(\v2\x18.quarry.roster.RebalanceH\x00R\trebalance\x125\n" +
+	"\bprogress\x18$ \x01(\v2\x17.quarry.roster.ProgressH\x00R\bprogress\x120\n" +
 	"\aadd_key\x18\n" +
 	" \x01(\v2\x15.quarry.roster.AddKeyH\x00R\x06addKey\x12\x1f\n" +
 	"\n" +
@@ -864,7 +1413,25 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\bSetRules\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision*5\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\";\n" +
+	"\x06Remove\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"drained_at\x18\x02 \x01(\x04R\tdrainedAt\"2\n" +
+	"\x05Moves\x12)\n" +
+	"\x05moves\x18\x01 \x03(\v2\x13.quarry.roster.MoveR\x05moves\"X\n" +
+	"\x04Move\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\breplicas\x18\x03 \x03(\x04R\breplicas\"]\n" +
+	"\bProgress\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1b\n" +
+	"\tcaught_up\x18\x03 \x01(\x04R\bcaughtUp*5\n" +
 	"\x04Disk\x12\r\n" +
 	"\tDISK_FINE\x10\x00\x12\r\n" +
 	"\tDISK_FULL\x10\x01\x12\x0f\n" +
@@ -891,40 +1458,54 @@ func file_internal_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_roster_roster_proto_goTypes = []any{
 	(Disk)(0),              // 0: quarry.roster.Disk
 	(Right)(0),             // 1: quarry.roster.Right
 	(*Roster)(nil),         // 2: quarry.roster.Roster
 	(*Doom)(nil),           // 3: quarry.roster.Doom
 	(*Group)(nil),          // 4: quarry.roster.Group
-	(*Node)(nil),           // 5: quarry.roster.Node
-	(*Key)(nil),            // 6: quarry.roster.Key
-	(*AddKey)(nil),         // 7: quarry.roster.AddKey
-	(*Command)(nil),        // 8: quarry.roster.Command
-	(*SetRules)(nil),       // 9: quarry.roster.SetRules
-	(*entry.Rulebook)(nil), // 10: quarry.entry.Rulebook
-	(*entry.Rule)(nil),     // 11: quarry.entry.Rule
+	(*Rebalance)(nil),      // 5: quarry.roster.Rebalance
+	(*Tilt)(nil),           // 6: quarry.roster.Tilt
+	(*Node)(nil),           // 7: quarry.roster.Node
+	(*Key)(nil),            // 8: quarry.roster.Key
+	(*AddKey)(nil),         // 9: quarry.roster.AddKey
+	(*Command)(nil),        // 10: quarry.roster.Command
+	(*SetRules)(nil),       // 11: quarry.roster.SetRules
+	(*Remove)(nil),         // 12: quarry.roster.Remove
+	(*Moves)(nil),          // 13: quarry.roster.Moves
+	(*Move)(nil),           // 14: quarry.roster.Move
+	(*Progress)(nil),       // 15: quarry.roster.Progress
+	(*entry.Rulebook)(nil), // 16: quarry.entry.Rulebook
+	(*entry.Rule)(nil),     // 17: quarry.entry.Rule
 }
 var file_internal_roster_roster_proto_depIdxs = []int32{
-	5,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
+	7,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
 	4,  // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
-	6,  // 2: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
-	3,  // 3: quarry.roster.Roster.dooms:type_name -> quarry.roster.Doom
-	10, // 4: quarry.roster.Roster.rulebook:type_name -> quarry.entry.Rulebook
-	0,  // 5: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
-	1,  // 6: quarry.roster.Key.right:type_name -> quarry.roster.Right
-	6,  // 7: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
-	5,  // 8: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	3,  // 9: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.Doom
-	7,  // 10: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	9,  // 11: quarry.roster.Command.set_rules:type_name -> quarry.roster.SetRules
-	11, // 12: quarry.roster.SetRules.rules:type_name -> quarry.entry.Rule
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 2: quarry.roster.Roster.removed:type_name -> quarry.roster.Node
+	5,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
+	8,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
+	3,  // 5: quarry.roster.Roster.dooms:type_name -> quarry.roster.Doom
+	16, // 6: quarry.roster.Roster.rulebook:type_name -> quarry.entry.Rulebook
+	6,  // 7: quarry.roster.Rebalance.tilts:type_name -> quarry.roster.Tilt
+	0,  // 8: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
+	1,  // 9: quarry.roster.Key.right:type_name -> quarry.roster.Right
+	8,  // 10: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	7,  // 11: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	3,  // 12: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.Doom
+	12, // 13: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	13, // 14: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	5,  // 15: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
+	15, // 16: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	9,  // 17: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	11, // 18: quarry.roster.Command.set_rules:type_name -> quarry.roster.SetRules
+	17, // 19: quarry.roster.SetRules.rules:type_name -> quarry.entry.Rule
+	14, // 20: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_roster_roster_proto_init() }
@@ -932,12 +1513,19 @@ func file_internal_roster_roster_proto_init() {
 	if File_internal_roster_roster_proto != nil {
 		return
 	}
-	file_internal_roster_roster_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_roster_roster_proto_msgTypes[8].OneofWrappers = []any{
 		(*Command_Node)(nil),
 		(*Command_Bucket)(nil),
 		(*Command_DoomBucket)(nil),
 		(*Command_SpareBucket)(nil),
 		(*Command_DeleteBucket)(nil),
+		(*Command_Drain)(nil),
+		(*Command_Undrain)(nil),
+		(*Command_Remove)(nil),
+		(*Command_Replicas)(nil),
+		(*Command_Moves)(nil),
+		(*Command_Rebalance)(nil),
+		(*Command_Progress)(nil),
 		(*Command_AddKey)(nil),
 		(*Command_RevokeKey)(nil),
 		(*Command_SetRules)(nil),
@@ -948,7 +1536,7 @@ func file_internal_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_roster_roster_proto_rawDesc), len(file_internal_roster_roster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,7 +79,7 @@ func (c *Cluster) start(identity config.Node) {
 	c.Processes[name], c.Disks[name] = process, disk
 	process.Go(func() {
 		network := overheard{c.network.From(process, name), c, name}
-		w, dir := node.World{Config: identity, Runtime: process, Network: network, Logger: slog.New(slog.DiscardHandler)}, disk.Mount(process)
+		w, dir := node.World{Config: identity, Runtime: process, Network: network, Logger: slog.New(slog.DiscardHandler), Memory: c.world.NewDisk().Mount(process)}, disk.Mount(process)
 		var n *node.Node
 		var err error
 		switch identity.Role {

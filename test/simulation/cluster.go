@@ -57,7 +57,7 @@ func (c *cluster) add(role config.Role, count int) {
 		name := fmt.Sprintf("%s-%d", role, i+1)
 		founder := config.Founder{ID: uint64(len(c.machines) + 1), Name: name, Role: role, Rack: fmt.Sprint(role, "-rack-", i%racks), Address: name}
 		c.config.Founders = append(c.config.Founders, founder)
-		c.machines = append(c.machines, &machine{Founder: founder, cluster: c, storage: newStorage(c.world), founding: true})
+		c.machines = append(c.machines, &machine{Founder: founder, cluster: c, storage: newStorage(c.world), identity: c.world.NewDisk(), founding: true})
 	}
 }
 

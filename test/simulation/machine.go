@@ -23,6 +23,8 @@ func newStorage(world *sim.World) storage { return storage{world.NewDisk(), kv.N
 type machine struct {
 	config.Founder
 	storage
+	// identity is the disk that is never replaced.
+	identity *sim.Disk
 	cluster  *cluster
 	founding bool
 	skew     time.Duration
@@ -64,7 +66,7 @@ func (m *machine) assemble() (*node.Node, error) {
 	c, dir := m.cluster, m.disk.Mount(m.process)
 	w := node.World{
 		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.Address, Cluster: c.config},
-		Runtime: m.process, Network: c.network.From(m.process, m.Address), Logger: c.logger(m.Name),
+		Runtime: m.process, Network: c.network.From(m.process, m.Address), Logger: c.logger(m.Name), Memory: m.identity.Mount(m.process),
 	}
 	switch m.Role {
 	case config.Meta:
@@ -108,6 +110,7 @@ func (m *machine) kill() {
 func (m *machine) cutPower() {
 	m.kill()
 	m.disk.Crash()
+	m.identity.Crash()
 }
 
 // replace stops the node, and gives it another data directory.

@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/launch"
+)
+
+func (a *app) nodeAddCommand() *cobra.Command {
+	var newcomer config.Newcomer
+	cmd := &cobra.Command{
+		Use:   "add meta|store|gateway|repacker",
+		Short: "Add a node",
+		Long: `Give a new node its identity, and wait until it has joined. In a cluster of
+"quarry up" it is started too; otherwise you are told how to start it on its host.
+Replicas, leaders and slabs then move to it by themselves.
+
+This needs the ` + config.RosterFile + ` that lies beside the cluster's own cluster.json.`,
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: []string{"meta", "store", "gateway", "repacker"},
+	}
+	placeFlags(cmd, &newcomer)
+	noWait := noWaitFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		newcomer.Role = config.Role(args[0])
+		return a.withClient(func(c *client.Client) error {
+			added, err := a.admit(cmd, c, newcomer)
+			if err == nil && !*noWait {
+				_, err = watch(cmd, c, joined(added.Name))
+			}
+			if err == nil && !*noWait && added.Role == config.Meta {
+				_, err = watch(cmd, c, groupsSettled)
+			}
+			if err != nil {
+				return err
+			}
+			return a.print(cmd, added, func(w io.Writer) { fmt.Fprintf(w, "Added %s, in rack %s.\n", added.Name, added.Rack) })
+		})
+	}
+	return cmd
+}
+
+func (a *app) nodeReplaceCommand() *cobra.Command {
+	var newcomer config.Newcomer
+	cmd := &cobra.Command{
+		Use:   "replace NODE",
+		Short: "Add a node in the place of another, dead or alive, and remove that",
+		Long: `Add a node of the same role, by default on the same host and in the same rack; wait
+until it has joined; then drain and remove the old one.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			newcomer.Replaces = args[0]
+			return a.withClient(func(c *client.Client) error {
+				added, err := a.admit(cmd, c, newcomer)
+				if err != nil {
+					return err
+				}
+				if _, err := watch(cmd, c, joined(added.Name)); err != nil {
+					return err
+				}
+				if err := a.remove(cmd, c, args[0]); err != nil {
+					return err
+				}
+				return a.print(cmd, added, func(w io.Writer) { fmt.Fprintf(w, "Replaced %s with %s.\n", args[0], added.Name) })
+			})
+		},
+	}
+	placeFlags(cmd, &newcomer)
+	return cmd
+}
+
+func placeFlags(cmd *cobra.Command, newcomer *config.Newcomer) {
+	cmd.Flags().StringVar(&newcomer.Host, "host", "", "the `name` or IP address of the new node's machine")
+	cmd.Flags().StringVar(&newcomer.Rack, "rack", "", "the new node's failure `domain`")
+}
+
+// admit gives a newcomer its identity, unless an interrupted replacement has already.
+func (a *app) admit(cmd *cobra.Command, c *client.Client, newcomer config.Newcomer) (added config.Member, err error) {
+	path, err := a.clusterFile()
+	if err != nil {
+		return added, err
+	}
+	dir := filepath.Dir(path)
+	if !launch.HoldsAuthority(dir) {
+		return added, fmt.Errorf(`%s has no %s: run this where "quarry init" or "quarry up" wrote it`, dir, config.RosterFile)
+	}
+	// A node that is started for a cluster that is down would be stopped by nobody.
+	if _, err := c.Members(cmd.Context()); err != nil {
+		return added, err
+	}
+	folder, err := launch.ChangeFolder(cmd.Context(), dir, func(f *launch.Folder) (err error) {
+		if newcomer.Replaces != "" {
+			old := f.Member(newcomer.Replaces)
+			if old == nil {
+				return fmt.Errorf("there is no node %s: %w", newcomer.Replaces, client.ErrNotFound)
+			}
+			if i := slices.IndexFunc(f.Members, func(m config.Member) bool { return m.Replaces == old.Name && !m.Removed }); i >= 0 {
+				added = f.Members[i]
+				return nil
+			}
+			if old.Removed {
+				return fmt.Errorf(`%s has been removed, so use "quarry node add": %w`, old.Name, client.ErrNotFound)
+			}
+			newcomer.Role, newcomer.Host, newcomer.Rack = old.Role, cmp.Or(newcomer.Host, old.Host), cmp.Or(newcomer.Rack, old.Rack)
+		}
+		added, err = f.Admit(newcomer)
+		return err
+	})
+	if err == nil && !folder.Local() {
+		cmd.PrintErrf("Move %s to /etc/quarry/%s on %s, open its ports %d and %d, and run there:\n\n    %s\n\n",
+			folder.IdentityDir(added.Name), added.Name, added.Host, added.HTTPPort, added.PeerPort, startCommand(added))
+	}
+	return added, err
+}
+
+func joined(name string) func(client.Membership) (string, bool) {
+	return func(list client.Membership) (string, bool) {
+		node, _ := list.Node(name)
+		return "waiting for " + name + " to join", node.Up
+	}
+}

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/launch"
+)
+
+// outcome is how --json tells what became of a node.
+type outcome struct {
+	Name  string `json:"name"`
+	State string `json:"state"`
+}
+
+func (a *app) tell(cmd *cobra.Command, name, state string) error {
+	return a.print(cmd, outcome{name, state}, func(w io.Writer) { fmt.Fprintf(w, "%s is %s.\n", name, state) })
+}
+
+func (a *app) nodeDrainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Move all that a node holds to the others",
+		Long: `Give a node nothing new, and move its replicas or copies to the others. The node may
+be dead: what it held is then rebuilt at once. A drain is refused if the others could
+not keep the cluster's redundancy.`,
+		Args: cobra.ExactArgs(1),
+	}
+	noWait := noWaitFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return a.withClient(func(c *client.Client) error {
+			if err := c.Drain(cmd.Context(), args[0]); err != nil {
+				return err
+			} else if *noWait {
+				return a.tell(cmd, args[0], client.Draining)
+			}
+			if err := awaitDrained(cmd, c, args[0]); err != nil {
+				return err
+			}
+			return a.tell(cmd, args[0], client.Drained)
+		})
+	}
+	return cmd
+}
+
+func awaitDrained(cmd *cobra.Command, c *client.Client, name string) error {
+	list, err := watch(cmd, c, func(list client.Membership) (string, bool) {
+		node, _ := list.Node(name)
+		return fmt.Sprintf("draining %s: %s", name, holdings(node)), node.State != client.Draining
+	})
+	if node, _ := list.Node(name); err == nil && node.State == client.InService {
+		return fmt.Errorf("%s was taken back into service meanwhile", name)
+	}
+	return err
+}
+
+func (a *app) nodeUndrainCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "undrain NODE",
+		Short: "Take a draining or drained node back into service",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withClient(func(c *client.Client) error {
+				if err := c.Undrain(cmd.Context(), args[0]); err != nil {
+					return err
+				}
+				return a.tell(cmd, args[0], client.InService)
+			})
+		},
+	}
+}
+
+func (a *app) nodeRemoveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove NODE",
+		Short: "Drain a node, dead or alive, and take it out of the cluster for good",
+		Long: `Drain a node, and once it holds nothing take it out of the cluster. Its process then
+ends by itself, and ends again if it is ever started. Its folders are yours to delete.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withClient(func(c *client.Client) error {
+				if err := a.remove(cmd, c, args[0]); err != nil {
+					return err
+				}
+				return a.tell(cmd, args[0], "removed")
+			})
+		},
+	}
+}
+
+func (a *app) remove(cmd *cobra.Command, c *client.Client, name string) error {
+	ctx := cmd.Context()
+	list, err := c.Members(ctx)
+	if err != nil {
+		return err
+	}
+	for gone := slices.Contains(list.Removed, name); !gone; gone = err == nil {
+		if err := c.Drain(ctx, name); err != nil {
+			return err
+		}
+		if err := awaitDrained(cmd, c, name); err != nil {
+			return err
+		}
+		// It is refused if a shard has a new leader, which counts again.
+		if err = c.RemoveNode(ctx, name); err != nil && !errors.Is(err, client.ErrRefused) {
+			return err
+		}
+	}
+	path, err := a.clusterFile()
+	if err != nil || !launch.HoldsAuthority(filepath.Dir(path)) {
+		return err
+	}
+	_, err = launch.ChangeFolder(ctx, filepath.Dir(path), func(f *launch.Folder) error {
+		if member := f.Member(name); member != nil {
+			member.Removed = true
+		}
+		return nil
+	})
+	return err
+}

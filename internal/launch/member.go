@@ -1,0 +1,106 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/config"
+)
+
+// Folder is a cluster's directory, open for a change of members.
+type Folder struct {
+	*config.Roster
+	dir         string
+	description client.Cluster
+}
+
+// ChangeFolder lets change alter the members of the cluster in dir, while no other
+// process does, and then writes the new identities, the roster and cluster.json.
+// If the cluster is one of Up, it also starts the new nodes and stops the removed ones.
+func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (*Folder, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	identities := config.IdentityDir(dir, "")
+	if err := os.MkdirAll(identities, 0o700); err != nil {
+		return nil, err
+	}
+	claim, err := Claim(ctx, identities)
+	if err != nil {
+		return nil, err
+	}
+	defer claim.Close()
+	f := &Folder{dir: dir}
+	if f.Roster, err = config.LoadRoster(dir); err != nil {
+		return nil, err
+	}
+	if f.description, err = client.LoadCluster(filepath.Join(dir, ClusterFile)); err != nil {
+		return nil, err
+	}
+	known := len(f.Members)
+	if err := change(f); err != nil {
+		return nil, err
+	}
+	for _, member := range f.Members[known:] {
+		if f.Local() {
+			err = errors.Join(err, f.process(member).checkPorts(ctx))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if _, err := f.Save(dir); err != nil {
+		return nil, err
+	}
+	return f, f.describe(ctx)
+}
+
+// HoldsAuthority reports whether dir has what it takes to admit a node.
+func HoldsAuthority(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, config.RosterFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Local reports whether the cluster is one of Up, whose nodes run from this folder.
+func (f *Folder) Local() bool {
+	return len(f.description.Nodes) > 0 && len(f.description.Nodes[0].Argv) > 0
+}
+
+// IdentityDir is where a member's identity was written.
+func (f *Folder) IdentityDir(name string) string { return config.IdentityDir(f.dir, name) }
+
+func (f *Folder) process(member config.Member) *process {
+	return newProcess(f.description.Nodes[0].Argv[0], f.dir, member)
+}
+
+func (f *Folder) describe(ctx context.Context) (err error) {
+	next := Describe(f.Roster)
+	for i := range next.Nodes {
+		node := &next.Nodes[i]
+		if at := slices.IndexFunc(f.description.Nodes, func(n client.Node) bool { return n.Name == node.Name }); at >= 0 {
+			*node = f.description.Nodes[at]
+		} else if f.Local() {
+			p := f.process(*f.Member(node.Name))
+			p.detached, node.Dir, node.Argv = true, p.dir, p.argv
+			if node.PID, err = p.start(); err != nil {
+				return err
+			}
+		}
+	}
+	if err := config.WriteJSON(filepath.Join(f.dir, ClusterFile), next); err != nil || !f.Local() {
+		return err
+	}
+	var removed []*process
+	for _, member := range f.Members {
+		if member.Removed {
+			removed = append(removed, f.process(member))
+		}
+	}
+	return stop(ctx, removed)
+}

@@ -1,0 +1,135 @@
+// Package members changes who is in the cluster, and who holds what. The operator's
+// commands and the steward's plans only ever change the roster; the leaders of the
+// groups then bring replicas and slabs into line with it, whoever leads by then.
+package members
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/placement"
+	"fernhill.example/quarry/internal/roster"
+)
+
+// The errors of an Operator that mean that nothing has changed.
+var (
+	ErrNoSuchNode = roster.ErrNoSuchNode
+	ErrRefused    = roster.ErrRefused
+)
+
+var errOvertaken = errors.New("the roster changed meanwhile: try again")
+
+// Operator carries out an operator's commands. Each may be repeated.
+type Operator struct{ inspect.Inspector }
+
+// Drain has a node's replicas or copies moved to the others. It returns once that has begun.
+func (o Operator) Drain(ctx context.Context, name string) error {
+	current, err := o.Meta.RefreshRoster(ctx)
+	if err != nil {
+		return err
+	}
+	if err := current.CheckDrain(name); err != nil || current.Node(name).Draining() {
+		return err
+	}
+	drain := &roster.Command{Kind: &roster.Command_Drain{Drain: name}}
+	if current.Node(name).Role == string(config.Store) {
+		if err := cmp.Or(o.checkRoom(ctx, current, name), o.checkStripes(ctx, current.Apply(drain))); err != nil {
+			return err
+		}
+	}
+	if current, err = o.Meta.ChangeRoster(ctx, drain); err != nil {
+		return err
+	}
+	if err := current.CheckDrain(name); err != nil || current.Node(name).Draining() {
+		return err
+	}
+	return errOvertaken
+}
+
+// checkRoom refuses a drain whose bytes, with those of the drains under way, do not fit elsewhere.
+func (o Operator) checkRoom(ctx context.Context, current *roster.Roster, name string) error {
+	var needed, free int64
+	stores := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !n.Serving() })
+	for i, report := range o.Reports(ctx, stores) {
+		if stores[i].Name == name || stores[i].Draining() {
+			needed += report.GetStoredBytes()
+		} else if stores[i].TakesCopies() {
+			free += report.GetFreeBytes()
+		}
+	}
+	if needed > free {
+		return fmt.Errorf("%w: %d bytes would have to move, and the other stores have room for %d: add a store first", ErrRefused, needed, free)
+	}
+	return nil
+}
+
+// checkStripes refuses a drain after which the stripes that exist would have too few stores or racks.
+func (o Operator) checkStripes(ctx context.Context, after *roster.Roster) error {
+	var widest entry.Code
+	for _, leader := range o.leaders(ctx, after) {
+		widest = max(widest, entry.Code(leader.WidestCode))
+	}
+	if placement.ColdCode(after) < widest {
+		return fmt.Errorf("%w: cold stripes need %d stores, no more than %d of them in one rack, and the others are too few: add a store first",
+			ErrRefused, widest.Width(), widest.Spare())
+	}
+	return nil
+}
+
+// Undrain takes a draining node back into service.
+func (o Operator) Undrain(ctx context.Context, name string) error {
+	current, err := o.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Undrain{Undrain: name}})
+	if err == nil && current.Node(name) == nil {
+		return fmt.Errorf("%w: %s", ErrNoSuchNode, name)
+	}
+	return err
+}
+
+// Remove takes a drained node out of the cluster for good. It refuses one that may still hold something.
+func (o Operator) Remove(ctx context.Context, name string) error {
+	current, err := o.Meta.RefreshRoster(ctx)
+	if err != nil || current.WasRemoved(name) {
+		return err
+	}
+	node := current.Node(name)
+	if node == nil {
+		return fmt.Errorf("%w: %s", ErrNoSuchNode, name)
+	}
+	if member := describe(current, node, o.leaders(ctx, current)); member.State != Drained {
+		return fmt.Errorf("%w: %s is %s, and only a drained node can be removed", ErrRefused, name, member.State)
+	}
+	remove := &roster.Remove{Name: name, DrainedAt: node.DrainedAt}
+	current, err = o.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}})
+	if err == nil && !current.WasRemoved(name) {
+		return errOvertaken
+	}
+	return err
+}
+
+// SetReplicas has every group grow or shrink to so many replicas. It returns once that has begun.
+func (o Operator) SetReplicas(ctx context.Context, count int) error {
+	current, err := o.Meta.RefreshRoster(ctx)
+	if err != nil {
+		return err
+	}
+	if err := current.CheckReplicas(count); err != nil {
+		return err
+	}
+	current, err = o.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Replicas{Replicas: int32(count)}})
+	if err == nil && current.WantedReplicas() != count {
+		return errOvertaken
+	}
+	return err
+}
+
+func (o Operator) leaders(ctx context.Context, current *roster.Roster) map[uint32]*inspect.GroupReport {
+	return inspect.Leaders(o.Reports(ctx, slices.DeleteFunc(current.WithRole(config.Meta), isDown)))
+}
+
+func isDown(n *roster.Node) bool { return n.Down }

@@ -1,0 +1,97 @@
+package meta
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	memoryFile    = "roster"
+	memoryDraft   = "roster.new"
+	memoryPause   = time.Second
+	checksumBytes = 8
+)
+
+// Memory keeps a node's roster with its identity, which outlives its data. The
+// node then finds the root group after the founders have gone, and an old or empty
+// data disk cannot make it believe that it is still in a group that it has left.
+type Memory struct {
+	Client *Client
+	Dir    disk.Dir
+	Logger *slog.Logger
+}
+
+// Recall gives the client the roster that was kept, if there is one.
+func (m Memory) Recall() error {
+	info, err := m.Dir.Stat(memoryFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	file, err := m.Dir.Open(memoryFile)
+	if err != nil {
+		return err
+	}
+	content := make([]byte, info.SizeBytes)
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, info.SizeBytes), content)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	kept := &roster.Roster{}
+	if len(content) < checksumBytes || binary.BigEndian.Uint64(content) != xxhash.Sum64(content[checksumBytes:]) ||
+		kept.UnmarshalVT(content[checksumBytes:]) != nil {
+		return fmt.Errorf("the file %q in the node's identity is damaged", memoryFile)
+	}
+	m.Client.adopt(kept)
+	return nil
+}
+
+// Keep writes the roster whenever a group has moved or a node has left, until ctx ends.
+func (m Memory) Keep(ctx context.Context, recalled *roster.Roster) {
+	kept := recalled
+	task.Every(ctx, m.Client.rt, memoryPause, func() {
+		current := m.Client.Roster()
+		if len(current.Removed) == len(kept.Removed) && slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
+			return
+		}
+		if err := m.write(current); err != nil {
+			m.Logger.Warn("the roster could not be kept with the node's identity", "cause", err)
+			return
+		}
+		kept = current
+	})
+}
+
+func (m Memory) write(r *roster.Roster) error {
+	if err := m.Dir.Remove(memoryDraft); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := m.Dir.Create(memoryDraft)
+	if err != nil {
+		return err
+	}
+	encoded := rpc.Marshal(r)
+	_, err = file.WriteAt(append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(encoded)), encoded...), 0)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := m.Dir.Rename(memoryDraft, memoryFile); err != nil {
+		return err
+	}
+	return m.Dir.Sync()
+}

@@ -1,0 +1,125 @@
+package placement
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/roster"
+)
+
+const (
+	// Rebalancing begins when a store is this far from its fair share, and then
+	// goes on until all are much nearer. Young slabs come and go, and a single
+	// threshold would keep chasing them.
+	beginAtTilt = 0.25
+	endAtTilt   = 0.08
+	// leastTiltBytes is not worth a move, however small the cluster.
+	leastTiltBytes = 1 << 20
+)
+
+// Usage is how full a store is.
+type Usage struct {
+	Store, Rack            string
+	StoredBytes, FreeBytes int64
+}
+
+// PlanRebalance returns the round that follows the last, for stores sorted by name.
+// It has no tilts if they are all about equally full.
+func PlanRebalance(last *roster.Rebalance, stores []Usage) *roster.Rebalance {
+	next := &roster.Rebalance{Round: last.GetRound() + 1}
+	tolerance := beginAtTilt
+	if len(last.GetTilts()) > 0 {
+		tolerance = endAtTilt
+	}
+	uneven := false
+	for i, share := range fairShares(stores) {
+		s := stores[i]
+		surplus := s.StoredBytes - share
+		uneven = uneven || math.Abs(float64(surplus)) > max(tolerance*float64(share), leastTiltBytes)
+		if math.Abs(float64(surplus)) > endAtTilt/8*float64(share) {
+			next.Tilts = append(next.Tilts, &roster.Tilt{Store: s.Store, StoredBytes: s.StoredBytes, SurplusBytes: surplus})
+		}
+	}
+	if !uneven {
+		next.Tilts = nil
+	}
+	return next
+}
+
+// fairShares divides what is stored by capacity; but no rack's share is more than
+// one copy of everything, if there are racks enough for that.
+func fairShares(stores []Usage) []int64 {
+	var stored, capacity float64
+	var racks []string
+	ofRack := map[string]float64{}
+	for _, s := range stores {
+		if _, seen := ofRack[s.Rack]; !seen {
+			racks = append(racks, s.Rack)
+		}
+		room := float64(s.StoredBytes + s.FreeBytes + 1)
+		stored, capacity, ofRack[s.Rack] = stored+float64(s.StoredBytes), capacity+room, ofRack[s.Rack]+room
+	}
+	slices.SortStableFunc(racks, func(a, b string) int { return cmp.Compare(ofRack[b], ofRack[a]) })
+	most, fullness := stored, map[string]float64{}
+	if len(racks) >= Copies {
+		most = stored / Copies
+	}
+	for _, rack := range racks {
+		share := min(most, stored*ofRack[rack]/max(capacity, 1))
+		fullness[rack], stored, capacity = share/ofRack[rack], stored-share, capacity-ofRack[rack]
+	}
+	shares := make([]int64, len(stores))
+	for i, s := range stores {
+		shares[i] = int64(fullness[s.Rack] * float64(s.StoredBytes+s.FreeBytes+1))
+	}
+	return shares
+}
+
+// Round is a plan of rebalancing, as one shard reads it.
+type Round struct {
+	plan *roster.Rebalance
+	// neediest is the greatest lack of any store.
+	neediest int64
+}
+
+// NewRound reads a plan, which may be nil.
+func NewRound(plan *roster.Rebalance) Round {
+	r := Round{plan: plan}
+	for _, tilt := range plan.GetTilts() {
+		r.neediest = max(r.neediest, -tilt.SurplusBytes)
+	}
+	return r
+}
+
+// Gives reports whether a store gives up its copy of a slab. The copies drawn add
+// up to about its surplus, with no word between the shards; and as the lot is a
+// hash, a new leader draws exactly those that its predecessor has not yet moved.
+func (r Round) Gives(store string, slab uint64, length int64) bool {
+	tilt := r.tilt(store)
+	return tilt.GetSurplusBytes() > 0 && length < tilt.SurplusBytes+r.neediest &&
+		r.lot(store, slab) < float64(tilt.SurplusBytes)/float64(tilt.StoredBytes)
+}
+
+// Takes reports whether a store may be given a copy of a slab: the more it lacks, the likelier.
+func (r Round) Takes(store string, slab uint64, length int64) bool {
+	lack := -r.tilt(store).GetSurplusBytes()
+	return length < 2*lack && r.lot(store, slab) < float64(lack)/float64(r.neediest)
+}
+
+func (r Round) tilt(store string) *roster.Tilt {
+	tilts := r.plan.GetTilts()
+	if i, found := slices.BinarySearchFunc(tilts, store, func(t *roster.Tilt, name string) int { return cmp.Compare(t.Store, name) }); found {
+		return tilts[i]
+	}
+	return nil
+}
+
+// lot is a number from 0 to 1.
+func (r Round) lot(store string, slab uint64) float64 {
+	key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(store), slab), r.plan.GetRound())
+	return float64(xxhash.Sum64(key)) / math.MaxUint64
+}

@@ -1,0 +1,219 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/placement"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// mostMoves bounds the moves that one survey leads to.
+	mostMoves = 4096
+	// moveBytesPerSecond is what one draining store gives, or one store that lacks
+	// its share takes, over all shards. It leaves most of a disk to users and repair.
+	moveBytesPerSecond = 64 << 20
+	// leastMoveBytes is what a tiny slab counts for: its move costs two commits.
+	leastMoveBytes = 256 << 10
+)
+
+// move takes a good copy to another store, by the step that replaces a bad one.
+type move struct {
+	slab *catalog.Slab
+	from *catalog.Copy
+	to   string
+}
+
+// movePlan is what a survey finds to move among the slabs that need no repair. It
+// follows from the roster and the records alone, so a new leader just plans again.
+type movePlan struct {
+	roster *roster.Roster
+	picker *placement.Picker
+	round  placement.Round
+	racks  int
+
+	moves []move
+	// remainders has an entry for each draining store.
+	remainders []Remainder
+	// cutShort says that there were more moves than fit.
+	cutShort bool
+}
+
+// Remainder is what a shard still has on a store that it has barred.
+type Remainder struct {
+	Store     string
+	DrainedAt uint64
+	Copies    int64
+}
+
+// beginPlan bars the draining stores first, which makes the survey's count of
+// their copies final. A round that the shard has done is not planned again.
+func (r *Repairer) beginPlan(ctx context.Context, shard uint32) (*movePlan, error) {
+	current := r.Meta.Roster()
+	p := &movePlan{roster: current, picker: r.picker, racks: roster.Racks(current.Able(config.Store))}
+	if current.Rebalance.GetRound() != r.Health(shard).RebalancedRound {
+		p.round = placement.NewRound(current.Rebalance)
+	}
+	for _, n := range current.WithRole(config.Store) {
+		if n.Draining() {
+			p.remainders = append(p.remainders, Remainder{Store: n.Name, DrainedAt: n.DrainedAt})
+		}
+	}
+	if len(p.remainders) == 0 {
+		return p, nil
+	}
+	return p, r.bar(ctx, shard, current)
+}
+
+func (p *movePlan) countRemainders(slabs []*catalog.Slab) {
+	for i := range p.remainders {
+		left := &p.remainders[i]
+		for _, slab := range slabs {
+			if slab.Pending.GetStore() == left.Store || slices.ContainsFunc(slab.Copies, func(c *catalog.Copy) bool { return c.Store == left.Store }) {
+				left.Copies++
+			}
+		}
+	}
+}
+
+// awaitsSlabs reports whether a drain waits for slabs that could not be planned
+// for, such as open ones.
+func (p *movePlan) awaitsSlabs() bool {
+	return len(p.moves) == 0 && slices.ContainsFunc(p.remainders, func(r Remainder) bool { return r.Copies > 0 })
+}
+
+// consider plans at most one move for a whole slab: off a draining store, out of a
+// crowded rack, or from a full store to an empty one.
+func (p *movePlan) consider(slab *catalog.Slab) {
+	for _, reason := range []func(*catalog.Slab, *catalog.Copy) string{p.toDrain, p.toSpread, p.toEven} {
+		for _, held := range slab.Copies {
+			if to := reason(slab, held); to == "" {
+				continue
+			} else if len(p.moves) < mostMoves {
+				p.moves = append(p.moves, move{slab, held, to})
+			} else {
+				p.cutShort = true
+			}
+			return
+		}
+	}
+}
+
+func anyStore(string) bool { return true }
+
+func (p *movePlan) toDrain(slab *catalog.Slab, held *catalog.Copy) string {
+	if !p.roster.Node(held.Store).Draining() {
+		return ""
+	}
+	return p.target(slab, held, anyStore, len(slab.Copies))
+}
+
+// toSpread undoes what was written or repaired while a rack was away.
+func (p *movePlan) toSpread(slab *catalog.Slab, held *catalog.Copy) string {
+	beside := p.inRackOf(held.Store, slab, held)
+	if beside*p.racks < len(slab.Copies) {
+		return ""
+	}
+	return p.target(slab, held, anyStore, beside-1)
+}
+
+// toEven leaves staging slabs, which the repacker is about to empty.
+func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
+	if slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING || !p.round.Gives(held.Store, slab.Id, slab.Length) {
+		return ""
+	}
+	takes := func(store string) bool { return p.round.Takes(store, slab.Id, slab.Length) }
+	return p.target(slab, held, takes, p.inRackOf(held.Store, slab, held))
+}
+
+// target returns a willing store whose rack has at most so many of the other copies, or "".
+func (p *movePlan) target(slab *catalog.Slab, held *catalog.Copy, willing func(string) bool, mostBeside int) string {
+	return p.picker.PickWilling(slab.Code, keptBeside(slab, held), func(store string) bool {
+		return store != held.Store && willing(store) && p.inRackOf(store, slab, held) <= mostBeside
+	})
+}
+
+// inRackOf counts the copies, but for one, that stand in a store's rack.
+func (p *movePlan) inRackOf(store string, slab *catalog.Slab, but *catalog.Copy) (count int) {
+	rack := p.roster.Node(store).GetRack()
+	for _, held := range slab.Copies {
+		if held != but && p.roster.Node(held.Store).GetRack() == rack {
+			count++
+		}
+	}
+	return count
+}
+
+func keptBeside(slab *catalog.Slab, old *catalog.Copy) (kept []string) {
+	for _, held := range slab.Copies {
+		if held.Id != old.Id {
+			kept = append(kept, held.Store)
+		}
+	}
+	return kept
+}
+
+// mover carries out one shard's plan, a little at each check, so that a repair
+// never waits for more than a few moves.
+type mover struct {
+	plan    *movePlan
+	movedAt time.Duration
+	// creditBytes is what the throttle allows to be moved.
+	creditBytes float64
+	succeeded   bool
+}
+
+// advance reports whether the plan has just ended, and is worth a new survey.
+func (m *mover) advance(ctx context.Context, r *Repairer, shard uint32) bool {
+	if m.plan == nil {
+		return false
+	}
+	p, now := m.plan, r.Runtime.Elapsed()
+	perSecond := float64(moveBytesPerSecond*p.streams()) / float64(r.Meta.Shards())
+	m.creditBytes = min(m.creditBytes+perSecond*(now-m.movedAt).Seconds(), perSecond*checkPause.Seconds())
+	m.movedAt = now
+	var batch []move
+	for ; len(p.moves) > 0 && m.creditBytes > 0; p.moves = p.moves[1:] {
+		batch = append(batch, p.moves[0])
+		m.creditBytes -= float64(max(p.moves[0].slab.Length, leastMoveBytes))
+	}
+	moved := make([]bool, len(batch))
+	task.Each(r.Runtime, len(batch), r.atOnce(), func(i int) { moved[i] = r.move(ctx, shard, batch[i]) })
+	if m.succeeded = m.succeeded || slices.Contains(moved, true); len(p.moves) > 0 {
+		return false
+	}
+	if health := r.Health(shard); !p.cutShort || !m.succeeded {
+		health.RebalancedRound = p.roster.Rebalance.GetRound()
+		r.setHealth(shard, health)
+	}
+	succeeded := m.succeeded
+	m.plan, m.succeeded = nil, false
+	return succeeded
+}
+
+// streams is how many stores' worth of copying may go on: that of the narrower
+// side, the stores that give or those that take.
+func (p *movePlan) streams() int {
+	gives, takes := map[string]bool{}, map[string]bool{}
+	for _, m := range p.moves {
+		gives[m.from.Store], takes[m.to] = true, true
+	}
+	return max(1, min(len(gives), len(takes)))
+}
+
+func (r *Repairer) move(ctx context.Context, shard uint32, m move) bool {
+	if _, leading := r.leading(shard); !leading || !r.picker.Responsive(m.to) {
+		return false
+	}
+	if _, err := r.replace(ctx, m.slab, m.from, m.to); err != nil {
+		r.logger.Warn("a copy could not be moved", "slab", m.slab.Id, "store", m.from.Store, "to", m.to, "cause", err)
+		return false
+	}
+	r.logger.Debug("moved a copy", "slab", m.slab.Id, "store", m.from.Store, "to", m.to)
+	return true
+}

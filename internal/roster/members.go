@@ -1,0 +1,164 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/config"
+)
+
+var (
+	// ErrNoSuchNode means that the roster has no node of that name.
+	ErrNoSuchNode = errors.New("no such node")
+	// ErrRefused wraps the reason why the cluster cannot do without a node, or
+	// cannot have so many replicas.
+	ErrRefused = errors.New("refused")
+)
+
+// InService reports whether a node is a member that is not being drained.
+func (n *Node) InService() bool { return n != nil && n.DrainedAt == 0 }
+
+// Draining reports whether a node is a member that should come to hold nothing.
+func (n *Node) Draining() bool { return n.GetDrainedAt() != 0 }
+
+// TakesCopies reports whether a store may be given a new copy, if it answers.
+func (n *Node) TakesCopies() bool { return n.InService() && n.Disk == Disk_DISK_FINE }
+
+// WasRemoved reports whether a node of that name has left for good.
+func (r *Roster) WasRemoved(name string) bool {
+	return slices.ContainsFunc(r.Removed, func(n *Node) bool { return n.Name == name })
+}
+
+// Reflects reports whether a node's account of itself would change nothing.
+func (r *Roster) Reflects(account *Node) bool {
+	known := r.Node(account.Name)
+	if known == nil {
+		return r.WasRemoved(account.Name)
+	}
+	return asRecorded(account, known).EqualVT(known)
+}
+
+// asRecorded adds to a node's account of itself what only the operator may say.
+func asRecorded(account, known *Node) *Node {
+	if account.DrainedAt != known.DrainedAt {
+		account = account.CloneVT()
+		account.DrainedAt = known.DrainedAt
+	}
+	return account
+}
+
+// Able returns the nodes of a role that are in service and up.
+func (r *Roster) Able(role config.Role) []*Node {
+	return slices.DeleteFunc(r.WithRole(role), func(n *Node) bool { return !n.InService() || !n.Serving() })
+}
+
+// Racks counts the racks that the nodes stand in.
+func Racks(nodes []*Node) int {
+	racks := map[string]bool{}
+	for _, n := range nodes {
+		racks[n.Rack] = true
+	}
+	return len(racks)
+}
+
+// CheckDrain says why the other nodes could not keep the redundancy that the
+// cluster has. Those that are down or draining do not count.
+func (r *Roster) CheckDrain(name string) error {
+	node := r.Node(name)
+	if node == nil {
+		return fmt.Errorf("%w: %s", ErrNoSuchNode, name)
+	}
+	role := config.Role(node.Role)
+	before := r.Able(role)
+	left := slices.DeleteFunc(slices.Clone(before), func(n *Node) bool { return n == node })
+	needed := map[config.Role]int{config.Meta: r.WantedReplicas(), config.Store: config.MinStores, config.Gateway: 1}[role]
+	switch {
+	case node.Draining():
+		return nil
+	case len(left) < needed:
+		return fmt.Errorf("%w: without %s, %d %s nodes would be up and in service, and %d are needed: add one first",
+			ErrRefused, name, len(left), role, needed)
+	case Racks(left) < min(Racks(before), needed, config.MinStores):
+		return fmt.Errorf("%w: %s is the last %s node of rack %s, and the %d racks left could not each be lost without harm: add one there first",
+			ErrRefused, name, role, node.Rack, Racks(left))
+	}
+	return nil
+}
+
+// CheckReplicas says why the groups cannot have so many replicas.
+func (r *Roster) CheckReplicas(count int) error {
+	if count != 3 && count != 5 {
+		return fmt.Errorf("%w: a group has 3 replicas or 5, not %d", ErrRefused, count)
+	}
+	if able := len(r.Able(config.Meta)); able < count {
+		return fmt.Errorf("%w: %d replicas need as many meta nodes, and %d are up and in service: add some first", ErrRefused, count, able)
+	}
+	return nil
+}
+
+// changeMembers carries out, on a roster that is not shared yet, the commands
+// about who holds what. It reports whether that changed anything.
+func (r *Roster) changeMembers(command *Command) bool {
+	switch c := command.GetKind().(type) {
+	case *Command_Drain:
+		return r.CheckDrain(c.Drain) == nil && r.Node(c.Drain).InService() && r.setDrainedAt(c.Drain, r.Version)
+	case *Command_Undrain:
+		return r.Node(c.Undrain).Draining() && r.setDrainedAt(c.Undrain, 0)
+	case *Command_Remove:
+		return r.remove(c.Remove)
+	case *Command_Replicas:
+		r.Replicas = c.Replicas
+		return r.CheckReplicas(int(c.Replicas)) == nil
+	case *Command_Moves:
+		moved := false
+		for _, m := range c.Moves.GetMoves() {
+			moved = r.move(m) || moved
+		}
+		return moved
+	case *Command_Progress:
+		return r.progress(c.Progress)
+	case *Command_Rebalance:
+		follows := c.Rebalance.GetRound() == r.Rebalance.GetRound()+1
+		r.Rebalance = c.Rebalance
+		return follows
+	default:
+		return false
+	}
+}
+
+func (r *Roster) setDrainedAt(name string, version uint64) bool {
+	i, known := r.find(name)
+	if known {
+		r.Nodes = slices.Clone(r.Nodes)
+		r.Nodes[i] = r.Nodes[i].CloneVT()
+		r.Nodes[i].DrainedAt = version
+	}
+	return known
+}
+
+func (r *Roster) remove(c *Remove) bool {
+	i, known := r.find(c.Name)
+	if !known || c.DrainedAt == 0 || r.Nodes[i].DrainedAt != c.DrainedAt || r.GroupsOn(r.Nodes[i].Id) > 0 {
+		return false
+	}
+	r.Removed = append(slices.Clone(r.Removed), &Node{Id: r.Nodes[i].Id, Name: c.Name, Role: r.Nodes[i].Role})
+	r.Nodes = slices.Delete(slices.Clone(r.Nodes), i, i+1)
+	return true
+}
+
+// BarredStores returns, sorted, the stores that may never get another copy.
+func (r *Roster) BarredStores() (names []string) {
+	for _, n := range r.Removed {
+		if n.Role == string(config.Store) {
+			names = append(names, n.Name)
+		}
+	}
+	for _, n := range r.Nodes {
+		if n.Role == string(config.Store) && n.Draining() {
+			names = append(names, n.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
