@@ -62,6 +62,9 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 		if request.Length >= 0 {
 			most = request.Length
 		}
+		if most > stagedBytes && b.memory.halfUsed() {
+			return s.uploadAfter(ctx, request, data, b) // Slow ones must leave room for small writes.
+		}
 		if err := b.memory.take(ctx, s.rt, most-b.reserved); err != nil {
 			return err
 		}
@@ -79,8 +82,16 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 	case int64(len(data)) < request.Length:
 		return brokenBody(io.ErrUnexpectedEOF)
 	case len(data) > stagedBytes:
-		return s.upload(ctx, request, io.MultiReader(bytes.NewReader(data), request.Body), b)
+		return s.uploadAfter(ctx, request, data, b)
 	}
 	b.small, b.fingerprint = data, xxhash.Sum64(data)
 	return nil
+}
+
+// uploadAfter uploads a body whose start has been read. An upload takes that in at
+// once, so its memory is given back.
+func (s *Service) uploadAfter(ctx context.Context, request *Request, start []byte, b *body) error {
+	b.memory.give(b.reserved)
+	b.reserved = 0
+	return s.upload(ctx, request, io.MultiReader(bytes.NewReader(start), request.Body), b)
 }

@@ -39,3 +39,5 @@ func (b *budget) tryTake(bytes int64) bool {
 }
 
 func (b *budget) give(bytes int64) { b.used.Add(-bytes) }
+
+func (b *budget) halfUsed() bool { return b.used.Load() > b.limit/2 }

@@ -66,22 +66,26 @@ type Service struct {
 	meta    *meta.Client
 	session *lease.Session
 	chunks  *chunks.Client
-	// scratch holds layouts that are too long for memory.
+	// scratch holds layouts that are too long for memory, and the chunks of slow uploads.
 	scratch disk.Dir
 
 	smallWrites, mediumWrites *task.Batcher[*parcel]
 	rightOfWay                rightOfWay
 	// Each kind of request has memory of its own, so that none can starve another.
 	stagingMemory, batchMemory, uploadMemory, readMemory budget
+	// No request depends on uploadMemory or readAheadMemory: they only make it faster.
+	readAheadMemory, uploadDisk budget
+	draining                    task.Slots
 }
 
 // NewService returns a Service that keeps temporary files in scratch.
 func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, scratch disk.Dir) (*Service, error) {
 	s := &Service{rt: rt, meta: metadata, session: session, chunks: data, scratch: scratch}
 	s.smallWrites, s.mediumWrites = s.newStager(smallLimits), s.newStager(mediumLimits)
-	s.stagingMemory.limit, s.uploadMemory.limit, s.readMemory.limit = 256<<20, 768<<20, 1<<30
+	s.stagingMemory.limit, s.uploadMemory.limit, s.readMemory.limit = 256<<20, 512<<20, 512<<20
+	s.readAheadMemory.limit, s.uploadDisk.limit, s.draining = 256<<20, 16<<30, task.NewSlots(rt, drainedAtOnce)
 	s.batchMemory.limit = 256 << 20
-	return s, removeSpools(scratch)
+	return s, removeScratchFiles(scratch)
 }
 
 // checkName accepts "bucket/key" in a bucket that exists.

@@ -18,6 +18,11 @@ const (
 	// A read goes through its range in windows, fetching a few ahead of its client.
 	windowBytes  = 1 << 20
 	windowsAhead = 4
+	// Those are borrowed. A read's own memory is one small window, with which it goes on
+	// when its client is slow or stalled readers have all the rest.
+	ownWindowBytes = windowBytes / 4
+	// extentBytes is about what a layout takes in memory for each extent beyond the first few.
+	extentBytes, fewExtents = 192, 16
 	// startsOver is how often a read begins again whose version was reclaimed under it.
 	startsOver = 3
 )
@@ -42,7 +47,17 @@ type Reader struct {
 	// extents and offset are where the next window begins.
 	extents []*entry.Extent
 	offset  int64
-	windows []*task.Future[[]byte]
+	windows []window
+	// borrowed counts the windows that are not yet given back; ownInUse is for the other one.
+	borrowed int64
+	ownInUse bool
+	slow     bool
+}
+
+// window is a part of a read on its way to the client.
+type window struct {
+	*task.Future[[]byte]
+	borrowed bool
 }
 
 // Open starts a read. When it returns, the first bytes are at hand.
@@ -73,7 +88,8 @@ func (s *Service) open(ctx context.Context, target *catalog.Target, part Range, 
 }
 
 func (r *Reader) start() error {
-	s, reserved := r.service, min(r.Range.To-r.Range.From, (windowsAhead+1)*windowBytes)
+	s, reserved := r.service, min(r.Range.To-r.Range.From, ownWindowBytes)
+	reserved += int64(max(len(r.version.first.Extents)-fewExtents, 0)) * extentBytes
 	if err := s.readMemory.take(r.ctx, s.rt, reserved); err != nil {
 		return err
 	}
@@ -88,7 +104,8 @@ func (r *Reader) start() error {
 // WriteTo writes the whole range, or fails.
 func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 	for len(r.windows) > 0 {
-		data, err := r.windows[0].Result()
+		next := r.windows[0]
+		data, err := next.Result()
 		if err != nil {
 			return written, err
 		}
@@ -99,15 +116,44 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 		if err := keyring.From(r.ctx).Check(r.ctx); err != nil {
 			return written, err
 		}
+		began := r.service.rt.Elapsed()
 		count, err := w.Write(data)
 		if written += int64(count); err != nil {
 			return written, err
 		}
-		if cap(data) == windowBytes {
-			windowBuffers.Put((*[windowBytes]byte)(data[:windowBytes]))
+		r.slow = r.service.rt.Elapsed()-began > slowClient
+		r.release(next, data)
+		if err := r.fetchAhead(); err != nil {
+			return written, err
 		}
 	}
 	return written, nil
+}
+
+// release gives the memory of a window back that the client has taken.
+func (r *Reader) release(w window, data []byte) {
+	if cap(data) == windowBytes {
+		windowBuffers.Put((*[windowBytes]byte)(data[:windowBytes]))
+	}
+	if w.borrowed {
+		r.borrowed--
+		r.service.readAheadMemory.give(windowBytes)
+	} else {
+		r.ownInUse = false
+	}
+}
+
+// reserve finds memory for the next window, and returns its length or zero.
+func (r *Reader) reserve() int64 {
+	switch {
+	case r.Range.To-r.offset > ownWindowBytes && !r.slow && r.service.readAheadMemory.tryTake(windowBytes):
+		r.borrowed++
+		return windowBytes
+	case !r.ownInUse:
+		r.ownInUse = true
+		return ownWindowBytes
+	}
+	return 0
 }
 
 // Close ends the read, and lets its version's slabs go.
@@ -115,12 +161,17 @@ func (r *Reader) Close() {
 	r.cancel()
 	r.version.close()
 	r.service.readMemory.give(r.reserved)
+	r.service.readAheadMemory.give(r.borrowed * windowBytes)
 }
 
 func (r *Reader) fetchAhead() error {
 	for len(r.windows) < windowsAhead && r.offset < r.Range.To {
 		s, first := r.service, r.offset == r.Range.From
-		data, parts, err := r.nextWindow()
+		length := r.reserve()
+		if length == 0 {
+			break
+		}
+		data, parts, err := r.nextWindow(length)
 		if err != nil {
 			return err
 		}
@@ -128,20 +179,20 @@ func (r *Reader) fetchAhead() error {
 		if !first {
 			wait = s.rightOfWay.book(s.rt.Elapsed(), len(data))
 		}
-		r.windows = append(r.windows, task.Start(s.rt, func() ([]byte, error) {
+		r.windows = append(r.windows, window{borrowed: length == windowBytes, Future: task.Start(s.rt, func() ([]byte, error) {
 			if wait > 0 && !task.Sleep(r.ctx, s.rt, wait) {
 				return nil, r.ctx.Err()
 			}
 			return data, s.chunks.Read(r.ctx, parts)
-		}))
+		})})
 	}
 	return nil
 }
 
 // nextWindow returns a buffer whose holes are zeros, and the parts that fill the rest.
-func (r *Reader) nextWindow() (data []byte, parts []chunks.Part, err error) {
-	from, to := r.offset, min(r.offset+windowBytes, r.Range.To)
-	if to-from > windowBytes/4 {
+func (r *Reader) nextWindow(length int64) (data []byte, parts []chunks.Part, err error) {
+	from, to := r.offset, min(r.offset+length, r.Range.To)
+	if to-from > ownWindowBytes {
 		data = windowBuffers.Get().(*[windowBytes]byte)[:to-from]
 	} else {
 		data = make([]byte, to-from)

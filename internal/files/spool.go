@@ -1,38 +1,26 @@
 package files
 
 import (
-	"errors"
 	"fmt"
-	"strings"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/rpc"
 )
 
-const spoolPrefix = "layout-"
-
 // spool keeps the pages of a long layout in a temporary file. A nil spool is empty.
 type spool struct {
-	dir  disk.Dir
-	name string
-	file disk.File
+	scratchFile
 	// ends holds where each page ends in the file.
 	ends []int64
 }
 
 func (s *Service) newSpool() *spool {
-	return &spool{dir: s.scratch, name: fmt.Sprintf("%s%016x", spoolPrefix, s.rt.Random()), ends: []int64{0}}
+	return &spool{scratchFile: s.newScratchFile(), ends: []int64{0}}
 }
 
-func (s *spool) add(page *catalog.Answer) (err error) {
-	if s.file == nil {
-		if s.file, err = s.dir.Create(s.name); err != nil {
-			return fmt.Errorf("keep a long layout: %w", err)
-		}
-	}
+func (s *spool) add(page *catalog.Answer) error {
 	encoded, end := rpc.Marshal(page), s.ends[len(s.ends)-1]
-	if _, err := s.file.WriteAt(encoded, end); err != nil {
+	if err := s.writeAt(encoded, end); err != nil {
 		return fmt.Errorf("keep a long layout: %w", err)
 	}
 	s.ends = append(s.ends, end+int64(len(encoded)))
@@ -52,18 +40,7 @@ func (s *spool) page(i int) (*catalog.Answer, error) {
 }
 
 func (s *spool) close() {
-	if s != nil && s.file != nil {
-		// A file that stays is removed at the next start.
-		_ = errors.Join(s.file.Close(), s.dir.Remove(s.name))
+	if s != nil {
+		s.remove()
 	}
-}
-
-func removeSpools(dir disk.Dir) error {
-	names, err := dir.List()
-	for _, name := range names {
-		if strings.HasPrefix(name, spoolPrefix) {
-			err = errors.Join(err, dir.Remove(name))
-		}
-	}
-	return err
 }

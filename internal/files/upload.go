@@ -25,7 +25,6 @@ const (
 // uploadLane is a lane, with the chunk that it is writing.
 type uploadLane struct {
 	*chunks.Lane
-	buffer  []byte
 	writing *task.Future[[]chunks.Written]
 }
 
@@ -55,11 +54,12 @@ func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, 
 	if request.Length >= 0 && request.Length <= 2*chunkLength {
 		chunkLength, lanes = min(chunkLength, request.Length), lanes[:1]
 	}
-	reserved := 2 * chunkLength * int64(len(lanes)) // Each chunk, and its frames.
-	if err := s.uploadMemory.take(ctx, s.rt, reserved); err != nil {
+	if err := s.uploadDisk.take(ctx, s.rt, chunkLength); err != nil {
 		return err
 	}
-	defer s.uploadMemory.give(reserved)
+	defer s.uploadDisk.give(chunkLength)
+	in := s.newIntake(from, chunkLength)
+	defer in.spool.remove()
 	for i := range lanes {
 		lanes[i].Lane = s.chunks.NewLane(catalog.SlabKind_SLAB_KIND_UPLOAD, 0)
 		defer lanes[i].Close()
@@ -77,26 +77,36 @@ func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, 
 		if err := cmp.Or(lane.collect(b), request.sender.Check(ctx)); err != nil {
 			return err
 		}
-		if lane.buffer == nil {
-			lane.buffer = make([]byte, chunkLength)
-		}
-		data, err := fill(lane.buffer, from)
-		total += int64(len(data))
+		chunk, err := in.next(ctx)
 		switch {
-		case err != nil:
-			return brokenBody(err)
-		case len(data) == 0 && total < request.Length:
+		case err == io.EOF && total < request.Length:
 			return brokenBody(io.ErrUnexpectedEOF)
-		case len(data) == 0:
+		case err == io.EOF:
 			return nil
-		case request.Verb == catalog.Verb_VERB_APPEND && total > MaxAppendBytes:
-			return errLongAppend
-		case turn == maxUploadChunks:
-			return fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, maxUploadChunks*chunkLength)
+		case err != nil:
+			return err
 		}
-		lane.writing = task.Start(s.rt, func() ([]chunks.Written, error) { return lane.write(ctx, data) })
-		_, _ = hash.Write(data) // It cannot fail.
+		total += int64(len(chunk.data))
+		if err := checkLength(request, total, turn); err != nil {
+			chunk.release()
+			return err
+		}
+		_, _ = hash.Write(chunk.data) // It cannot fail.
+		lane.writing = task.Start(s.rt, func() ([]chunks.Written, error) {
+			defer chunk.release()
+			return lane.write(ctx, chunk.data)
+		})
 	}
+}
+
+func checkLength(request *Request, total int64, turn int) error {
+	switch {
+	case request.Verb == catalog.Verb_VERB_APPEND && total > MaxAppendBytes:
+		return errLongAppend
+	case turn == maxUploadChunks:
+		return fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, int64(maxUploadChunks*chunks.MaxLength))
+	}
+	return nil
 }
 
 // fill reads until the buffer is full or the reader ends. Unlike io.ReadFull it

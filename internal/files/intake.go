@@ -1,0 +1,113 @@
+package files
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// slowClient is how long a chunk or a window may take a client that gets memory for the next.
+	slowClient = 2 * time.Second
+	// dripBytes is all the memory that an upload has while it goes by way of the disk.
+	dripBytes = 64 << 10
+	// drainedAtOnce is how many chunks from the disk are in memory, on their way to the stores.
+	drainedAtOnce = 16
+)
+
+var chunkBuffers = sync.Pool{New: func() any { return new([chunks.MaxLength]byte) }}
+
+// intake cuts a long body into chunks. A chunk gathers in memory if there is some
+// and the client is quick, and otherwise in a temporary file. So slow clients, however
+// many, cost the others a detour and never a refusal.
+type intake struct {
+	*Service
+	from        *bufio.Reader
+	chunkLength int64
+	slow        bool
+	spool       scratchFile
+}
+
+// arrival is a chunk in memory, until it is released.
+type arrival struct {
+	data    []byte
+	release func()
+}
+
+func (s *Service) newIntake(from io.Reader, chunkLength int64) *intake {
+	return &intake{Service: s, from: bufio.NewReaderSize(from, 1), chunkLength: chunkLength, spool: s.newScratchFile()}
+}
+
+// next returns io.EOF at the end of the body.
+func (in *intake) next(ctx context.Context) (arrival, error) {
+	if _, err := in.from.Peek(1); err == io.EOF {
+		return arrival{}, err
+	} else if err != nil {
+		return arrival{}, brokenBody(err)
+	}
+	began := in.rt.Elapsed()
+	reserved := 2 * in.chunkLength // The chunk, and its frames.
+	if in.slow || !in.uploadMemory.tryTake(reserved) {
+		length, err := in.gatherOnDisk()
+		if in.slow = in.rt.Elapsed()-began > slowClient; err != nil {
+			return arrival{}, err
+		}
+		return in.drain(ctx, length)
+	}
+	a := in.newArrival(func() { in.uploadMemory.give(reserved) })
+	var err error
+	if a.data, err = fill(a.data, in.from); err != nil {
+		a.release()
+		return arrival{}, brokenBody(err)
+	}
+	in.slow = in.rt.Elapsed()-began > slowClient
+	return a, nil
+}
+
+func (in *intake) newArrival(giveBack func()) arrival {
+	if in.chunkLength < chunks.MaxLength {
+		return arrival{make([]byte, in.chunkLength), giveBack}
+	}
+	buffer := chunkBuffers.Get().(*[chunks.MaxLength]byte)
+	return arrival{buffer[:], func() {
+		chunkBuffers.Put(buffer)
+		giveBack()
+	}}
+}
+
+func (in *intake) gatherOnDisk() (length int64, err error) {
+	for buffer := make([]byte, dripBytes); length < in.chunkLength; {
+		data, err := fill(buffer[:min(dripBytes, in.chunkLength-length)], in.from)
+		if err != nil {
+			return 0, brokenBody(err)
+		}
+		if len(data) == 0 {
+			break
+		}
+		if err := in.spool.writeAt(data, length); err != nil {
+			return 0, fmt.Errorf("%w: neither memory nor disk for an upload: %s", ErrOverloaded, err.Error())
+		}
+		length += int64(len(data))
+	}
+	return length, nil
+}
+
+// drain waits only for chunks that the stores are taking, never for a client.
+func (in *intake) drain(ctx context.Context, length int64) (arrival, error) {
+	if !in.draining.Acquire(ctx, task.Forever) {
+		return arrival{}, ctx.Err()
+	}
+	a := in.newArrival(in.draining.Release)
+	a.data = a.data[:length]
+	if _, err := in.spool.file.ReadAt(a.data, 0); err != nil {
+		a.release()
+		return arrival{}, fmt.Errorf("read a chunk of an upload back: %w", err)
+	}
+	return a, nil
+}
