@@ -22,6 +22,13 @@ type blob struct {
 	rest   *xxhash.Digest
 }
 
+func (s *session) putNoise(path string, bytes int64) (blob, error) {
+	b := blob{path: path, rest: xxhash.New()}
+	content := &io.LimitedReader{R: io.TeeReader(newNoise(), b.rest), N: bytes}
+	_, err := s.do(&wire.Request{Method: http.MethodPut, Path: path, Stream: content}, nil)
+	return b, err
+}
+
 // verify reads all of the file.
 func (b blob) verify(ctx context.Context, s *session) error {
 	_, err := s.insist(ctx, &wire.Request{Method: http.MethodGet, Path: b.path}, b.check)

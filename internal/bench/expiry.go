@@ -52,7 +52,7 @@ func (b Expiry) run(ctx context.Context, s *session) error {
 	watched := make(chan error, 1)
 	go func() {
 		defer stopLoad()
-		err := s.awaitStatus(ctx, "the files to go", func(now client.Status) bool { return now.Files <= empty.Files+logs.created.Load() })
+		_, err := s.awaitStatus(ctx, expiryPatience, "the files to go", func(now client.Status) bool { return now.Files <= empty.Files+logs.created.Load() })
 		if filesGone = time.Since(first); err == nil {
 			err = sleep(ctx, expiryAftermath)
 		}
@@ -79,7 +79,7 @@ func (b Expiry) run(ctx context.Context, s *session) error {
 		return err
 	}
 	const copies, leftShare = 3, 100
-	err = s.awaitStatus(ctx, "their space", func(now client.Status) bool {
+	_, err = s.awaitStatus(ctx, expiryPatience, "their space", func(now client.Status) bool {
 		return now.StoredBytes-empty.StoredBytes <= copies*b.Bytes*int64(b.Files)/leftShare
 	})
 	if err == nil {
@@ -137,17 +137,4 @@ func (s *session) mustBatch(ctx context.Context, body []byte) error {
 		return err
 	})
 	return err
-}
-
-// awaitStatus fails unless the cluster comes to a state within expiryPatience.
-func (s *session) awaitStatus(ctx context.Context, what string, reached func(client.Status) bool) error {
-	for giveUp := time.Now().Add(expiryPatience); time.Now().Before(giveUp); {
-		if now, err := s.status(); err == nil && reached(now) {
-			return nil
-		}
-		if err := sleep(ctx, time.Second); err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("waited %v for %s", expiryPatience, what)
 }

@@ -3,13 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-
-	"fernhill.example/quarry/internal/bench/wire"
 )
 
 // Large puts large files side by side, and then has several readers get each.
@@ -24,10 +18,8 @@ func (b Large) run(ctx context.Context, s *session) error {
 	blobs := make([]blob, b.Files)
 	s.Progress("putting")
 	start := time.Now()
-	err := each(ctx, b.Files, b.Files, func(_ context.Context, i int) error {
-		blobs[i] = blob{path: s.path("large", i), rest: xxhash.New()}
-		content := &io.LimitedReader{R: io.TeeReader(newNoise(), blobs[i].rest), N: b.Bytes}
-		_, err := s.do(&wire.Request{Method: http.MethodPut, Path: blobs[i].path, Stream: content}, nil)
+	err := each(ctx, b.Files, b.Files, func(_ context.Context, i int) (err error) {
+		blobs[i], err = s.putNoise(s.path("large", i), b.Bytes)
 		return err
 	})
 	if err != nil {

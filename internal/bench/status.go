@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -48,13 +49,24 @@ func (s *session) restoreRepacking() error {
 // that came within the given time.
 func (s *session) awaitBacklog(ctx context.Context, patience time.Duration) (bool, error) {
 	s.Progress("waiting up to %v for the repack backlog to empty", patience)
+	_, err := s.awaitStatus(ctx, patience, "the repack backlog", func(now client.Status) bool { return now.Repack.BacklogFiles == 0 })
+	if err != nil && !errors.Is(err, errOutOfPatience) {
+		return false, fmt.Errorf("wait for the repack backlog: %w", err)
+	}
+	return err == nil, nil
+}
+
+var errOutOfPatience = errors.New("out of patience")
+
+// awaitStatus returns the first status that meets a condition.
+func (s *session) awaitStatus(ctx context.Context, patience time.Duration, what string, met func(client.Status) bool) (client.Status, error) {
 	for giveUp := time.Now().Add(patience); time.Now().Before(giveUp); {
-		if now, err := s.status(); err == nil && now.Repack.BacklogFiles == 0 {
-			return true, nil
+		if now, err := s.status(); err == nil && met(now) {
+			return now, nil
 		}
 		if err := sleep(ctx, 250*time.Millisecond); err != nil {
-			return false, fmt.Errorf("wait for the repack backlog: %w", err)
+			return client.Status{}, err
 		}
 	}
-	return false, nil
+	return client.Status{}, fmt.Errorf("%w: waited %v for %s", errOutOfPatience, patience, what)
 }

@@ -38,7 +38,7 @@ Without a scenario, this is "bench appends".
 		"first measure this machine and the disk under this `folder`, and give the figures against that")
 	cmd.PersistentFlags().BoolVar(&b.keep, "keep", false, "do not delete the files afterwards")
 	cmd.AddCommand(b.entriesCommand(), b.mergeCommand())
-	cmd.AddCommand(b.appendsCommand(), b.hotFileCommand(), b.repackCommand(), b.readCommand(), b.largeCommand(),
+	cmd.AddCommand(b.appendsCommand(), b.hotFileCommand(), b.repackCommand(), b.readCommand(), b.largeCommand(), b.coldCommand(),
 		b.followCommand(), b.mediaCommand(), b.churnCommand(), b.expiryCommand(), b.agingCommand(), b.limitsCommand(), nullServerCommand())
 	return cmd
 }

@@ -95,6 +95,17 @@ func (b *benchVerbs) largeCommand() *cobra.Command {
 	return cmd
 }
 
+func (b *benchVerbs) coldCommand() *cobra.Command {
+	s := &bench.Cold{Bytes: 512 << 20, SmallFiles: 10_000, SmallBytes: 4 << 10, Reads: 9}
+	cmd := b.scenario("cold", "The space and the read speed of cold files, on an idle cluster of six stores or more", s)
+	cmd.Flags().Var((*byteCount)(&s.Bytes), "size", "of the large file")
+	cmd.Flags().Var(positive(&s.SmallFiles), "small-files", "to make cold")
+	cmd.Flags().Var((*byteCount)(&s.SmallBytes), "small-size", "of each small file")
+	cmd.Flags().Var(positive(&s.Reads), "reads", "of each kind, of which the median counts")
+	cmd.Flags().DurationVar(&s.StoreDown, "store-down", 0, "then wait this long for you to stop a store, and read again")
+	return cmd
+}
+
 func (b *benchVerbs) followCommand() *cobra.Command {
 	s := &bench.Follow{Followers: 1000, Files: 100, Rate: 1000, Duration: 30 * time.Second}
 	cmd := b.scenario("follow", "The delay from an append's answer to its followers", s)
