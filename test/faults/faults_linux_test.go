@@ -19,6 +19,7 @@ import (
 var (
 	rounds = flag.Int("rounds", 1, "how often to go through all faults; later rounds are shuffled")
 	seed   = flag.Uint64("seed", 1, "chooses the requests, the victims and the order of later rounds")
+	stores = flag.Int("stores", 5, "from six on, cold files go into stripes")
 	scale  = flag.Int("scale", 1, "multiplies the number of clients")
 )
 
@@ -28,7 +29,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes minutes, to outlast leases at their real length")
 	}
-	cluster := testcluster.Start(t, testcluster.Options{Meta: 3, Stores: 5, Gateways: 3, Repackers: 1, ExpiryGranularity: time.Second})
+	cluster := testcluster.Start(t, testcluster.Options{Meta: 3, Stores: *stores, Gateways: 3, Repackers: 1, ExpiryGranularity: time.Second})
 	evidence := keepEvidence(t, cluster)
 	path := filepath.Join(evidence, "history.jsonl")
 	recorder, err := history.Create(path)
