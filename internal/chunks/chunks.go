@@ -41,14 +41,15 @@ var (
 
 // Client is one process's access to the slabs.
 type Client struct {
-	rt      task.Runtime
-	meta    *meta.Client
-	session *lease.Session
-	stores  store.Client
-	picker  *placement.Picker
-	coder   *slab.Coder
-	logger  *slog.Logger
-	buffers rpc.BufferPool
+	rt       task.Runtime
+	meta     *meta.Client
+	session  *lease.Session
+	stores   store.Client
+	picker   *placement.Picker
+	coder    *slab.Coder
+	rebuilds task.Slots
+	logger   *slog.Logger
+	buffers  rpc.BufferPool
 
 	places *lru.Cache[uint64, []*catalog.Copy]
 	// suspected holds when each slab was last reported to repair.
@@ -62,7 +63,8 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	suspected, _ := lru.New[uint64, time.Duration](recentSuspects)
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
-		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewCoder(), places: places, suspected: suspected,
+		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewCoder(), rebuilds: task.NewSlots(rt, rebuildsAtOnce),
+		places: places, suspected: suspected,
 	}
 }
 

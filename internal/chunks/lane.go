@@ -183,10 +183,10 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 			return nil, ErrNoSpace
 		}
 		stores := c.picker.PickFor(l.code, l.code.Width())
+		if stores == nil && l.code.Striped() && l.code > placement.ColdCode(c.meta.Roster()) {
+			return nil, fmt.Errorf("%w for %s", ErrUnavailable, l.code.Label()) // A narrower code need not wait.
+		}
 		if stores == nil && len(flights) == 0 {
-			if l.code > placement.ColdCode(c.meta.Roster()) {
-				return nil, fmt.Errorf("%w for %s", ErrUnavailable, l.code.Label()) // A narrower code need not wait.
-			}
 			if stores = c.picker.PickAny(l.code); stores == nil {
 				return nil, ErrNoSpace
 			}

@@ -13,6 +13,10 @@ import (
 	"fernhill.example/quarry/internal/task"
 )
 
+// rebuildsAtOnce bounds a process's reads that go around a store. Each fetches six
+// times its bytes, which must neither fill the memory nor swamp stores that are all slow.
+const rebuildsAtOnce = 16
+
 // fragmentRead is what a read needs of one fragment of a striped slab.
 type fragmentRead struct {
 	stripe slab.Stripe
@@ -73,7 +77,19 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 	order, count, timeout := c.fragmentOrder(r, own, 2*slowAfter(bytes))
 	replies, arrived := make(chan reply, len(order)), make(chan struct{}, len(order))
 	var waiting []string
+	rebuilding := false
 	for asked := 0; (asked < len(order) || len(waiting) > 0) && ctx.Err() == nil; timeout = 2 * slowAfter(bytes) {
+		if count > 1 && !rebuilding {
+			wait := task.Forever
+			if len(waiting) > 0 {
+				wait = 0 // The fragment's own store may still answer.
+			}
+			if rebuilding = c.rebuilds.Acquire(ctx, wait); rebuilding {
+				defer c.rebuilds.Release()
+			} else {
+				count = asked
+			}
+		}
 		for ; asked < min(count, len(order)); asked++ {
 			place := order[asked]
 			waiting = append(waiting, place.Store)

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"fmt"
+	"slices"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
@@ -28,14 +29,12 @@ func newColdStatus(nodes *roster.Roster) ColdStatus {
 	if code == entry.WidestCode {
 		return status
 	}
-	next, stores, racks := code+1, 0, map[string]bool{}
-	for _, n := range nodes.WithRole(config.Store) {
-		if placement.TakesSlabs(n) {
-			stores, racks[n.Rack] = stores+1, true
-		}
+	next, stores := code+1, slices.DeleteFunc(nodes.WithRole(config.Store), func(n *roster.Node) bool { return !placement.TakesSlabs(n) })
+	status.Reason = fmt.Sprintf("%s stripes need %d stores that are up and have room, and there are %d.", next.Label(), next.Width(), len(stores))
+	if len(stores) >= next.Width() {
+		status.Reason = fmt.Sprintf("%s stripes need %d stores with at most %d in any rack, and the racks are too few for that.",
+			next.Label(), next.Width(), next.Spare())
 	}
-	status.Reason = fmt.Sprintf("%s stripes need %d stores that are up and have room, counting at most %d in a rack; there are %d in %d racks.",
-		next.Label(), next.Width(), next.Spare(), stores, len(racks))
 	return status
 }
 
