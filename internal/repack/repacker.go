@@ -48,7 +48,7 @@ type Repacker struct {
 	chunks   *chunks.Client
 	logger   *slog.Logger
 	rounds   task.Slots
-	throttle throttle
+	throttle *throttle
 	lanes    lanes
 	buffers  rpc.BufferPool
 }
@@ -88,7 +88,7 @@ func (r *Repacker) serve(ctx context.Context, shard uint32) (time.Duration, erro
 	if err != nil {
 		return idlePause, err
 	}
-	if r.throttle.observe(shard, state); len(files) == 0 {
+	if r.throttle.observe(r.rt.Elapsed(), shard, state); len(files) == 0 {
 		return idlePause, nil
 	}
 	rest := busyPause

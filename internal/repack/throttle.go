@@ -21,12 +21,17 @@ const (
 
 	firmAfter       = 3 * time.Second
 	unhinderedAfter = 15 * time.Second
+	// quietAfter spans two looks at an idle shard.
+	quietAfter = 2 * idlePause
 )
 
 // throttle bounds the repacker's writes in progress, which users' fsyncs wait behind.
 type throttle struct {
 	writes [gentle + 1]task.Slots
 	shards []shardPressure
+	// All shards share the disks, so they are quiet only if none has been seen written.
+	lastWritten atomic.Int64
+	quiet       atomic.Bool
 }
 
 type shardPressure struct {
@@ -34,15 +39,15 @@ type shardPressure struct {
 	writtenBytes int64
 }
 
-func newThrottle(rt task.Runtime, shards int) throttle {
-	return throttle{
+func newThrottle(rt task.Runtime, shards int) *throttle {
+	return &throttle{
 		writes: [...]task.Slots{unhindered: task.NewSlots(rt, 12), firm: task.NewSlots(rt, 2), gentle: task.NewSlots(rt, 1)},
 		shards: make([]shardPressure, shards+1),
 	}
 }
 
 // observe takes a shard's summary, from the one goroutine that serves the shard.
-func (t throttle) observe(shard uint32, state *catalog.Answer) {
+func (t *throttle) observe(now time.Duration, shard uint32, state *catalog.Answer) {
 	s, level := &t.shards[shard], gentle
 	switch overdue := time.Duration(state.Overdue); {
 	case state.Summary.WrittenBytes == s.writtenBytes || overdue > unhinderedAfter:
@@ -50,14 +55,18 @@ func (t throttle) observe(shard uint32, state *catalog.Answer) {
 	case overdue > firmAfter:
 		level = firm
 	}
+	if state.Summary.WrittenBytes != s.writtenBytes {
+		t.lastWritten.Store(int64(now))
+	}
+	t.quiet.Store(now-time.Duration(t.lastWritten.Load()) > quietAfter)
 	s.writtenBytes = state.Summary.WrittenBytes
 	s.urgency.Store(int32(level))
 }
 
 // allowance returns the slots that a write for a shard takes one of, and its pace.
-func (t throttle) allowance(shard uint32) (task.Slots, chunks.Pace) {
+func (t *throttle) allowance(shard uint32) (task.Slots, chunks.Pace) {
 	level := urgency(t.shards[shard].urgency.Load())
-	if level == unhindered {
+	if t.quiet.Load() {
 		return t.writes[level], chunks.Full
 	}
 	return t.writes[level], chunks.Yielding
