@@ -1,5 +1,8 @@
 version: "2"
 
+run:
+  build-tags: [tools]
+
 linters:
   enable: [depguard, errorlint, nolintlint, unconvert, usestdlibvars, wastedassign]
   settings:
@@ -41,7 +44,7 @@ linters:
             - fernhill.example/quarry/internal/rpc$
           deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
         doors:
-          files: ["**/internal/httpapi/*.go", "**/internal/s3api/*.go", "!$test"]
+          files: ["**/internal/httpapi/*.go", "**/internal/console/*.go", "**/internal/s3api/*.go", "!$test"]
           list-mode: lax
           allow:
             - fernhill.example/quarry/internal/files$

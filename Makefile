@@ -1,10 +1,15 @@
-# Everything here needs only Go, except "models", which needs spin and a C compiler.
+# Everything here needs only Go, except "models", which needs spin and a C compiler, and
+# "test-tools", which installs Debian packages.
 
 GOLANGCI_LINT = github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF           = github.com/bufbuild/buf/cmd/buf@v1.75.0
 TOOLS         = $(CURDIR)/bin/tools
 
-.PHONY: build demo test race lint models simulation generate clean
+# The tests with the build tag "tools", and the Debian packages that they need.
+TOOL_TESTS    = ./test/console ./test/monitoring
+TOOL_PACKAGES = chromium prometheus
+
+.PHONY: build demo test test-tools race lint models simulation generate clean
 
 build:
 	go build -o bin/quarry ./cmd/quarry
@@ -14,6 +19,11 @@ demo: build
 
 test:
 	go test -timeout 60m $(TESTFLAGS) ./...
+
+test-tools:
+	dpkg -s $(TOOL_PACKAGES) >/dev/null 2>&1 || \
+		{ apt-get update -qq && apt-get install -y -qq --no-install-recommends $(TOOL_PACKAGES); }
+	go test -timeout 60m -tags tools $(TESTFLAGS) $(TOOL_TESTS)
 
 race:
 	go test -timeout 60m -race -short ./...

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/console"
 	"fernhill.example/quarry/internal/launch"
 )
 
@@ -42,8 +43,8 @@ On a folder that was used before, the same cluster comes back.`,
 			if err := rememberCluster(cluster.Path); err != nil {
 				cmd.PrintErrf("other verbs will need --cluster %s: %v\n", cluster.Path, err)
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes at %s, described in %s\n",
-				len(cluster.Description.Nodes), cluster.Description.Gateways[0], cluster.Path)
+			fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes at %s, described in %s\nconsole: %s (sign in with its admin_token)\n",
+				len(cluster.Description.Nodes), cluster.Description.Gateways[0], cluster.Path, cluster.Description.Gateways[0]+console.Path)
 			<-ctx.Done()
 			return cluster.Stop(ctx)
 		},

@@ -14,12 +14,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/console"
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/metrics"
 )
 
-// withMetrics serves /metrics and /healthz in front of a door. With QUARRY_PPROF
-// set it serves Go's profiles too, to anyone who can reach the port.
+// withMetrics serves /metrics and /healthz, and on a gateway the console, in front of a
+// door. With QUARRY_PPROF set it serves Go's profiles too, to anyone who can reach the port.
 func (n *Node) withMetrics(door http.Handler, registry *prometheus.Registry) http.Handler {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(n.collectors...)
@@ -29,6 +31,9 @@ func (n *Node) withMetrics(door http.Handler, registry *prometheus.Registry) htt
 	own := http.NewServeMux()
 	own.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	own.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	if n.Config.Role == config.Gateway {
+		console.Register(own)
+	}
 	if os.Getenv("QUARRY_PPROF") != "" {
 		own.HandleFunc("/debug/pprof/", pprof.Index)
 		own.HandleFunc("/debug/pprof/profile", pprof.Profile)
