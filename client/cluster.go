@@ -9,9 +9,14 @@ import (
 	"os"
 )
 
+// ClusterFormat is the newest layout of cluster.json that this package reads. A new field does not raise it.
+const ClusterFormat = 1
+
 // Cluster says where a cluster is and how to be let in. It is the content of
 // the cluster.json that "quarry up" and "quarry init" write.
 type Cluster struct {
+	// Format is [ClusterFormat], or zero in a file that was written by hand.
+	Format int `json:"format,omitempty"`
 	// Gateways are base URLs. Any gateway can serve any request.
 	Gateways []string `json:"gateways"`
 	Token    string   `json:"token"`
@@ -52,7 +57,11 @@ func LoadCluster(path string) (Cluster, error) {
 		return Cluster{}, err
 	}
 	var cluster Cluster
-	if err := json.Unmarshal(content, &cluster); err != nil {
+	err = json.Unmarshal(content, &cluster) // It reads on past a field of another type.
+	if cluster.Format > ClusterFormat {
+		err = fmt.Errorf("it has format %d and this program knows %d; use a newer one", cluster.Format, ClusterFormat)
+	}
+	if err != nil {
 		return Cluster{}, fmt.Errorf("%s: %w", path, err)
 	}
 	if len(cluster.Gateways) == 0 {

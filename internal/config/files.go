@@ -20,12 +20,35 @@ func WriteJSON(path string, value any) error {
 	return writeFile(path, append(content, '\n'))
 }
 
-func readJSON(path string, value any) error {
+// format is the first field of each file that this package reads.
+type format struct {
+	Kind    string `json:"kind"`
+	Version int    `json:"version"`
+}
+
+const (
+	formatVersion = 1
+	nodeKind      = "Quarry node"
+	rosterKind    = "Quarry authority"
+)
+
+// readJSON looks at the format first, as the rest of a newer file may mean anything.
+func readJSON(path, kind string, value any) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(content, value); err != nil {
+	var head struct{ Format format }
+	switch err = json.Unmarshal(content, &head); {
+	case err != nil:
+	case head.Format.Kind != kind:
+		err = fmt.Errorf("it is not marked as a %s; if an older Quarry wrote it, run that", kind)
+	case head.Format.Version != formatVersion:
+		err = fmt.Errorf("it has format %d and this program reads only %d; run the program that wrote it", head.Format.Version, formatVersion)
+	default:
+		err = json.Unmarshal(content, value)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

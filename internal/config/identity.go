@@ -40,7 +40,7 @@ func Load(dir string) (*Identity, error) {
 }
 
 func (i *Identity) read() error {
-	if err := readJSON(i.path(nodeFile), &i.Node); err != nil {
+	if err := readJSON(i.path(nodeFile), nodeKind, &i.Node); err != nil {
 		return err
 	}
 	authority, err := os.ReadFile(i.path(authorityFile))
@@ -112,7 +112,11 @@ func writeIdentity(dir string, node Node, own credentials, authority []byte) err
 			return err
 		}
 	}
-	if err := WriteJSON(filepath.Join(dir, nodeFile), node); err != nil {
+	marked := struct {
+		Format format `json:"format"`
+		Node
+	}{format{nodeKind, formatVersion}, node}
+	if err := WriteJSON(filepath.Join(dir, nodeFile), marked); err != nil {
 		return err
 	}
 	return syncDir(filepath.Dir(dir))

@@ -31,7 +31,7 @@ func IdentityDir(dir, name string) string { return filepath.Join(dir, "identity"
 // LoadRoster reads the roster in dir. It is fs.ErrNotExist if no cluster was founded there.
 func LoadRoster(dir string) (*Roster, error) {
 	roster := new(Roster)
-	if err := readJSON(filepath.Join(dir, RosterFile), roster); err != nil {
+	if err := readJSON(filepath.Join(dir, RosterFile), rosterKind, roster); err != nil {
 		return nil, err
 	}
 	return roster, nil
@@ -118,7 +118,10 @@ func (r *Roster) Save(dir string) ([]Member, error) {
 			return nil, err
 		}
 	}
-	return added, WriteJSON(filepath.Join(dir, RosterFile), r)
+	return added, WriteJSON(filepath.Join(dir, RosterFile), struct {
+		Format format `json:"format"`
+		*Roster
+	}{format{rosterKind, formatVersion}, r})
 }
 
 func (r *Roster) node(m Member) Node {

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 )
 
-// FormatVersion numbers the layout of everything that Quarry keeps on a disk.
-const FormatVersion = 1
+// FormatVersion numbers the layout of everything that a node keeps in its directory:
+// slabs, the commands in the Raft log, and the records in the key-value store.
+const FormatVersion = 2
 
 const (
 	formatName     = "FORMAT"
@@ -20,7 +22,8 @@ const (
 // The reasons for which Claim refuses a directory.
 var (
 	ErrNewerFormat = errors.New("the directory was written by a newer Quarry")
-	ErrForeign     = errors.New("the directory belongs to another node")
+	ErrOlderFormat = errors.New("the directory was written by an older Quarry")
+	ErrForeign     = errors.New("the directory is not this node's")
 )
 
 type format struct {
@@ -48,12 +51,29 @@ func Claim(dir Dir, kind, clusterID, nodeName string) error {
 	case found.Version > FormatVersion:
 		return fmt.Errorf("%w: it has format %d and this program knows %d; run the newer program",
 			ErrNewerFormat, found.Version, FormatVersion)
+	case found.Version > 0 && found.Version < FormatVersion:
+		return fmt.Errorf("%w: it has format %d and this program reads only %d; run the program that wrote it",
+			ErrOlderFormat, found.Version, FormatVersion)
 	case found != wanted:
 		return fmt.Errorf("%w: it holds %v, and this is %v; give this node its own directory or an empty one",
 			ErrForeign, found, wanted)
 	}
 	// Even a file that was found may be one whose writer died before this step.
 	return dir.Sync()
+}
+
+// ClaimWhole is Claim for a directory in which the node takes every file for its own,
+// and may delete it. It refuses one that has files and no mark.
+func ClaimWhole(dir Dir, kind, clusterID, nodeName string) error {
+	names, err := dir.List()
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == draftName })
+	if len(names) > 0 && !slices.Contains(names, formatName) {
+		return fmt.Errorf("%w: it holds %s, and no %s says whose that is; move it away", ErrForeign, names[0], formatName)
+	}
+	return Claim(dir, kind, clusterID, nodeName)
 }
 
 func readFormat(dir Dir) (found format, err error) {

@@ -14,11 +14,13 @@ import (
 
 func TestClaimRefusesWhatIsNotItsOwn(t *testing.T) {
 	for format, want := range map[string]error{
-		`{"version":1,"kind":"store","cluster":"c","node":"n"}`: nil,
-		`{"version":1,"kind":"meta","cluster":"c","node":"n"}`:  disk.ErrForeign,
-		`{"version":1,"kind":"store","cluster":"x","node":"n"}`: disk.ErrForeign,
-		`{"version":1,"kind":"store","cluster":"c","node":"x"}`: disk.ErrForeign,
-		`{"version":2,"novelty":true}`:                          disk.ErrNewerFormat,
+		`{"version":2,"kind":"store","cluster":"c","node":"n"}`: nil,
+		`{"version":2,"kind":"meta","cluster":"c","node":"n"}`:  disk.ErrForeign,
+		`{"version":2,"kind":"store","cluster":"x","node":"n"}`: disk.ErrForeign,
+		`{"version":2,"kind":"store","cluster":"c","node":"x"}`: disk.ErrForeign,
+		`{"version":1,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
+		`{"some":"thing"}`: disk.ErrForeign,
+		`{"version":3,"novelty":true}`:                          disk.ErrNewerFormat,
 	} {
 		path := t.TempDir()
 		dir, err := disk.Open(path)

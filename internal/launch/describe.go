@@ -11,7 +11,7 @@ const ClusterFile = "cluster.json"
 
 // Describe returns what a client needs to know of a cluster, and no key of a node.
 func Describe(roster *config.Roster) client.Cluster {
-	cluster := client.Cluster{Token: roster.Token, AdminToken: roster.AdminToken}
+	cluster := client.Cluster{Format: client.ClusterFormat, Token: roster.Token, AdminToken: roster.AdminToken}
 	for _, member := range roster.Present() {
 		cluster.Nodes = append(cluster.Nodes, client.Node{Name: member.Name, Role: string(member.Role), HTTP: member.URL()})
 		if member.Role == config.Gateway {

@@ -37,7 +37,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	}
 	defer lock.Close()
 	if err := disk.Claim(dir, string(c.Role), c.Cluster.ID, c.Name); err != nil {
-		return err
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	memory, err := disk.Open(identity.Dir())
 	if err != nil {
@@ -84,19 +84,36 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 // doors are what a node serves over HTTP beside its metrics.
 type doors struct{ native, s3 http.Handler }
 
+// openPart opens a folder of a node's directory. It has a mark of its own, because it
+// may be a disk of its own, and so end up in the wrong node.
+func openPart(c config.Node, path, part string) (disk.Dir, error) {
+	path = filepath.Join(path, part)
+	dir, err := disk.Open(path)
+	if err == nil {
+		err = disk.ClaimWhole(dir, part, c.Cluster.ID, c.Name)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return dir, nil
+}
+
 // assemble returns a node on real disks, and its doors.
 func assemble(w World, identity *config.Identity, path string, registry *prometheus.Registry) (n *Node, door doors, err error) {
 	door.native = http.NotFoundHandler()
 	if w.Config.Role == config.Repacker {
 		return NewRepacker(w), door, nil
 	}
-	dir, err := disk.Open(filepath.Join(path, map[config.Role]string{config.Meta: "log", config.Store: "slabs", config.Gateway: "scratch"}[w.Config.Role]))
+	dir, err := openPart(w.Config, path, map[config.Role]string{config.Meta: "log", config.Store: "slabs", config.Gateway: "scratch"}[w.Config.Role])
 	if err != nil {
 		return nil, door, err
 	}
 	dir = metrics.MeasureDisk(registry, dir)
 	switch w.Config.Role {
 	case config.Meta:
+		if _, err := openPart(w.Config, path, "state"); err != nil {
+			return nil, door, err
+		}
 		state, err := kv.OpenPebble(filepath.Join(path, "state"), w.Logger)
 		if err != nil {
 			return nil, door, err

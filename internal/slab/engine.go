@@ -12,7 +12,8 @@ import (
 )
 
 // Engine keeps copies of slabs in one directory, a file each. Changes to one
-// copy take turns; everything else runs concurrently.
+// copy take turns; everything else runs concurrently. It is never closed: what was
+// acknowledged is durable, so a process may end at any moment.
 type Engine struct {
 	dir     disk.Dir
 	logger  *slog.Logger
@@ -49,9 +50,6 @@ func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	}
 	return e, nil
 }
-
-// Close closes the open files, each as soon as it is no longer in use.
-func (e *Engine) Close() { e.handles.close() }
 
 func (e *Engine) inService() error {
 	if e.failed.Load() {

@@ -56,11 +56,19 @@ func (f watchedFile) Close() error {
 	return f.File.Close()
 }
 
+// closeIdle leaves open only the files that are in use, or were leaked.
+func closeIdle(c *handleCache) {
+	c.capacity = 0
+	for h := c.evict(); h != nil; h = c.evict() {
+		c.closeFile(h)
+	}
+}
+
 func openWatched(t testing.TB) (*Engine, *watchedDir) {
 	dir := &watchedDir{Dir: must(disk.Open(t.TempDir()))}
 	engine := must(Open(task.System(), dir, slog.New(slog.DiscardHandler)))
 	t.Cleanup(func() {
-		if engine.Close(); dir.open.Load() != 0 {
+		if closeIdle(engine.handles); dir.open.Load() != 0 {
 			t.Errorf("%d files were left open", dir.open.Load())
 		}
 	})

@@ -143,16 +143,3 @@ func (c *handleCache) retire(h *handle) {
 	h.retired, h.dirty = true, false
 	delete(c.byID, h.id)
 }
-
-func (c *handleCache) close() {
-	for {
-		c.mutex.Lock()
-		c.capacity = 0
-		h := c.evict()
-		c.mutex.Unlock()
-		if h == nil {
-			return
-		}
-		c.closeFile(h)
-	}
-}

@@ -70,9 +70,6 @@ func (s *Server) Register(mux rpc.Mux) {
 // Usage makes one cheap call to the disk.
 func (s *Server) Usage() Usage { return s.engine.Usage() }
 
-// Close releases the store's files. Call it once requests have stopped.
-func (s *Server) Close() { s.engine.Close() }
-
 // acknowledged makes a handler of work that yields only success or a refusal.
 func acknowledged[Request any](g *gate, work func(context.Context, Request) error) func(context.Context, Request) (*Ack, error) {
 	return func(ctx context.Context, request Request) (*Ack, error) {
