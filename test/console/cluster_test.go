@@ -6,6 +6,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-var stores = flag.Int("stores", 6, "how many stores the console is shown")
+var upFlags = flag.String("up", "--store 6", "`flags` for the cluster under load, such as --store 400 --listen 127.0.0.1:3000")
 
 func TestOnlyTheAdminTokenOpensIt(t *testing.T) {
 	t.Parallel()
@@ -57,7 +58,7 @@ func keepWriting(t *testing.T, cluster *testcluster.Cluster) {
 
 func TestItShowsLoadAndTrouble(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Stores: *stores, Gateways: 2})
+	cluster := testcluster.Start(t, testcluster.Options{Gateways: 2, Flags: strings.Fields(*upFlags)})
 	p, nodes := signedIn(t, cluster), len(cluster.Nodes)
 	p.awaitText("#health", "Healthy")
 	p.awaitCount("#node-map .cell", nodes)
