@@ -86,3 +86,9 @@ func (f measuredFile) StartWriting(offset, length int64) {
 		early.StartWriting(offset, length)
 	}
 }
+
+func (f measuredFile) Evict(end int64) {
+	if cached, can := f.File.(disk.Cached); can {
+		cached.Evict(end)
+	}
+}
