@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: Metadata group {{ $labels.group }} takes no requests. Bring back the meta nodes that are down.
 
+      - alert: QuarryMetadataUnseen
+        expr: absent(quarry_raft_leader)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No meta node can be scraped. If they are down, so is the cluster.
+
       - alert: QuarryReplicasBehind
         expr: sum(quarry_raft_lagging_replicas) > 0
         for: 15m

@@ -47,6 +47,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'quarry_raft_leader{group="1"}', values: 1x9 stale}
+    alert_rule_test:
+      - {alertname: QuarryMetadataUnseen, eval_time: 11m}
+      - alertname: QuarryMetadataUnseen
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No meta node can be scraped. If they are down, so is the cluster.
+
+  - interval: 1m
+    input_series:
       - {series: 'quarry_raft_lagging_replicas{group="1"}', values: 0x9 1x30}
     alert_rule_test:
       - {alertname: QuarryReplicasBehind, eval_time: 24m}

@@ -62,6 +62,7 @@ type NodeStatus struct {
 	StoredBytes int64    `json:"stored_bytes"`
 	FreeBytes   int64    `json:"free_bytes"`
 	Disk        string   `json:"disk,omitempty"`
+	Draining    bool     `json:"draining,omitempty"`
 	Appends     *Appends `json:"appends,omitempty"`
 }
 
@@ -101,7 +102,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 		line := NodeStatus{
 			Name: node.Name, Role: node.Role, Rack: node.Rack, Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
 			MemoryBytes: report.GetMemoryBytes(), StoredBytes: report.GetStoredBytes(), FreeBytes: report.GetFreeBytes(),
-			Disk: diskTrouble[node.Disk], Appends: report.GetAppends(),
+			Disk: diskTrouble[node.Disk], Draining: node.Draining(), Appends: report.GetAppends(),
 		}
 		for _, group := range report.GetGroups() {
 			if group.Group != roster.RootGroup && leaders[group.Group] == group {

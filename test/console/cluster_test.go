@@ -62,7 +62,7 @@ func TestItShowsLoadAndTrouble(t *testing.T) {
 	p, nodes := signedIn(t, cluster), len(cluster.Nodes)
 	p.awaitText("#health", "Healthy")
 	p.awaitCount("#node-map .cell", nodes)
-	p.awaitCount("#node-rows tr", nodes)
+	p.awaitCount("#node-rows tr", min(nodes, 50))
 	p.awaitText("#appends .legend", `^0\s*a second`)
 
 	keepWriting(t, cluster)
@@ -79,6 +79,8 @@ func TestItShowsLoadAndTrouble(t *testing.T) {
 	p.awaitText("#totals", fmt.Sprintf("%d of %d", nodes-1, nodes))
 	p.awaitCount("#node-map .bad", 1)
 	p.photograph("cluster")
+	cluster.Admin(0).Do(t, "POST", "/v1/nodes/store-6?drain", nil)
+	p.awaitText("#node-rows", `store-6\s+draining`)
 	p.write("#node-filter", "meta")
 	p.awaitCount("#node-rows tr", 3)
 

@@ -5,6 +5,8 @@ import { bytes, count, percent } from './format.js';
 
 const roles = { meta: 'Metadata', gateway: 'Gateways', repacker: 'Repackers', store: 'Stores, filled as their disks are' };
 const nearlyFull = 0.85;
+// The map has every node. Laying out a row for each would hold the page up at every status.
+const mostRows = 50;
 const alphabet = new Intl.Collator('en', { numeric: true });
 
 const holdsSlabs = (node) => node.role === 'store' && node.up;
@@ -13,6 +15,7 @@ const fullness = (node) => (holdsSlabs(node) ? node.stored_bytes / (node.stored_
 function condition(node) {
   if (!node.up) return { rank: 2, mood: 'bad', word: 'down' };
   if (node.disk === 'failed') return { rank: 2, mood: 'bad', word: 'disk failed' };
+  if (node.draining) return { rank: 1, mood: 'warn', word: 'draining' };
   if (node.disk === 'full') return { rank: 1, mood: 'warn', word: 'full' };
   if (fullness(node) > nearlyFull) return { rank: 1, mood: 'warn', word: 'nearly full' };
   return { rank: 0, mood: 'good', word: 'up' };
@@ -63,8 +66,9 @@ function draw() {
     cell.style.setProperty('--fill', holdsSlabs(node) && mood !== 'bad' ? `${Math.max(100 * fullness(node), 8)}%` : '100%');
   }
   columns.forEach((column, i) => (byId('node-columns').children[i].ariaSort = column === sortedBy ? 'other' : null));
-  byId('node-rows').replaceChildren(...[...chosen].sort(sortedBy.order).map((node) =>
+  byId('node-rows').replaceChildren(...[...chosen].sort(sortedBy.order).slice(0, mostRows).map((node) =>
     html('tr', {}, ...columns.map(({ cell }) => html('td', {}, cell(node))))));
+  byId('node-count').textContent = chosen.size > mostRows ? `The first ${mostRows} of ${count(chosen.size)}; sort or filter for others` : '';
 }
 
 export function showNodes(reported) {
