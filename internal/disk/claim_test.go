@@ -19,8 +19,8 @@ func TestClaimRefusesWhatIsNotItsOwn(t *testing.T) {
 		`{"version":2,"kind":"store","cluster":"x","node":"n"}`: disk.ErrForeign,
 		`{"version":2,"kind":"store","cluster":"c","node":"x"}`: disk.ErrForeign,
 		`{"version":1,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
-		`{"some":"thing"}`: disk.ErrForeign,
-		`{"version":3,"novelty":true}`:                          disk.ErrNewerFormat,
+		`{"some":"thing"}`:             disk.ErrForeign,
+		`{"version":3,"novelty":true}`: disk.ErrNewerFormat,
 	} {
 		path := t.TempDir()
 		dir, err := disk.Open(path)

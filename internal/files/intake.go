@@ -3,6 +3,7 @@ package files
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -20,6 +21,9 @@ const (
 	// drainedAtOnce is how many chunks from the disk are in memory, on their way to the stores.
 	drainedAtOnce = 16
 )
+
+// errBodyEnded is not io.EOF, which a damaged temporary file would give too.
+var errBodyEnded = errors.New("the body has ended")
 
 var chunkBuffers = sync.Pool{New: func() any { return new([chunks.MaxLength]byte) }}
 
@@ -44,10 +48,10 @@ func (s *Service) newIntake(from io.Reader, chunkLength int64) *intake {
 	return &intake{Service: s, from: bufio.NewReaderSize(from, 1), chunkLength: chunkLength, spool: s.newScratchFile()}
 }
 
-// next returns io.EOF at the end of the body.
+// next returns errBodyEnded at the end of the body.
 func (in *intake) next(ctx context.Context) (arrival, error) {
 	if _, err := in.from.Peek(1); err == io.EOF {
-		return arrival{}, err
+		return arrival{}, errBodyEnded
 	} else if err != nil {
 		return arrival{}, brokenBody(err)
 	}

@@ -79,9 +79,9 @@ func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, 
 		}
 		chunk, err := in.next(ctx)
 		switch {
-		case err == io.EOF && total < request.Length:
+		case errors.Is(err, errBodyEnded) && total < request.Length:
 			return brokenBody(io.ErrUnexpectedEOF)
-		case err == io.EOF:
+		case errors.Is(err, errBodyEnded):
 			return nil
 		case err != nil:
 			return err
