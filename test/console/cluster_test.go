@@ -79,7 +79,9 @@ func TestItShowsLoadAndTrouble(t *testing.T) {
 	p.awaitText("#totals", fmt.Sprintf("%d of %d", nodes-1, nodes))
 	p.awaitCount("#node-map .bad", 1)
 	p.photograph("cluster")
-	cluster.Admin(0).Do(t, "POST", "/v1/nodes/store-6?drain", nil)
+	if answer, err := cluster.Admin(0).Persist(t.Context(), "POST", "/v1/nodes/store-6?drain", nil); err != nil || answer.Status >= 300 {
+		t.Fatal(answer, err)
+	}
 	p.awaitText("#node-rows", `store-6\s+draining`)
 	p.write("#node-filter", "meta")
 	p.awaitCount("#node-rows tr", 3)
