@@ -80,8 +80,7 @@ func (s *Shard) releaseHold(slab uint64) {
 		return
 	}
 	s.holds.put(slab, nil)
-	// A hold may have lost bytes before the shard began to count them.
-	s.summary.GarbageBytes = max(s.summary.GarbageBytes-hold.WrittenBytes, 0)
+	s.summary.GarbageBytes -= hold.WrittenBytes
 	s.w.Delete(deadQueue.key(slab))
 	if !hold.Staged {
 		s.w.Delete(sparseQueue.key(slab))
