@@ -6,8 +6,8 @@ BUF           = github.com/bufbuild/buf/cmd/buf@v1.75.0
 TOOLS         = $(CURDIR)/bin/tools
 
 # The tests with the build tag "tools", and the Debian packages that they need.
-TOOL_TESTS    = ./test/console ./test/monitoring
-TOOL_PACKAGES = chromium prometheus
+TOOL_TESTS    = ./test/console ./test/monitoring ./test/s3tools
+TOOL_PACKAGES = chromium prometheus awscli rclone
 
 .PHONY: build demo test test-tools race lint models simulation generate clean
 

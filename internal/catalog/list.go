@@ -46,7 +46,11 @@ func (v *View) list(q *List) *Answer {
 			case detour != nil || e != nil && e.ExpiresAt() <= v.now:
 				a.Listed = append(a.Listed, &Listed{Name: a.LastName})
 			case e != nil:
-				a.Listed = append(a.Listed, &Listed{Name: a.LastName, Info: describe(e)})
+				info := describe(e)
+				if sums := e.Label.GetSums(); sums != nil {
+					info.Label = &entry.Label{Sums: sums}
+				}
+				a.Listed = append(a.Listed, &Listed{Name: a.LastName, Info: info})
 				after = q.Past(a.LastName)
 				seek = after != a.LastName
 			}

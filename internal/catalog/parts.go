@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"fernhill.example/quarry/internal/entry"
@@ -15,23 +16,9 @@ const MaxParts = 10_000
 
 func partKey(e *entry.Entry, number int64) []byte { return partSpace.key(e.Id, uint64(number)) }
 
-func (s *state) scanParts(file uint64, after int64, visit func(*Part) bool) {
-	s.r.Scan(partSpace.key(file, uint64(after)+1), partSpace.key(file+1), func(key, value []byte) bool {
-		return visit(decode[Part](key, value))
-	})
-}
-
-func (s *state) allParts(e *entry.Entry) (parts []*Part) {
-	s.scanParts(e.Id, 0, func(part *Part) bool {
-		parts = append(parts, part)
-		return true
-	})
-	return parts
-}
-
 func (s *Shard) putPart(e *entry.Entry, c *Change) {
 	if old := load[Part](s.r, partKey(e, c.Offset)); old != nil {
-		s.dropPart(e, old)
+		s.punch(e, old.Offset, old.Offset+old.Length)
 		s.markRewritten(e, old.Offset)
 	}
 	part := &Part{Number: c.Offset, Offset: e.Size, Length: totalLength(c.Chunks), WrittenAt: s.summary.Now, Label: c.Label}
@@ -39,15 +26,15 @@ func (s *Shard) putPart(e *entry.Entry, c *Change) {
 	s.write(e, part.Offset, c)
 }
 
-func (s *Shard) dropPart(e *entry.Entry, part *Part) {
-	if part.Length > 0 {
-		s.splice(e, s.window(e, part.Offset, part.Offset+part.Length), nil)
+func (s *Shard) punch(e *entry.Entry, from, to int64) {
+	if from < to {
+		s.splice(e, s.window(e, from, to), nil)
 	}
 }
 
 func (s *Shard) forgetParts(e *entry.Entry) {
-	for _, part := range s.allParts(e) {
-		s.w.Delete(partKey(e, part.Number))
+	for _, key := range firstKeys(s.r, partSpace.key(e.Id), partSpace.key(e.Id+1), MaxParts+1) {
+		s.w.Delete(key)
 	}
 }
 
@@ -64,24 +51,34 @@ func (s *state) hasParts(e *entry.Entry, a *Assembly) bool {
 	return true
 }
 
+// keepOnly cuts out all that lies between some parts: other parts, and the zeros with
+// which a repack may have filled the place of a replaced one.
+func (s *Shard) keepOnly(e *entry.Entry, parts []*Part) {
+	var end int64
+	for _, part := range slices.SortedFunc(slices.Values(parts), func(a, b *Part) int { return cmp.Compare(a.Offset, b.Offset) }) {
+		s.punch(e, end, part.Offset)
+		end = max(end, part.Offset+part.Length)
+	}
+	s.cut(e, end)
+}
+
 // assemble leaves a file with just the chosen parts, in order. No byte moves.
 func (s *Shard) assemble(e *entry.Entry, a *Assembly, name string) {
+	parts := make([]*Part, len(a.Parts))
+	for i, chosen := range a.Parts {
+		parts[i] = load[Part](s.r, partKey(e, chosen.Number))
+	}
+	s.keepOnly(e, parts)
 	var extents []*entry.Extent
 	var size int64
-	chosen := a.Parts
-	for _, part := range s.allParts(e) {
-		end := part.Offset + part.Length
-		if len(chosen) == 0 || chosen[0].Number != part.Number {
-			s.dropPart(e, part)
-			continue
-		}
+	for _, part := range parts {
 		// A repack may have joined the part with a neighbour.
-		for _, x := range s.extentsIn(e, part.Offset, end) {
-			x = x.Clip(part.Offset, end)
+		for _, x := range s.extentsIn(e, part.Offset, part.Offset+part.Length) {
+			x = x.Clip(part.Offset, part.Offset+part.Length)
 			x.Offset += size - part.Offset
 			extents = append(extents, x)
 		}
-		chosen, size = chosen[1:], size+part.Length
+		size += part.Length
 	}
 	all := s.window(e, 0, entry.MaxSize)
 	for _, x := range all.inside {
@@ -119,11 +116,12 @@ func (v *View) listParts(q *ListParts) *Answer {
 	if a.Outcome() != Outcome_OUTCOME_DONE {
 		return a
 	}
-	v.scanParts(a.Result.Info.File, q.After, func(part *Part) bool {
+	file := a.Result.Info.File
+	v.r.Scan(partSpace.key(file, uint64(q.After)+1), partSpace.key(file+1), func(key, value []byte) bool {
 		if len(a.Parts) >= int(q.Limit) {
 			return false
 		}
-		a.Parts = append(a.Parts, part)
+		a.Parts = append(a.Parts, decode[Part](key, value))
 		return true
 	})
 	return a

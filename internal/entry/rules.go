@@ -34,6 +34,9 @@ func (b *Rulebook) With(bucket string, rules []*Rule) *Rulebook {
 
 // DefaultExpiry is the expiry of a file that is made under a name and asks for none.
 func (b *Rulebook) DefaultExpiry(name string) *Expiry {
+	if IsUpload(name) {
+		return b.uploadExpiry(name)
+	}
 	return b.deciding(name, func(r *Rule) int64 { return r.Expiry.GetTtl() }).GetExpiry().CloneVT()
 }
 
@@ -45,9 +48,13 @@ func (b *Rulebook) ColdAfter(name string) int64 {
 	return Never
 }
 
-// AbortAfter is how long an upload to this name may take, or zero if no rule says.
-func (b *Rulebook) AbortAfter(name string) int64 {
-	return b.deciding(name, (*Rule).GetAbortAfter).GetAbortAfter()
+// uploadExpiry is when an upload is taken to be abandoned.
+func (b *Rulebook) uploadExpiry(upload string) *Expiry {
+	name, _ := CutUploadID(upload)
+	if rule := b.deciding(strings.TrimPrefix(name, UploadMark), (*Rule).GetAbortAfter); rule != nil {
+		return &Expiry{Ttl: rule.AbortAfter}
+	}
+	return &Expiry{Ttl: int64(abandonedAfter), Anchor: Anchor_ANCHOR_MODIFIED}
 }
 
 // CoolsAt is when the rule of one of a file's names makes it cold, or Never.

@@ -1,6 +1,9 @@
 package entry
 
-import "strings"
+import (
+	"strings"
+	"time"
+)
 
 // An upload in parts is a file under a name that no user can spell: a mark that no
 // bucket's name has, the name that it is meant for, a zero byte, and its id. So
@@ -11,6 +14,9 @@ const (
 	// UploadIDBytes is the length of an upload's id.
 	UploadIDBytes = 32
 )
+
+// abandonedAfter is how long an upload is kept after its last part, unless a rule says otherwise.
+const abandonedAfter = 7 * 24 * time.Hour
 
 // UploadName returns the name of an upload that is meant for another.
 func UploadName(name, id string) string { return UploadMark + name + "\x00" + id }

@@ -15,21 +15,15 @@ import (
 // An upload in parts lives in a shard, as catalog/parts.go lays out, so any gateway
 // can go on with it. Each method takes the name that it is meant for, and its id.
 
-// AbandonedAfter is how long an upload is kept after its last part, unless a rule of its bucket says otherwise.
-const AbandonedAfter = 7 * 24 * time.Hour
-
-// BeginUpload returns the id of a new upload, which has a label and a tier.
+// BeginUpload returns the id of a new upload, which has a label and a tier. If it
+// is abandoned it expires, as the rules say.
 func (s *Service) BeginUpload(ctx context.Context, name string, label *entry.Label, tier entry.Tier) (string, error) {
 	if err := s.checkName(ctx, name); err != nil {
 		return "", err
 	}
-	expiry := &entry.Expiry{Ttl: s.meta.Roster().Rulebook.AbortAfter(name)}
-	if expiry.Ttl == 0 {
-		expiry = &entry.Expiry{Ttl: int64(AbandonedAfter), Anchor: entry.Anchor_ANCHOR_MODIFIED}
-	}
 	id := fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random())
 	_, err := s.change(ctx, &Request{
-		Verb: catalog.Verb_VERB_PUT, Name: entry.UploadName(name, id), Expiry: expiry, Tier: tier,
+		Verb: catalog.Verb_VERB_PUT, Name: entry.UploadName(name, id), Tier: tier,
 		Body: strings.NewReader(""), Verify: func() (*entry.Label, error) { return label, nil },
 	})
 	return id, err
@@ -102,8 +96,10 @@ func (s *Service) BrowseUploads(ctx context.Context, l Listing, afterID string) 
 	if err := s.checkListing(ctx, l); err != nil {
 		return nil, false, err
 	}
-	if !isUploadID(afterID) {
+	if afterID == "" || l.After == "" {
 		afterID = strings.Repeat("z", entry.UploadIDBytes)
+	} else if !isUploadID(afterID) {
+		return nil, false, fmt.Errorf("%w: %q is not the id of an upload", ErrInvalid, afterID)
 	}
 	return s.list(ctx, l, entry.UploadMark+l.Bucket+"/", entry.UploadName(l.Bucket+"/"+l.After, afterID))
 }

@@ -29,6 +29,8 @@ func (x *exchange) authenticate() (err error) {
 		x.signature, err = x.signatureInHeaders()
 	case x.query.Has("AWSAccessKeyId"):
 		return errOldSignature
+	case x.r.Method == http.MethodOptions || strings.HasPrefix(x.header("Content-Type"), "multipart/form-data"):
+		return notImplemented("CORS, or uploads from a browser's form")
 	default:
 		return accessDenied("the request is not signed")
 	}
@@ -54,8 +56,10 @@ var errOldSignature = notImplemented("any signature but %s", signatureAlgorithm)
 func (x *exchange) signatureInHeaders() (*signature, error) {
 	const code = "AuthorizationHeaderMalformed"
 	list, ok := strings.CutPrefix(x.header("Authorization"), signatureAlgorithm+" ")
-	if !ok {
+	if !ok && strings.HasPrefix(list, "AWS") {
 		return nil, errOldSignature
+	} else if !ok {
+		return nil, invalidArgument("Authorization must begin with %s", signatureAlgorithm)
 	}
 	parts := map[string]string{}
 	for part := range strings.SplitSeq(list, ",") {

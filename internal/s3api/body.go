@@ -36,13 +36,9 @@ type body struct {
 	chunked *chunkedBody
 }
 
-// newBody takes an MD5, and a checksum if an algorithm is given.
 func newBody(from io.Reader, length int64, a algorithm) *body {
-	b := &body{from: from, length: length, md5: md5.New(), algorithm: a}
-	if a != "" {
-		b.checksum = algorithms[a].new()
-	}
-	return b
+	a = cmp.Or(a, defaultAlgorithm)
+	return &body{from: from, length: length, md5: md5.New(), algorithm: a, checksum: algorithms[a].new()}
 }
 
 // openBody returns the request's body. If an algorithm is given, the client may use no other.
@@ -66,8 +62,8 @@ func (x *exchange) openBody(required algorithm) (*body, error) {
 	b := newBody(patientBody{x}, x.r.ContentLength, a)
 	b.claimed.checksum, b.claimed.trailer = claimed, trailer
 	if inHeader != "" {
-		if raw, err := base64.StdEncoding.DecodeString(claimed); err != nil || len(raw) != b.checksum.Size() {
-			return nil, invalidRequest("%s is not such a checksum in base64", a.header())
+		if err := a.check(claimed); err != nil {
+			return nil, err
 		}
 	}
 	if x.has("Content-Md5") {
@@ -135,13 +131,16 @@ func (b *body) verify() error {
 	claimed := b.claimed.checksum
 	if b.claimed.trailer != "" {
 		claimed = b.chunked.trailer.value
+		if err := b.algorithm.check(claimed); err != nil {
+			return err
+		}
 	}
 	switch {
 	case b.sha256 != nil && !bytes.Equal(b.sha256.Sum(nil), b.claimed.sha256):
 		return badRequest("XAmzContentSHA256Mismatch", "the body does not have the SHA-256 that was signed")
 	case b.claimed.md5 != nil && !bytes.Equal(b.md5.Sum(nil), b.claimed.md5):
 		return badRequest("BadDigest", "the body does not have that Content-MD5")
-	case (claimed != "" || b.claimed.trailer != "") && claimed != base64Sum(b.checksum):
+	case claimed != "" && claimed != base64Sum(b.checksum):
 		return badRequest("BadDigest", "the body does not have that %s", b.algorithm)
 	}
 	return nil
@@ -149,11 +148,8 @@ func (b *body) verify() error {
 
 // label describes a body that has been verified.
 func (b *body) label(fields []*entry.Field) *entry.Label {
-	label := &entry.Label{Fields: fields, Tag: hex.EncodeToString(b.md5.Sum(nil))}
-	if b.algorithm != "" {
-		label.Sums = []*entry.Field{{Name: string(b.algorithm), Value: base64Sum(b.checksum)}}
-	}
-	return label
+	checksum := &entry.Field{Name: string(b.algorithm), Value: base64Sum(b.checksum)}
+	return &entry.Label{Fields: fields, Tag: hex.EncodeToString(b.md5.Sum(nil)), Sums: []*entry.Field{checksum}}
 }
 
 // explain prefers the body's own failure to what the write made of it.

@@ -34,7 +34,11 @@ func (x *exchange) deleteBucket() error {
 	return nil
 }
 
-func (x *exchange) headBucket() error { return x.Files.FindBucket(x.ctx, x.bucket) }
+// headBucket has the bucket be in whatever region the client has signed for.
+func (x *exchange) headBucket() error {
+	x.w.Header().Set("X-Amz-Bucket-Region", strings.Split(x.signature.scope, "/")[1])
+	return x.Files.FindBucket(x.ctx, x.bucket)
+}
 
 // emptySetting answers for a setting that no bucket has, but that clients ask about unbidden.
 func emptySetting(root string) func(*exchange) error {

@@ -13,7 +13,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/minio/crc64nvme"
+	"github.com/zeebo/xxh3"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
@@ -40,7 +42,13 @@ var algorithms = map[algorithm]struct {
 	"SHA1":      {sha1.New, 0},
 	"SHA256":    {sha256.New, 0},
 	"SHA512":    {sha512.New, 0},
+	"XXHASH64":  {func() hash.Hash { return xxhash.New() }, 0},
+	"XXHASH3":   {func() hash.Hash { return xxh3.New() }, 0},
+	"XXHASH128": {func() hash.Hash { return xxh3.New128() }, 0},
 }
+
+// defaultAlgorithm is for a body that names none.
+const defaultAlgorithm algorithm = "CRC64NVME"
 
 const checksumPrefix = "x-amz-checksum-"
 
@@ -88,7 +96,10 @@ func checksumOf(label *entry.Label) (algorithm, string) {
 }
 
 func checksumType(value string) string {
-	if strings.Contains(value, "-") {
+	switch {
+	case value == "":
+		return ""
+	case strings.Contains(value, "-"):
 		return composite
 	}
 	return fullObject
@@ -110,6 +121,14 @@ func (x *exchange) showObjectChecksum(label *entry.Label) {
 func checksumElements(label *entry.Label) []element {
 	if a, value := checksumOf(label); a != "" {
 		return []element{{xml.Name{Local: "Checksum" + string(a)}, value}}
+	}
+	return nil
+}
+
+// check refuses what cannot be a checksum of this kind.
+func (a algorithm) check(value string) error {
+	if raw, err := base64.StdEncoding.DecodeString(value); err != nil || len(raw) != algorithms[a].new().Size() {
+		return invalidRequest("%q is not a %s in base64", value, a)
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ func (c *chunkedBody) Read(buffer []byte) (int, error) {
 
 func (c *chunkedBody) nextChunk() error {
 	if c.begun {
-		if line, err := c.line(); err != nil || line != "" {
+		if line, err := c.line(); err != nil || line != "\r\n" {
 			return errIncompleteBody
 		}
 		if err := c.verifyChunk(); err != nil {
@@ -56,9 +56,9 @@ func (c *chunkedBody) nextChunk() error {
 		}
 	}
 	line, err := c.line()
-	size, claimed, _ := strings.Cut(line, ";chunk-signature=")
+	size, claimed, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ";chunk-signature=")
 	length, malformed := strconv.ParseUint(size, 16, 63)
-	if err != nil || malformed != nil {
+	if err != nil || malformed != nil || c.signature != nil && len(claimed) != 2*sha256.Size {
 		return errIncompleteBody
 	}
 	if c.left, c.claimed, c.begun = int64(length), claimed, true; length > 0 {
@@ -86,6 +86,7 @@ func (c *chunkedBody) readTrailer() error {
 	var claimed string
 	for range mostLines {
 		line, err := c.line()
+		line = strings.TrimRight(line, "\r\n")
 		name, value, _ := strings.Cut(line, ":")
 		switch {
 		case err != nil && err != io.EOF:
@@ -113,5 +114,5 @@ func (c *chunkedBody) readTrailer() error {
 // line is bounded by the reader's buffer.
 func (c *chunkedBody) line() (string, error) {
 	line, err := c.from.ReadSlice('\n')
-	return strings.TrimRight(string(line), "\r\n"), err
+	return string(line), err
 }

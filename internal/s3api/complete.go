@@ -34,11 +34,16 @@ func (x *exchange) readCompletion() (c completion, chosen []*catalog.ChosenPart,
 	if c.algorithm, c.checksum, err = x.takeChecksum(); err != nil {
 		return c, nil, err
 	}
+	if bare, _, _ := strings.Cut(c.checksum, "-"); c.algorithm != "" && c.algorithm.check(bare) != nil {
+		return c, nil, c.algorithm.check(bare)
+	}
 	if err := x.readDocument(&c); err != nil {
 		return c, nil, err
 	}
 	for i, part := range c.Part {
 		switch {
+		case part.ETag == "":
+			return c, nil, malformedXML("each part needs its ETag")
 		case part.PartNumber < 1:
 			return c, nil, invalidArgument("parts are numbered from 1")
 		case i > 0 && part.PartNumber <= c.Part[i-1].PartNumber:
@@ -75,11 +80,17 @@ func (x *exchange) completeUpload() error {
 		Location, Bucket, Key, ETag string
 		Checksums                   []element
 		ChecksumType                string `xml:",omitempty"`
-	}{Location: x.r.URL.EscapedPath(), Bucket: x.bucket, Key: x.key, ETag: info.ETag(), Checksums: checksumElements(label)}
-	if a, value := checksumOf(label); a != "" {
-		result.ChecksumType = checksumType(value)
-	}
+	}{Location: x.location(), Bucket: x.bucket, Key: x.key, ETag: info.ETag(), Checksums: checksumElements(label)}
+	_, checksum := checksumOf(label)
+	result.ChecksumType = checksumType(checksum)
 	return x.answerDocument("CompleteMultipartUploadResult", result)
+}
+
+func (x *exchange) location() string {
+	if x.r.TLS != nil {
+		return "https://" + x.r.Host + x.r.URL.EscapedPath()
+	}
+	return "http://" + x.r.Host + x.r.URL.EscapedPath()
 }
 
 // labelOfWhole checks what the client says of the parts, and describes the object that they make.
@@ -118,6 +129,10 @@ func hasChecksums(part *catalog.Part, claimed []element) bool {
 
 // sumWhole adds the checksum that the upload was begun with, and holds the client's against it.
 func (x *exchange) sumWhole(label *entry.Label, p plan, c completion, parts []*catalog.Part) error {
+	unusual := func(part *catalog.Part) bool { a, _ := checksumOf(part.Label); return a != defaultAlgorithm }
+	if p.algorithm == "" && !slices.ContainsFunc(parts, unusual) {
+		p.algorithm, p.checksumType = defaultAlgorithm, fullObject
+	}
 	if cmp.Or(c.algorithm, p.algorithm) != p.algorithm || cmp.Or(x.header(typeField), p.checksumType) != p.checksumType {
 		return invalidRequest("the upload was not begun with this kind of checksum")
 	}

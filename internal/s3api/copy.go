@@ -99,11 +99,7 @@ func (x *exchange) copy() error {
 	} else if err != nil {
 		return err
 	}
-	result := copyResult{ETag: info.ETag(), LastModified: timestamp(info.ModifiedAt), Checksums: checksumElements(b.label(nil))}
-	if result.Checksums != nil {
-		result.ChecksumType = fullObject
-	}
-	return x.answerDocument("CopyObjectResult", result)
+	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ModifiedAt), checksumElements(b.label(nil)), fullObject})
 }
 
 func (x *exchange) copyPart() error {

@@ -62,6 +62,10 @@ type exchange struct {
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	began, x := time.Now(), &exchange{door: d, ctx: r.Context(), w: w, r: r}
 	x.bucket, x.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	if r.ContentLength == 0 && strings.EqualFold(x.header("Expect"), "100-continue") {
+		// net/http would leave this out, and botocore then misreads the connection's next answer.
+		w.WriteHeader(http.StatusContinue)
+	}
 	operation, err := x.serve()
 	brokenOff := err != nil && x.status != 0
 	switch {

@@ -62,6 +62,7 @@ func (x *exchange) browse(limitParameter, after string, browse func(files.Listin
 
 type listedObject struct {
 	Key, LastModified, ETag, StorageClass string
+	ChecksumAlgorithm, ChecksumType       string `xml:",omitempty"`
 	Size                                  int64
 	Owner                                 *owner
 }
@@ -80,8 +81,10 @@ func (x *exchange) listObjects(after string, shown *owner) (objectPage, error) {
 	}
 	objects := objectPage{page: p, Name: x.bucket, MaxKeys: p.limit}
 	for _, f := range p.files {
-		objects.Contents = append(objects.Contents,
-			listedObject{p.encode(f.Key), timestamp(f.Info.ModifiedAt), f.Info.ETag(), storageClasses[f.Info.Tier], f.Size, shown})
+		a, checksum := checksumOf(f.Info.Label)
+		objects.Contents = append(objects.Contents, listedObject{
+			p.encode(f.Key), timestamp(f.Info.ModifiedAt), f.Info.ETag(), storageClasses[f.Info.Tier], string(a), checksumType(checksum), f.Size, shown,
+		})
 	}
 	return objects, nil
 }

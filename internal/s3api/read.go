@@ -22,6 +22,13 @@ type selection struct {
 // If-Range or partNumber, so it guesses them and opens again if the guess was wrong.
 func (x *exchange) get() error {
 	const mostGuesses = 4
+	guess, _ := files.ParseRange(x.header("Range"))
+	if x.query.Has("partNumber") {
+		if _, err := x.partNumber(); err != nil {
+			return err
+		}
+		guess = files.Range{}
+	}
 	if x.r.Method == http.MethodHead {
 		info, err := x.Files.Stat(x.ctx, x.name())
 		if err != nil {
@@ -29,10 +36,6 @@ func (x *exchange) get() error {
 		}
 		_, err = x.beginRead(info)
 		return err
-	}
-	guess, _ := files.ParseRange(x.header("Range"))
-	if x.query.Has("partNumber") {
-		guess = files.Range{}
 	}
 	for range mostGuesses {
 		reader, err := x.Files.Open(x.ctx, x.name(), guess)
@@ -65,6 +68,7 @@ func (x *exchange) selectBytes(info *catalog.Info) (s selection, err error) {
 			return selection{Range: files.Whole}, nil
 		}
 		s.Range, s.partial = files.ParseRange(x.header("Range"))
+		s.partial = s.partial && (s.From >= 0 || info.Size > 0) // The last bytes of nothing are all of it.
 		return s, nil
 	}
 	number, err := x.partNumber()

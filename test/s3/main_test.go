@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/url"
 	"strconv"
 	"sync/atomic"
@@ -64,9 +65,11 @@ func (b bucket) via(gateway int, changes ...func(*s3.Options)) bucket {
 	return b
 }
 
-func (b bucket) minio() *minio.Client {
+func (b bucket) minio() *minio.Client { return b.minioOver(nil) }
+
+func (b bucket) minioOver(network http.RoundTripper) *minio.Client {
 	keys := miniokeys.NewStaticV4(b.cluster.S3.AccessKey, b.cluster.S3.SecretKey, "")
-	return must(minio.New(b.address(0), &minio.Options{Creds: keys, TrailingHeaders: true}))(b.t)
+	return must(minio.New(b.address(0), &minio.Options{Creds: keys, TrailingHeaders: true, Region: "any", Transport: network}))(b.t)
 }
 
 // native sends a request about a key through the other door.

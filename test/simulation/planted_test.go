@@ -94,6 +94,12 @@ func plantedBugs() []plantedBug {
 		{"cold files forgotten while stores are few", `in the wrong code`, []edit{
 			{"catalog/tier.go", "s.await(e, code+1)", ""},
 		}},
+		{"a bucket deleted behind its writers", `lost with its bucket`, []edit{
+			{"catalog/shard.go", "max(s.summary.LeastRoster, c.RequireRoster)", "0"},
+		}},
+		{"what lay between chosen parts kept", `no file is left`, []edit{
+			{"catalog/parts.go", "s.keepOnly(e, parts)", ""},
+		}},
 		{"strays never swept", `fsck still finds|no file is left`, []edit{
 			{"reclaim/strays.go", "if len(strays) == 0 {", "if true {"},
 		}},

@@ -28,7 +28,7 @@ func (l *load) setRules() {
 		l.sleepIntoBurst()
 		_ = l.tell(func(ctx context.Context, g *node.Gateway) error {
 			err := g.Files.SetBucketRules(ctx, roster.DefaultBucket, []*entry.Rule{rule})
-			l.ruled = l.ruled || g.Meta.Roster().Rulebook != nil
+			l.ruled = l.ruled || len(g.Meta.Roster().Rulebook.In(roster.DefaultBucket)) > 0
 			return err
 		})
 	}

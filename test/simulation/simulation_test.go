@@ -95,6 +95,7 @@ func requireExercised(t *testing.T, exercised map[string]int) {
 		"check: contested repack", "check: gap punched out", "check: append in a batch",
 		"check: settled in 4+2", "check: settled in 6+3", "check: gap in a stripe", "check: mended stripe",
 		"repack: compressed chunk, since cut", "check: cold under a rule",
+		"check: completed upload", "check: upload that a repack had joined", "check: write beat a bucket's deletion", "check: bucket's deletion beat a write",
 	}
 	for _, kind := range faults() {
 		wanted = append(wanted, "fault: "+kind.name)

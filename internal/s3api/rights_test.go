@@ -1,0 +1,223 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/test/testcluster"
+)
+
+func TestMain(m *testing.M) { testcluster.Main(m) }
+
+// An attempt is a request, and the rights that it takes. It meets one/file and two/file,
+// an upload to one/file that has a part, a rule of one, and the empty bucket "bare".
+type attempt struct{ route, request, header, body, needs string }
+
+const (
+	aRule       = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Prefix>%s</Prefix><Expiration><Days>9</Days></Expiration></Rule></LifecycleConfiguration>"
+	aCompletion = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>f97c5d29941bfb1b2fdab0874906ab82</ETag></Part></CompleteMultipartUpload>"
+)
+
+var attempts = []attempt{
+	{"list_buckets", "GET /", "", "", ""},
+	{"put_lifecycle", "PUT /one?lifecycle", "", fmt.Sprintf(aRule, "other"), "admin:one"},
+	{"get_lifecycle", "GET /one?lifecycle", "", "", "admin:one"},
+	{"delete_lifecycle", "DELETE /one?lifecycle", "", "", "admin:one"},
+	{"create_bucket", "PUT /new", "", "", "admin:new"},
+	{"delete_bucket", "DELETE /bare", "", "", "admin:bare"},
+	{"head_bucket", "HEAD /one", "", "", "any:one"},
+	{"get_location", "GET /one?location", "", "", "any:one"},
+	{"get_versioning", "GET /one?versioning", "", "", "any:one"},
+	{"list_uploads", "GET /one?uploads", "", "", "read:one"},
+	{"list", "GET /one?list-type=2", "", "", "read:one"},
+	{"list", "GET /one/", "", "", "read:one"},
+	{"delete_many", "POST /one?delete", "", "<Delete><Object><Key>file</Key></Object><Object><Key>../two/file</Key></Object></Delete>", "write:one"},
+	{"begin_upload", "POST /one/file?uploads", "", "", "write:one"},
+	{"put_part", "PUT /one/file?uploadId=ID&partNumber=1", "", "other", "write:one"},
+	{"copy_part", "PUT /one/file?uploadId=ID&partNumber=1", "X-Amz-Copy-Source: one/file", "", "write:one"},
+	{"copy_part", "PUT /one/file?uploadId=ID&partNumber=1", "X-Amz-Copy-Source: two/file", "", "write:one read:two"},
+	{"complete_upload", "POST /one/file?uploadId=ID", "", aCompletion, "write:one"},
+	{"abort_upload", "DELETE /one/file?uploadId=ID", "", "", "write:one"},
+	{"list_parts", "GET /one/file?uploadId=ID", "", "", "read:one"},
+	{"rename", "PUT /one/new?renameObject", "X-Amz-Rename-Source: file", "", "write:one"},
+	{"rename", "PUT /one/file?renameObject", "X-Amz-Rename-Source: /two/file", "", "write:one write:two"},
+	{"rename", "PUT /two/new?renameObject", "X-Amz-Rename-Source: %2Fone%2Ffile", "", "write:one write:two"},
+	{"copy", "PUT /one/new", "X-Amz-Copy-Source: one/file", "", "write:one"},
+	{"copy", "PUT /one/file", "X-Amz-Copy-Source: /two/file", "", "write:one read:two"},
+	{"copy", "PUT /two/new", "X-Amz-Copy-Source: one%2Ffile", "", "write:two read:one"},
+	{"copy", "PUT /one/new?x-amz-copy-source=two/file", "", "", "write:one read:two"},
+	{"append", "PUT /one/file", "X-Amz-Write-Offset-Bytes: 3", "more", "append:one"},
+	{"append", "PUT /one/new", "X-Amz-Write-Offset-Bytes: 0", "more", "append:one"},
+	{"append", "PUT /one/new?x-amz-storage-class=STANDARD_IA", "X-Amz-Write-Offset-Bytes: 0", "more", "write:one"},
+	{"append", "PUT /one/new?x-amz-meta-a=b", "X-Amz-Write-Offset-Bytes: 0", "more", "write:one"},
+	{"put", "PUT /one/file", "", "other", "write:one"},
+	{"put", "PUT /one/../two/file", "", "other", "write:one"},
+	{"get_tagging", "GET /one/file?tagging", "", "", "read:one"},
+	{"get", "GET /one/file", "", "", "read:one"},
+	{"head", "HEAD /one/file", "", "", "read:one"},
+	{"delete", "DELETE /one/file", "", "", "write:one"},
+}
+
+func TestEveryRouteHasAnAttempt(t *testing.T) {
+	for _, r := range routes {
+		if !slices.ContainsFunc(attempts, func(a attempt) bool { return a.route == r.name && strings.Contains(a.request, r.parameter) }) {
+			t.Errorf("no attempt says which keys may do %q", r.name)
+		}
+	}
+}
+
+// suspect is a key, with what it ought to be able to do.
+type suspect struct {
+	aws.Credentials
+	right   string
+	buckets []string
+}
+
+func (s suspect) may(a attempt) bool {
+	includes := map[string]string{"read": "any read", "append": "any append", "write": "any read append write", "admin": "any read append write admin"}
+	return !slices.ContainsFunc(strings.Fields(a.needs), func(need string) bool {
+		right, bucket, _ := strings.Cut(need, ":")
+		return !strings.Contains(includes[s.right], right) || s.buckets != nil && !slices.Contains(s.buckets, bucket)
+	})
+}
+
+type site struct {
+	t       *testing.T
+	cluster *testcluster.Cluster
+	upload  string
+}
+
+func (s *site) newKey(right string, buckets ...string) suspect {
+	var key client.NewKey
+	request := fmt.Sprintf(`{"name": "suspect", "right": %q, "buckets": %s}`, right, strings.ReplaceAll(fmt.Sprintf("%q", buckets), " ", ","))
+	s.cluster.Admin(0).Do(s.t, "POST", "/v1/keys", []byte(request)).Want(s.t, http.StatusOK).Decode(s.t, &key)
+	return suspect{aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: key.Secret}, right, buckets}
+}
+
+func (s *site) try(key aws.Credentials, a attempt) (status int, body string) {
+	s.t.Helper()
+	method, target, _ := strings.Cut(strings.Replace(a.request, "=ID", "="+s.upload, 1), " ")
+	r, err := http.NewRequest(method, s.cluster.S3.Endpoint+target, strings.NewReader(a.body))
+	s.check(err)
+	if name, value, ok := strings.Cut(a.header, ": "); ok {
+		r.Header.Set(name, value)
+	}
+	if r.Header.Set("X-Amz-Content-Sha256", unsignedPayload); key.AccessKeyID != "" {
+		s.check(v4.NewSigner().SignHTTP(s.t.Context(), key, r, unsignedPayload, "s3", "any", time.Now()))
+	}
+	response, err := http.DefaultClient.Do(r)
+	s.check(err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	s.check(err)
+	return response.StatusCode, string(text)
+}
+
+func (s *site) check(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *site) admin(request, body string) string {
+	_, answer := s.try(aws.Credentials{AccessKeyID: s.cluster.S3.AccessKey, SecretAccessKey: s.cluster.S3.SecretKey}, attempt{request: request, body: body})
+	return answer
+}
+
+func (s *site) restore() {
+	for _, request := range []string{"DELETE /new", "PUT /bare", "PUT /one", "PUT /two", "DELETE /one/new", "DELETE /two/new", "DELETE /one/file?uploadId=ID"} {
+		s.admin(request, "")
+	}
+	s.admin("PUT /one/file", "one")
+	s.admin("PUT /two/file", "two")
+	s.admin("PUT /one?lifecycle", fmt.Sprintf(aRule, "ruled"))
+	var begun struct{ UploadId string }
+	s.check(xml.Unmarshal([]byte(s.admin("POST /one/file?uploads", "")), &begun))
+	s.upload = begun.UploadId
+	s.admin("PUT /one/file?uploadId=ID&partNumber=1", "one")
+}
+
+// state is all that a wrong key might have changed.
+func (s *site) state() (state string) {
+	for _, target := range []string{"/", "/one", "/two", "/one?uploads", "/one?lifecycle", "/one/file?uploadId=ID"} {
+		state += s.admin("GET "+target, "") + "\n"
+	}
+	return state
+}
+
+func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
+	s := &site{t: t, cluster: testcluster.Start(t, testcluster.Options{Shards: 4}), upload: "none"}
+	var suspects []suspect
+	for _, right := range []string{"read", "append", "write", "admin"} {
+		for _, buckets := range [][]string{{"one"}, {"two"}, {"one", "two"}, {"bare", "new"}, nil} {
+			suspects = append(suspects, s.newKey(right, buckets...))
+		}
+	}
+	valid, revoked := s.newKey("admin"), s.newKey("admin")
+	s.cluster.Admin(0).Do(t, "DELETE", "/v1/keys/"+revoked.AccessKeyID, nil).Want(t, http.StatusNoContent)
+	strangers := []aws.Credentials{
+		{}, revoked.Credentials, {AccessKeyID: "unknown", SecretAccessKey: valid.SecretAccessKey},
+		{AccessKeyID: valid.AccessKeyID}, {AccessKeyID: valid.AccessKeyID, SecretAccessKey: revoked.SecretAccessKey},
+		{AccessKeyID: s.cluster.S3.AccessKey, SecretAccessKey: s.cluster.Token},
+	}
+	for _, a := range attempts {
+		s.restore()
+		before, wrong := s.state(), slices.Clone(strangers)
+		var right []suspect
+		for _, key := range suspects {
+			if key.may(a) {
+				right = append(right, key)
+			} else {
+				wrong = append(wrong, key.Credentials)
+			}
+		}
+		for _, key := range wrong {
+			if status, body := s.try(key, a); status != http.StatusForbidden {
+				t.Errorf("%+v with the wrong key %s: %d %s", a, key.AccessKeyID, status, body)
+			}
+		}
+		if after := s.state(); after != before {
+			t.Fatalf("%+v, though refused, changed\n%sto\n%s", a, before, after)
+		}
+		for _, key := range right {
+			status, body := s.try(key.Credentials, a)
+			if status/100 != 2 {
+				t.Errorf("%+v with %s%v: %d %s", a, key.right, key.buckets, status, body)
+			}
+			if a.route == "list_buckets" && strings.Contains(body, ">two<") != key.may(attempt{needs: "any:two"}) {
+				t.Errorf("%s%v is shown %s", key.right, key.buckets, body)
+			}
+			if method, _, _ := strings.Cut(a.request, " "); method != http.MethodGet && method != http.MethodHead {
+				s.restore()
+			}
+		}
+	}
+}
+
+// A link gives a name in one bucket to a file of another, which stays that bucket's.
+func TestLinkOpensNoOtherBucket(t *testing.T) {
+	s := &site{t: t, cluster: testcluster.Start(t, testcluster.Options{Shards: 4}), upload: "none"}
+	s.restore()
+	s.cluster.Admin(0).Do(t, "POST", "/v1/files/two/file?link=one/link", nil).Want(t, http.StatusOK)
+	key := s.newKey("admin", "one")
+	for _, a := range []attempt{
+		{request: "GET /one/link"}, {request: "PUT /one/link"}, {request: "PUT /one/link", header: "X-Amz-Write-Offset-Bytes: 3", body: "more"},
+		{request: "PUT /one/new", header: "X-Amz-Copy-Source: one/link"}, {request: "PUT /one/new?renameObject", header: "X-Amz-Rename-Source: link"},
+		{request: "PUT /one/file?uploadId=ID&partNumber=1", header: "X-Amz-Copy-Source: one/link"},
+	} {
+		if status, body := s.try(key.Credentials, a); status != http.StatusForbidden {
+			t.Errorf("%+v: %d %s", a, status, body)
+		}
+	}
+}
