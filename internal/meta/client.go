@@ -120,11 +120,15 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, request rpc.Message, response *Response, timeout time.Duration) error {
 	limited, cancel := c.rt.WithTimeout(ctx, timeout)
 	defer cancel()
+	begun := c.silent.begin(node, cancel)
 	err := c.network.Call(limited, c.address(node), route, request, response)
-	if err == nil {
-		c.silent.end(node, c.rt.Elapsed())
-	} else if limited.Err() != nil && ctx.Err() == nil {
-		c.silent.note(node, c.rt.Elapsed())
+	switch {
+	case err == nil:
+		begun.answered(c.rt.Elapsed())
+	case limited.Err() != nil && ctx.Err() == nil:
+		begun.timedOut(c.rt.Elapsed())
+	default:
+		begun.failed()
 	}
 	return err
 }

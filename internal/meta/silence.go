@@ -1,53 +1,92 @@
 package meta
 
 import (
+	"container/list"
+	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-// silentFor outlasts the election that follows a node's silence, and a second one.
-const silentFor = 5 * time.Second
+const (
+	// silentAfter is how long a node must have answered nothing, when an attempt there times out.
+	silentAfter = time.Second
+	// silentFor outlasts the election that follows a node's silence, and a second one.
+	silentFor = 5 * time.Second
+)
 
-// silences are the meta nodes that lately let an attempt time out. Each further
-// attempt there would cost as much again, in whichever group, so they get one only
-// when another replica says that it has just heard them lead.
+// silences knows which meta nodes have stopped answering. Each attempt there would
+// cost a whole timeout, in whichever group. So the first to time out ends the others,
+// and the node gets a new one only when a replica has just heard it lead.
 type silences struct {
-	// last is when the last silence ends. It spares a healthy cluster the mutex.
-	last  atomic.Int64
 	mu    sync.Mutex
-	until map[uint64]time.Duration
+	nodes map[uint64]*hearing
 }
 
-func (s *silences) note(node uint64, now time.Duration) {
+// hearing is what a client has had from one node, and still waits for.
+type hearing struct {
+	heardAt, silentUntil time.Duration
+	// attempts holds the context.CancelFunc of each.
+	attempts *list.List
+}
+
+// begin notes an attempt. Exactly one of answered, timedOut and failed must follow.
+func (s *silences) begin(node uint64, cancel context.CancelFunc) pending {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.until == nil {
-		s.until = map[uint64]time.Duration{}
+	if s.nodes == nil {
+		s.nodes = map[uint64]*hearing{}
 	}
-	s.until[node] = now + silentFor
-	s.last.Store(int64(now + silentFor))
+	h := s.nodes[node]
+	if h == nil {
+		h = &hearing{attempts: list.New()}
+		s.nodes[node] = h
+	}
+	return pending{&s.mu, h, h.attempts, h.attempts.PushBack(cancel)}
 }
 
-func (s *silences) end(node uint64, now time.Duration) {
-	if int64(now) < s.last.Load() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.until, node)
+// pending is an attempt that has begun.
+type pending struct {
+	mu   *sync.Mutex
+	node *hearing
+	// among is no longer the node's list if the attempt was ended by another's timeout.
+	among *list.List
+	place *list.Element
+}
+
+func (p pending) answered(now time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.among.Remove(p.place)
+	p.node.heardAt, p.node.silentUntil = now, 0
+}
+
+func (p pending) failed() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.among.Remove(p.place)
+}
+
+func (p pending) timedOut(now time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.among.Remove(p.place)
+	if p.among != p.node.attempts || now-p.node.heardAt < silentAfter {
+		return
+	}
+	p.node.silentUntil, p.node.attempts = now+silentFor, list.New()
+	for other := p.among.Front(); other != nil; other = other.Next() {
+		other.Value.(context.CancelFunc)()
 	}
 }
 
 // avoid returns a node, or if that is silent the next of the replicas that is not.
 func (s *silences) avoid(node uint64, replicas []uint64, now time.Duration) uint64 {
-	if int64(now) >= s.last.Load() {
-		return node
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	candidate := node
 	for range len(replicas) + 1 {
-		if now >= s.until[candidate] {
+		if h := s.nodes[candidate]; h == nil || now >= h.silentUntil {
 			return candidate
 		}
 		candidate = after(candidate, replicas)
