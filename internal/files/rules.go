@@ -72,7 +72,8 @@ func CheckRules(rules []*entry.Rule) error {
 		return errManyRules
 	}
 	for i, rule := range rules {
-		ttl, flaw := rule.Expiry.GetTtl(), ""
+		ttl := rule.Expiry.GetTtl()
+		var flaw string
 		switch {
 		case len(rule.Prefix) > MaxKeyBytes || len(rule.Name) > maxRuleNameBytes || !utf8.ValidString(rule.Prefix) || !utf8.ValidString(rule.Name):
 			flaw = fmt.Sprintf("a prefix is at most %d bytes of UTF-8, and a name at most %d", MaxKeyBytes, maxRuleNameBytes)
