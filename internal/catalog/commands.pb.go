@@ -285,6 +285,7 @@ type Command struct {
 	//	*Command_Swap
 	//	*Command_Review
 	//	*Command_OfferCode
+	//	*Command_StrandSlab
 	//	*Command_PauseRepack
 	//	*Command_Renew
 	//	*Command_ExpireLease
@@ -472,6 +473,15 @@ func (x *Command) GetOfferCode() entry.Code {
 		}
 	}
 	return entry.Code(0)
+}
+
+func (x *Command) GetStrandSlab() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StrandSlab); ok {
+			return x.StrandSlab
+		}
+	}
+	return 0
 }
 
 func (x *Command) GetPauseRepack() bool {
@@ -728,6 +738,11 @@ type Command_OfferCode struct {
 	OfferCode entry.Code `protobuf:"varint,65,opt,name=offer_code,json=offerCode,proto3,enum=quarry.entry.Code,oneof"`
 }
 
+type Command_StrandSlab struct {
+	// This slab cannot keep its stores, and is to be emptied.
+	StrandSlab uint64 `protobuf:"varint,66,opt,name=strand_slab,json=strandSlab,proto3,oneof"`
+}
+
 type Command_PauseRepack struct {
 	PauseRepack bool `protobuf:"varint,12,opt,name=pause_repack,json=pauseRepack,proto3,oneof"`
 }
@@ -843,6 +858,8 @@ func (*Command_Swap) isCommand_Kind() {}
 func (*Command_Review) isCommand_Kind() {}
 
 func (*Command_OfferCode) isCommand_Kind() {}
+
+func (*Command_StrandSlab) isCommand_Kind() {}
 
 func (*Command_PauseRepack) isCommand_Kind() {}
 
@@ -2875,7 +2892,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xf3\r\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\x96\x0e\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18< \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x12*\n" +
@@ -2892,7 +2909,9 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	" \x01(\v2\x14.quarry.catalog.SwapH\x00R\x04swap\x120\n" +
 	"\x06review\x18\v \x01(\v2\x16.quarry.catalog.ReviewH\x00R\x06review\x123\n" +
 	"\n" +
-	"offer_code\x18A \x01(\x0e2\x12.quarry.entry.CodeH\x00R\tofferCode\x12#\n" +
+	"offer_code\x18A \x01(\x0e2\x12.quarry.entry.CodeH\x00R\tofferCode\x12!\n" +
+	"\vstrand_slab\x18B \x01(\x04H\x00R\n" +
+	"strandSlab\x12#\n" +
 	"\fpause_repack\x18\f \x01(\bH\x00R\vpauseRepack\x12-\n" +
 	"\x05renew\x18\r \x01(\v2\x15.quarry.catalog.RenewH\x00R\x05renew\x12@\n" +
 	"\fexpire_lease\x18\x0e \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12-\n" +
@@ -3266,6 +3285,7 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_Swap)(nil),
 		(*Command_Review)(nil),
 		(*Command_OfferCode)(nil),
+		(*Command_StrandSlab)(nil),
 		(*Command_PauseRepack)(nil),
 		(*Command_Renew)(nil),
 		(*Command_ExpireLease)(nil),

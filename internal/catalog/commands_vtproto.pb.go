@@ -190,6 +190,15 @@ func (m *Command_OfferCode) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_StrandSlab) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_StrandSlab)(nil)
+	}
+	r := new(Command_StrandSlab)
+	r.StrandSlab = m.StrandSlab
+	return r
+}
+
 func (m *Command_PauseRepack) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_PauseRepack)(nil)
@@ -1877,6 +1886,23 @@ func (this *Command_OfferCode) EqualVT(thatIface isCommand_Kind) bool {
 		return false
 	}
 	if this.OfferCode != that.OfferCode {
+		return false
+	}
+	return true
+}
+
+func (this *Command_StrandSlab) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_StrandSlab)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.StrandSlab != that.StrandSlab {
 		return false
 	}
 	return true
@@ -3617,6 +3643,20 @@ func (m *Command_OfferCode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x4
 	i--
 	dAtA[i] = 0x88
+	return len(dAtA) - i, nil
+}
+func (m *Command_StrandSlab) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_StrandSlab) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandSlab))
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0x90
 	return len(dAtA) - i, nil
 }
 func (m *Target) MarshalVT() (dAtA []byte, err error) {
@@ -5877,6 +5917,15 @@ func (m *Command_OfferCode) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferCode))
 	return n
 }
+func (m *Command_StrandSlab) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandSlab))
+	return n
+}
 func (m *Target) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7922,6 +7971,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_OfferCode{OfferCode: v}
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandSlab", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_StrandSlab{StrandSlab: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13539,6 +13608,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_OfferCode{OfferCode: v}
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandSlab", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_StrandSlab{StrandSlab: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

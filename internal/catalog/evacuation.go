@@ -41,6 +41,15 @@ func (s *Shard) judgeDecline(slab uint64) {
 	}
 }
 
+// strand has a slab emptied that is not sparse.
+func (s *Shard) strand(slab uint64) {
+	if hold := s.holds.get(s.r, slab); hold.GetCode().Striped() && hold.LiveBytes > 0 && !hold.Stranded {
+		hold.Stranded = true
+		s.holds.put(slab, hold)
+		s.w.Set(sparseQueue.key(slab), nil)
+	}
+}
+
 // evacuable reports whether a slab in the sparse queue has all its tenants.
 func (s *state) evacuable(slab uint64) bool {
 	hold := s.holds.get(s.r, slab)
@@ -52,7 +61,7 @@ func (s *state) evacuable(slab uint64) bool {
 func (s *Shard) evacuate(slab uint64, limit int) int {
 	key := sparseQueue.key(slab)
 	hold := s.holds.get(s.r, slab)
-	if hold.LiveBytes == 0 || !hold.mostlyDead() {
+	if hold.LiveBytes == 0 || !hold.mostlyDead() && !hold.Stranded {
 		hold.Decline = nil
 		s.holds.put(slab, hold)
 		s.w.Delete(key)

@@ -1154,6 +1154,8 @@ type Hold struct {
 	Sparse bool       `protobuf:"varint,10,opt,name=sparse,proto3" json:"sparse,omitempty"`
 	Staged bool       `protobuf:"varint,11,opt,name=staged,proto3" json:"staged,omitempty"`
 	Code   entry.Code `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	// It is emptied however much of it lives.
+	Stranded bool `protobuf:"varint,61,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// How many of the live bytes compression keeps off the disk.
 	SavedBytes int64 `protobuf:"varint,50,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
 	// Set once the slab is mostly dead, and its watch has begun.
@@ -1274,6 +1276,13 @@ func (x *Hold) GetCode() entry.Code {
 		return x.Code
 	}
 	return entry.Code(0)
+}
+
+func (x *Hold) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
 }
 
 func (x *Hold) GetSavedBytes() int64 {
@@ -1884,7 +1893,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x12\n" +
 	"\x04pins\x18\x06 \x03(\x04R\x04pins\x12\x1d\n" +
 	"\n" +
-	"renewed_at\x18\a \x01(\x04R\trenewedAt\"\x9e\x03\n" +
+	"renewed_at\x18\a \x01(\x04R\trenewedAt\"\xba\x03\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
@@ -1899,7 +1908,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x06sparse\x18\n" +
 	" \x01(\bR\x06sparse\x12\x16\n" +
 	"\x06staged\x18\v \x01(\bR\x06staged\x12&\n" +
-	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1f\n" +
+	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1a\n" +
+	"\bstranded\x18= \x01(\bR\bstranded\x12\x1f\n" +
 	"\vsaved_bytes\x182 \x01(\x03R\n" +
 	"savedBytes\x121\n" +
 	"\adecline\x18F \x01(\v2\x17.quarry.catalog.DeclineR\adecline\"F\n" +

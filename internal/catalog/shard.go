@@ -118,6 +118,8 @@ func (s *Shard) apply(command *Command) *Result {
 		return s.swap(c.Swap)
 	case *Command_Review:
 		s.review(c.Review)
+	case *Command_StrandSlab:
+		s.strand(c.StrandSlab)
 	case *Command_OfferCode:
 		s.offerCode(c.OfferCode)
 	case *Command_PauseRepack:

@@ -239,10 +239,8 @@ type GroupReport struct {
 	Remainders []*Remainder `protobuf:"bytes,30,rep,name=remainders,proto3" json:"remainders,omitempty"`
 	// The last round of rebalancing of which the shard has done its part.
 	RebalancedRound uint64 `protobuf:"varint,31,opt,name=rebalanced_round,json=rebalancedRound,proto3" json:"rebalanced_round,omitempty"`
-	// The entry.Code of the slabs that need the most stores.
-	WidestCode    int32 `protobuf:"varint,32,opt,name=widest_code,json=widestCode,proto3" json:"widest_code,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -345,13 +343,6 @@ func (x *GroupReport) GetRebalancedRound() uint64 {
 	return 0
 }
 
-func (x *GroupReport) GetWidestCode() int32 {
-	if x != nil {
-		return x.WidestCode
-	}
-	return 0
-}
-
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -433,7 +424,7 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\x88\x03\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xe7\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -446,9 +437,7 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"remainders\x18\x1e \x03(\v2\x19.quarry.inspect.RemainderR\n" +
 	"remainders\x12)\n" +
-	"\x10rebalanced_round\x18\x1f \x01(\x04R\x0frebalancedRound\x12\x1f\n" +
-	"\vwidest_code\x18  \x01(\x05R\n" +
-	"widestCode\"X\n" +
+	"\x10rebalanced_round\x18\x1f \x01(\x04R\x0frebalancedRound\"X\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

@@ -108,7 +108,6 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.EndangeredSlabs = m.EndangeredSlabs
 	r.UnreadableSlabs = m.UnreadableSlabs
 	r.RebalancedRound = m.RebalancedRound
-	r.WidestCode = m.WidestCode
 	if rhs := m.CaughtUp; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -312,9 +311,6 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		}
 	}
 	if this.RebalancedRound != that.RebalancedRound {
-		return false
-	}
-	if this.WidestCode != that.WidestCode {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -572,13 +568,6 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WidestCode != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WidestCode))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.RebalancedRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebalancedRound))
 		i--
@@ -829,9 +818,6 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.RebalancedRound != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebalancedRound))
-	}
-	if m.WidestCode != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WidestCode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1628,25 +1614,6 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RebalancedRound |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WidestCode", wireType)
-			}
-			m.WidestCode = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WidestCode |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2569,25 +2536,6 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RebalancedRound |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WidestCode", wireType)
-			}
-			m.WidestCode = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WidestCode |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -4,16 +4,13 @@
 package members
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/inspect"
-	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/roster"
 )
 
@@ -39,7 +36,7 @@ func (o Operator) Drain(ctx context.Context, name string) error {
 	}
 	drain := &roster.Command{Kind: &roster.Command_Drain{Drain: name}}
 	if current.Node(name).Role == string(config.Store) {
-		if err := cmp.Or(o.checkRoom(ctx, current, name), o.checkStripes(ctx, current.Apply(drain))); err != nil {
+		if err := o.checkRoom(ctx, current, name); err != nil {
 			return err
 		}
 	}
@@ -65,19 +62,6 @@ func (o Operator) checkRoom(ctx context.Context, current *roster.Roster, name st
 	}
 	if needed > free {
 		return fmt.Errorf("%w: %d bytes would have to move, and the other stores have room for %d: add a store first", ErrRefused, needed, free)
-	}
-	return nil
-}
-
-// checkStripes refuses a drain after which the stripes that exist would have too few stores or racks.
-func (o Operator) checkStripes(ctx context.Context, after *roster.Roster) error {
-	var widest entry.Code
-	for _, leader := range o.leaders(ctx, after) {
-		widest = max(widest, entry.Code(leader.WidestCode))
-	}
-	if placement.ColdCode(after) < widest {
-		return fmt.Errorf("%w: cold stripes need %d stores, no more than %d of them in one rack, and the others are too few: add a store first",
-			ErrRefused, widest.Width(), widest.Spare())
 	}
 	return nil
 }

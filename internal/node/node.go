@@ -134,7 +134,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 			report.Groups = append(report.Groups, &inspect.GroupReport{
 				Group: g.Group, Term: g.Term, Waiting: g.Waiting, Leads: g.Leader == w.Config.ID, CaughtUp: g.CaughtUp,
 				SurveyedEpoch: health.Epoch, EndangeredSlabs: health.Endangered, UnreadableSlabs: health.Unreadable,
-				Remainders: remainders(health), RebalancedRound: health.RebalancedRound, WidestCode: int32(health.Widest),
+				Remainders: remainders(health), RebalancedRound: health.RebalancedRound,
 			})
 		}
 	})

@@ -121,7 +121,11 @@ func (p *Picker) pick(code entry.Code, count int, kept []string, usable func(*ro
 		}
 	}
 	// Racks are shared only as far as they must be.
-	for sharing, most := 1, perRack(code, ring); sharing <= most; sharing++ {
+	most := perRack(code, ring)
+	if slices.ContainsFunc(kept, func(name string) bool { return inRack[p.ringsOf.Node(name).GetRack()] > most }) {
+		most = code.Width() // The stripe dates from when there was one rack, and must still be mended.
+	}
+	for sharing := 1; sharing <= most; sharing++ {
 		for i := range ring {
 			n := ring[(start+i)%len(ring)]
 			if inRack[n.Rack] < sharing && !slices.Contains(chosen, n.Name) && usable(n) {

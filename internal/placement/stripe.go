@@ -11,8 +11,11 @@ import (
 // perRack is how many of a slab's stores may stand in one rack. Stripes must
 // outlive a whole rack, unless there is only one, whose loss nothing outlives.
 func perRack(code entry.Code, stores []*roster.Node) int {
-	elsewhere := func(n *roster.Node) bool { return n.Rack != stores[0].Rack }
-	if code.Striped() && slices.ContainsFunc(stores, elsewhere) {
+	if !code.Striped() {
+		return code.Width()
+	}
+	first := slices.IndexFunc(stores, (*roster.Node).InService)
+	if slices.ContainsFunc(stores, func(n *roster.Node) bool { return n.InService() && n.Rack != stores[first].Rack }) {
 		return code.Spare()
 	}
 	return code.Width()
@@ -22,12 +25,20 @@ func perRack(code entry.Code, stores []*roster.Node) int {
 func TakesSlabs(n *roster.Node) bool { return n.Serving() && n.TakesCopies() }
 
 // ColdCode returns the widest code that new slabs can have now.
-func ColdCode(current *roster.Roster) entry.Code {
+func ColdCode(current *roster.Roster) entry.Code { return widestOn(current, TakesSlabs) }
+
+// LastingCode returns the widest code for which there will be stores when the
+// drains are over, and all others up.
+func LastingCode(current *roster.Roster) entry.Code {
+	return widestOn(current, (*roster.Node).InService)
+}
+
+func widestOn(current *roster.Roster, usable func(*roster.Node) bool) entry.Code {
 	stores := current.WithRole(config.Store)
 	for code := entry.WidestCode; code.Striped(); code-- {
 		most, inRack, places := perRack(code, stores), map[string]int{}, 0
 		for _, n := range stores {
-			if TakesSlabs(n) && inRack[n.Rack] < most {
+			if usable(n) && inRack[n.Rack] < most {
 				inRack[n.Rack]++
 				places++
 			}

@@ -48,14 +48,14 @@ func (r *Repacker) round(ctx context.Context, shard uint32, swaps []*swap) error
 	}()
 	swaps, readErr := r.read(ctx, swaps)
 	swaps, err := r.check(ctx, shard, swaps)
-	if err == nil {
-		r.encode(swaps)
-		err = r.write(ctx, shard, swaps)
+	if err != nil {
+		return errors.Join(readErr, err)
 	}
-	if err == nil {
-		err = r.propose(ctx, shard, swaps)
-	}
-	return errors.Join(readErr, err)
+	r.encode(swaps)
+	writeErr := r.write(ctx, shard, swaps)
+	// Stripes need more stores than copies do, and their failure must not hold those up.
+	swaps = slices.DeleteFunc(swaps, func(s *swap) bool { return len(s.written) < len(s.outputs) })
+	return errors.Join(readErr, writeErr, r.propose(ctx, shard, swaps))
 }
 
 // read fetches the swaps' bytes, each verified against its source's checksums. It

@@ -20,8 +20,6 @@ const (
 	copyTimeout = 90 * time.Second
 )
 
-var errNoRoom = errors.New("no store can take another copy")
-
 // atOnce is how many copies a shard makes at a time: over all shards, about one for each store.
 func (r *Repairer) atOnce() int { return 1 + len(r.Meta.Roster().Nodes)/r.Meta.Shards() }
 
@@ -41,12 +39,15 @@ func (r *Repairer) mend(ctx context.Context, p patient) bool {
 	if _, leading := r.leading(entry.ShardOf(p.slab.Id)); !leading {
 		return false
 	}
-	slab := p.slab
+	slab, whole := p.slab, true
 	for _, bad := range p.bad {
+		target := r.target(slab, bad)
+		if target == "" {
+			whole = false // Another may yet be replaced where it is.
+			continue
+		}
 		var err error
-		if slab, err = r.replace(ctx, slab, bad, r.target(slab, bad)); errors.Is(err, errNoRoom) {
-			return false
-		} else if err != nil {
+		if slab, err = r.replace(ctx, slab, bad, target); err != nil {
 			r.logger.Warn("a copy could not be replaced", "slab", p.slab.Id, "store", bad.Store, "cause", err)
 			return false
 		} else if slab == nil {
@@ -54,15 +55,12 @@ func (r *Repairer) mend(ctx context.Context, p patient) bool {
 		}
 		r.logger.Info("replaced a copy", "slab", slab.Id, "store", bad.Store)
 	}
-	return true
+	return whole
 }
 
 // replace makes a new copy under a new id, puts it in the old one's place once it
 // is fsynced and verified, and only then deletes the old one.
 func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog.Copy, target string) (*catalog.Slab, error) {
-	if target == "" {
-		return nil, errNoRoom
-	}
 	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	reserve := &catalog.ReserveCopy{Slab: slab.Id, Store: target, Old: old.Id}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/census"
-	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
@@ -37,9 +36,7 @@ type Health struct {
 	Epoch uint64
 	// Endangered slabs lack a good copy, and unreadable ones have none within reach.
 	Endangered, Unreadable int64
-	// Widest is the code of the slabs that need the most stores.
-	Widest     entry.Code
-	Remainders []Remainder
+	Remainders             []Remainder
 	// RebalancedRound is the last round of rebalancing of which the shard has done its part.
 	RebalancedRound uint64
 }

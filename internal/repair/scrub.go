@@ -42,7 +42,8 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
 	var reached uint64
 	began := r.Runtime.Elapsed()
 	for _, slab := range answer.Slabs {
-		if reached = slab.Id; slab.State != catalog.SlabState_SLAB_STATE_SEALED {
+		// Also one that is not sealed: with a store down and none to spare, it stays so.
+		if reached = slab.Id; !slab.Final() {
 			continue
 		}
 		if p := r.verify(ctx, slab); len(p.bad) > 0 {

@@ -39,13 +39,13 @@ func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, er
 		slabs = slices.DeleteFunc(slabs, func(s *catalog.Slab) bool { return s.State == catalog.SlabState_SLAB_STATE_CONDEMNED })
 		found.plan.countRemainders(slabs)
 		r.abandonUnfinished(ctx, shard, slabs)
+		r.evacuateStranded(ctx, shard, found.plan.roster, slabs)
 		// An open slab has no length yet. What the shards have committed stands in for it.
 		holdings, err := r.Holdings(ctx, slices.DeleteFunc(slices.Clone(slabs), (*catalog.Slab).Final))
 		if err != nil {
 			found.Endangered++ // Nobody can vouch for them, but the others need not wait for a shard that is down.
 		}
 		for i, infos := range r.Copies(ctx, slabs) {
-			found.Widest = max(found.Widest, slabs[i].Code)
 			length := max(slabs[i].Length, holdings[slabs[i].Id].End)
 			if length == 0 || !slabs[i].Final() && holdings[slabs[i].Id].LiveBytes == 0 {
 				continue

@@ -233,9 +233,10 @@ func TestStripesOutliveThreeStoresAndAreMended(t *testing.T) {
 	cluster.WaitFsck(t, "a fragment to be all that lacks", func(report testcluster.Fsck) bool {
 		return report.MissingChunks == 0 && report.UnderReplicatedChunks > 0
 	})
+	// There is no place for the killed store's fragments, which must not hold up the rotten one's.
+	awaitGone(t, cluster, rot)
 	killed.Wipe(t)
 	killed.Restart(t)
-	awaitGone(t, cluster, rot)
 	cluster.WaitHealthy(t)
 	wantSound(t, cluster)
 	for _, store := range stores[3:6] {
@@ -254,5 +255,35 @@ func TestLostFragmentsAreRebuiltElsewhere(t *testing.T) {
 	wantSound(t, cluster)
 	cluster.Node(stores[1]).Kill(t)
 	cluster.Node(stores[2]).Kill(t)
+	files.want(t, cluster)
+}
+
+func TestDrainMovesFragmentsOrElseNarrowsTheStripes(t *testing.T) {
+	cluster := start(t, testcluster.Options{Stores: 10})
+	files := writeSample(t, cluster, "files")
+	files.moveTo(t, cluster, "cold", "6+3")
+	large := cluster.File(t, "files/0")
+	retire := func(name string) {
+		cluster.Admin(0).Do(t, "POST", "/v1/nodes/"+name+"?drain", nil).Want(t, 200)
+		testcluster.Eventually(t, testcluster.ReclaimDeadline, func() error {
+			if answer := cluster.Admin(0).Do(t, "DELETE", "/v1/nodes/"+name, nil); answer.Status/100 != 2 {
+				return fmt.Errorf("%v", answer)
+			}
+			return nil
+		})
+	}
+
+	before := large.Layout().Extents
+	retire(before[0].Stores[0])
+	if after := large.Layout().Extents; !sameChunks(before, after) || slices.Contains(after[0].Stores, before[0].Stores[0]) {
+		t.Errorf("with a store to spare, %+v became %+v", before, after)
+	}
+	files.await(t, cluster, "6+3")
+
+	dead := cluster.Node(before[0].Stores[1])
+	dead.Kill(t)
+	retire(dead.Name)
+	files.await(t, cluster, "4+2")
+	cluster.WaitStatus(t, "health without the two", func(s testcluster.Status) bool { return s.Healthy })
 	files.want(t, cluster)
 }

@@ -89,7 +89,7 @@ func plantedBugs() []plantedBug {
 			{"slab/stripe.go", "return cells[fragment]", "return cells[fragment+min(1, len(cells)-1-fragment)]"},
 		}},
 		{"a rack takes too many fragments", `too many fragments`, []edit{
-			{"placement/placement.go", "1, perRack(code, ring)", "1, code.Width()"},
+			{"placement/placement.go", "most := perRack(code, ring)", "most := code.Width()"},
 		}},
 		{"cold files forgotten while stores are few", `in the wrong code`, []edit{
 			{"catalog/tier.go", "s.await(e, code+1)", ""},
