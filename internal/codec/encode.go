@@ -35,7 +35,7 @@ type effort struct {
 
 // Hot bytes may be rewritten a few more times, and read often. Cold ones just lie there.
 var (
-	hot  = effort{newEncoders(zstd.SpeedBetterCompression), 256 << 10, 512}
+	hot  = effort{newEncoders(zstd.SpeedFastest), 256 << 10, 512}
 	cold = effort{newEncoders(zstd.SpeedBetterCompression), MaxBlockBytes, 256}
 )
 
