@@ -534,7 +534,7 @@ type Info struct {
 	// The label's tag, which takes the place of the usual ETag.
 	Tag  string     `protobuf:"bytes,40,opt,name=tag,proto3" json:"tag,omitempty"`
 	Tier entry.Tier `protobuf:"varint,41,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
-	// Only in the answer to a look.
+	// Only in the answer to a look; in a listing, only its sums.
 	Label         *entry.Label `protobuf:"bytes,42,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

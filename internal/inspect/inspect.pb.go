@@ -228,7 +228,8 @@ type GroupReport struct {
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Why the group can neither elect nor commit.
-	Waiting string `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting string   `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Voters  []uint64 `protobuf:"varint,33,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// The rest is set by the leader.
 	Leads           bool     `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
 	CaughtUp        []uint64 `protobuf:"varint,5,rep,packed,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
@@ -292,6 +293,13 @@ func (x *GroupReport) GetWaiting() string {
 		return x.Waiting
 	}
 	return ""
+}
+
+func (x *GroupReport) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
 }
 
 func (x *GroupReport) GetLeads() bool {
@@ -424,11 +432,12 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xe7\x02\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xff\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x14\n" +
+	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x16\n" +
+	"\x06voters\x18! \x03(\x04R\x06voters\x12\x14\n" +
 	"\x05leads\x18\x04 \x01(\bR\x05leads\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x03(\x04R\bcaughtUp\x12%\n" +
 	"\x0esurveyed_epoch\x18\x06 \x01(\x04R\rsurveyedEpoch\x12)\n" +

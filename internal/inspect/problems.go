@@ -26,9 +26,8 @@ func (o observation) problems() []Problem {
 	for i, node := range o.roster.Nodes {
 		report := o.reports[i]
 		behind := 0
-		for group, members := range o.roster.Groups {
-			leader := leaders[uint32(group)]
-			if leader != nil && slices.Contains(members.Replicas, node.Id) && !slices.Contains(members.Joining, node.Id) && !slices.Contains(leader.CaughtUp, node.Id) {
+		for _, leader := range leaders {
+			if slices.Contains(leader.Voters, node.Id) && !slices.Contains(leader.CaughtUp, node.Id) {
 				behind++
 			}
 		}

@@ -62,7 +62,7 @@ func (c *cluster) add(role config.Role, count int) {
 }
 
 func (c *cluster) with(roles ...config.Role) []*machine {
-	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return !slices.Contains(roles, m.Role) })
+	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.removed || !slices.Contains(roles, m.Role) })
 }
 
 func (c *cluster) any(roles ...config.Role) *machine { return oneOf(c.world, c.with(roles...)...) }

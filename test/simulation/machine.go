@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -32,6 +33,10 @@ type machine struct {
 	ailing int
 	// lost is set once it is gone for good.
 	lost bool
+	// The operator keeps it from starting; has added its successor; has asked for
+	// its removal; and has seen that done.
+	held, succeeded, dismissed, removed bool
+	contacts                            []string
 
 	process *sim.Process
 	gateway *node.Gateway
@@ -41,7 +46,7 @@ func (m *machine) running() bool { return m.process != nil && m.process.Alive() 
 
 // start boots the node, unless it runs.
 func (m *machine) start() {
-	if m.running() || m.lost {
+	if m.running() || m.lost || m.held {
 		return
 	}
 	c := m.cluster
@@ -54,7 +59,7 @@ func (m *machine) start() {
 			c.network.Serve(m.process, m.Address, n.Mux)
 			err = n.Run(context.Background())
 		}
-		if m.ailing == 0 {
+		if m.ailing == 0 && (!m.dismissed || !errors.Is(err, node.ErrRemoved)) {
 			c.world.Fail(fmt.Errorf("%s gave up on a sound disk: %w", m.Name, err))
 		}
 		c.note("%s gives up: %v", m.Name, err)
@@ -65,7 +70,7 @@ func (m *machine) start() {
 func (m *machine) assemble() (*node.Node, error) {
 	c, dir := m.cluster, m.disk.Mount(m.process)
 	w := node.World{
-		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.Address, Cluster: c.config},
+		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.Address, Contacts: m.contacts, Cluster: c.config},
 		Runtime: m.process, Network: c.network.From(m.process, m.Address), Logger: c.logger(m.Name), Memory: m.identity.Mount(m.process),
 	}
 	switch m.Role {

@@ -28,10 +28,31 @@ type Result struct {
 // Run simulates one seed. Unless log is nil, it gets every node's log, every
 // fault and every request.
 func Run(seed uint64, log io.Writer) Result {
+	return run(seed, log, func(n *nemesis) []func() error {
+		n.run()
+		return nil
+	})
+}
+
+// RunReshaping is Run with an operator who changes the members all the while.
+func RunReshaping(seed uint64, log io.Writer) Result {
+	return run(seed, log, func(n *nemesis) []func() error {
+		o := &operator{nemesis: n}
+		n.director.Go(o.run)
+		n.run()
+		return []func() error{o.finished, n.reshaped}
+	})
+}
+
+// ordeal is what a cluster goes through under load. It returns what must come
+// true afterwards, beyond what always must.
+type ordeal func(*nemesis) (amiss []func() error)
+
+func run(seed uint64, log io.Writer, endure ordeal) Result {
 	world := sim.NewWorld(seed)
 	record := &record{exercised: map[string]int{}}
 	err := world.Run(func(director *sim.Process) {
-		if err := direct(newCluster(world, director, record, log)); err != nil {
+		if err := direct(newCluster(world, director, record, log), endure); err != nil {
 			world.Fail(err)
 		}
 	})
@@ -42,7 +63,7 @@ func Run(seed uint64, log io.Writer) Result {
 }
 
 // direct is the plot of every run.
-func direct(c *cluster) error {
+func direct(c *cluster, endure ordeal) error {
 	if err := c.found(); err != nil {
 		return err
 	}
@@ -50,11 +71,11 @@ func direct(c *cluster) error {
 	end := c.world.Elapsed() + c.world.Between(30*time.Second, 120*time.Second)
 	load := newLoad(c, end)
 	c.director.Go(load.run)
-	newNemesis(c, end).run()
+	first := endure(newNemesis(c, end))
 	c.note("healed")
 
 	deadline := c.world.Elapsed() + reclaimedWithin
-	for _, amiss := range []func() error{load.finished, c.whole, load.cooled, c.repacked, load.tiered, c.repacked} {
+	for _, amiss := range append(first, load.finished, c.whole, load.cooled, c.repacked, load.tiered, c.repacked) {
 		if err := c.await(deadline, amiss); err != nil {
 			return err
 		}

@@ -47,16 +47,38 @@ func seedsToRun() int {
 }
 
 func TestSeeds(t *testing.T) {
-	var log io.Writer
+	if ran, exercised := runSeeds(t, seedsToRun(), Run); ran >= 200 {
+		requireExercised(t, exercised)
+	}
+}
+
+func TestReshaping(t *testing.T) {
 	count := seedsToRun()
+	if *seedCount == 0 {
+		count = (count + 2) / 3
+	}
+	ran, exercised := runSeeds(t, count, RunReshaping)
+	wanted := []string{"check: a removed node came back", "check: a drain was refused"}
+	for _, kind := range chores() {
+		wanted = append(wanted, "chore: "+kind.name)
+	}
+	for _, what := range wanted {
+		if ran >= 60 && exercised[what] == 0 {
+			t.Errorf("never exercised: %s", what)
+		}
+	}
+}
+
+func runSeeds(t *testing.T, count int, run func(uint64, io.Writer) Result) (ran int, exercised map[string]int) {
+	var log io.Writer
 	if *showLog && count == 1 {
 		log = os.Stdout
 	}
 	var mu sync.Mutex
-	var ran, failed int
+	var failed int
 	var found bool
 	var simulated time.Duration
-	exercised := map[string]int{}
+	exercised = map[string]int{}
 	task.Each(task.System(), count, runtime.GOMAXPROCS(0), func(i int) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -65,7 +87,7 @@ func TestSeeds(t *testing.T) {
 		}
 		mu.Unlock()
 		seed := max(*firstSeed, 1) + uint64(i)
-		result := Run(seed, log)
+		result := run(seed, log)
 		mu.Lock()
 		ran, simulated = ran+1, simulated+result.Simulated
 		for what, times := range result.Exercised {
@@ -74,16 +96,14 @@ func TestSeeds(t *testing.T) {
 		if result.Err != nil {
 			failed++
 			found = found || *stopAt != "" && regexp.MustCompile(*stopAt).MatchString(result.Err.Error())
-			t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run 'TestSeeds$' -seed %d -log", seed, result.Err, seed)
+			t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run '%s$' -seed %d -log", seed, result.Err, t.Name(), seed)
 		}
 	})
 	t.Logf("%d seeds, %d failed, %.1f simulated hours", ran, failed, simulated.Hours())
 	for _, what := range slices.Sorted(maps.Keys(exercised)) {
 		t.Logf("%10d  %s", exercised[what], what)
 	}
-	if ran >= 200 {
-		requireExercised(t, exercised)
-	}
+	return ran, exercised
 }
 
 // requireExercised fails a simulation that has stopped reaching something.
@@ -113,6 +133,9 @@ func TestASeedGivesTheSameTraceTwice(t *testing.T) {
 		// The second run logs, as a replay would.
 		if first, second := Run(seed, nil), Run(seed, io.Discard); first.Trace != second.Trace {
 			t.Errorf("seed %d gave the traces %x and %x", seed, first.Trace, second.Trace)
+		}
+		if i%4 == 0 && RunReshaping(seed, nil).Trace != RunReshaping(seed, io.Discard).Trace {
+			t.Errorf("seed %d gave two traces while reshaping", seed)
 		}
 	})
 }

@@ -1,0 +1,50 @@
+package simulation
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/raftgroup"
+	"fernhill.example/quarry/internal/roster"
+)
+
+// reshaped holds that the groups are where the roster says, by the replicas' own
+// disks: each has the wanted number of voters, in as many racks as there can be,
+// and no other node keeps a replica or goes on running after its removal.
+func (c *cluster) reshaped() error {
+	current, err := ask(c.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) (*roster.Roster, error) {
+		return g.Meta.RefreshRoster(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	metas := current.WithRole(config.Meta)
+	for group, g := range current.Groups {
+		holders := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !g.Involves(n.Id) })
+		if g.Moving || len(holders) != current.WantedReplicas() || roster.Racks(holders) < min(roster.Racks(metas), len(holders)) {
+			return fmt.Errorf("group %d is not where it should be: %v among %v", group, g, metas)
+		}
+		for _, m := range c.with(config.Meta) {
+			var state raftgroup.State
+			m.state.Get(binary.BigEndian.AppendUint32([]byte{'s'}, uint32(group)), func(value []byte) { err = state.UnmarshalVT(value) })
+			var want []uint64
+			if g.Involves(m.ID) {
+				want = slices.Sorted(slices.Values(g.Replicas))
+			}
+			if err != nil || !slices.Equal(state.Voters, want) || len(state.Learners) > 0 {
+				return fmt.Errorf("%s has %v of group %d, which is %v", m.Name, &state, group, g)
+			}
+		}
+	}
+	for _, m := range c.machines {
+		if m.removed && m.running() {
+			return fmt.Errorf("%s was removed, and still runs", m.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/members"
+	"fernhill.example/quarry/internal/node"
+)
+
+// mostMetas keeps a world small enough to run by the thousand.
+const mostMetas = 7
+
+// operator changes the cluster's members while the faults go on. It gives no
+// excuse for a slow answer, unless it kills a node.
+type operator struct {
+	*nemesis
+	over bool
+}
+
+// chore is one change of members, carried through to its end.
+type chore struct {
+	name string
+	do   func(*operator)
+}
+
+func chores() []chore {
+	return []chore{
+		{"add a store", func(o *operator) { o.add(o.any(config.Store)) }},
+		{"add a meta node", (*operator).addMeta},
+		{"replace a store", func(o *operator) { o.replace(o.any(config.Store)) }},
+		{"replace a meta node", func(o *operator) { o.replace(o.any(config.Meta)) }},
+		{"replace a dead store", func(o *operator) { o.replaceDead(o.any(config.Store)) }},
+		{"replace a dead meta node", func(o *operator) { o.replaceDead(o.any(config.Meta)) }},
+		{"replace all meta nodes", (*operator).replaceAllMetas},
+		{"change the replicas", (*operator).changeReplicas},
+		{"call off a drain", (*operator).callOffDrain},
+	}
+}
+
+func (o *operator) run() {
+	for o.sleepBetween(0, 10*time.Second); o.world.Elapsed() < o.end; o.sleepBetween(0, 10*time.Second) {
+		next := oneOf(o.world, chores()...)
+		o.note("chore: %s", next.name)
+		next.do(o)
+		o.record.exercised["chore: "+next.name]++
+	}
+	o.over = true
+}
+
+func (o *operator) finished() error {
+	if o.over {
+		return nil
+	}
+	list, err := o.members()
+	return errors.Join(fmt.Errorf("a change of members has still not ended: %+v", list), err)
+}
+
+func (c *cluster) members() (members.Membership, error) {
+	return ask(c.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) (members.Membership, error) {
+		return g.Operator().List(ctx)
+	})
+}
+
+func (o *operator) command(work func(members.Operator, context.Context) error) error {
+	return o.tell(func(ctx context.Context, g *node.Gateway) error { return work(g.Operator(), ctx) })
+}
+
+func (o *operator) insist(work func(members.Operator, context.Context) error) {
+	for o.command(work) != nil {
+		o.sleep(time.Second)
+		o.replaceLostStores()
+	}
+}
+
+// add starts a node like another. It knows the founders, who may be gone, and the present meta nodes.
+func (o *operator) add(like *machine) {
+	id := uint64(len(o.machines) + 1)
+	name := fmt.Sprintf("%s-new-%d", like.Role, id)
+	m := &machine{
+		Founder: config.Founder{ID: id, Name: name, Role: like.Role, Rack: like.Rack, Address: name},
+		cluster: o.cluster, storage: newStorage(o.world), identity: o.world.NewDisk(),
+	}
+	for _, meta := range o.with(config.Meta) {
+		m.contacts = append(m.contacts, meta.Address)
+	}
+	if m.Role == config.Meta && o.world.Chance(0.5) {
+		m.Rack = name
+	}
+	o.machines = append(o.machines, m)
+	m.start()
+	for list, _ := o.members(); !slices.ContainsFunc(list.Nodes, func(n members.Member) bool { return n.Name == name }); list, _ = o.members() {
+		o.sleep(time.Second)
+	}
+}
+
+func (o *operator) addMeta() {
+	if len(o.with(config.Meta)) < mostMetas {
+		o.add(o.any(config.Meta))
+	}
+}
+
+// replaceLostStores gives a drain that waits for room what it waits for.
+func (o *operator) replaceLostStores() {
+	for _, m := range o.with(config.Store) {
+		if m.lost && !m.succeeded && !m.held {
+			m.succeeded = true
+			o.add(m)
+		}
+	}
+}
+
+func (o *operator) replace(old *machine) {
+	old.succeeded = true
+	o.add(old)
+	o.insist(func(by members.Operator, ctx context.Context) error { return by.Drain(ctx, old.Name) })
+	old.dismissed = true
+	o.insist(func(by members.Operator, ctx context.Context) error { return by.Remove(ctx, old.Name) })
+	o.note("%s is removed", old.Name)
+	old.removed = true
+}
+
+// replaceDead keeps a node down until it has been removed, and then lets it come
+// back with all that it knew. It comes back sooner if the cluster cannot do without
+// it, as when another of three replicas has restarted.
+func (o *operator) replaceDead(old *machine) {
+	over := o.disturb(o.with(config.Gateway)...)
+	old.cutPower()
+	old.held = true
+	release := func() {
+		if old.held {
+			old.held = false
+			old.start()
+			over()
+		}
+	}
+	o.director.Go(func() {
+		o.sleep(max(o.end-o.world.Elapsed(), 0) + time.Minute)
+		release()
+	})
+	if o.replace(old); old.held {
+		o.record.exercised["check: a removed node came back"]++
+	}
+	release()
+}
+
+func (o *operator) replaceAllMetas() {
+	for _, m := range o.with(config.Meta) {
+		o.replace(m)
+	}
+}
+
+func (o *operator) changeReplicas() {
+	count := oneOf(o.world, 3, 5)
+	for len(o.with(config.Meta)) < count {
+		o.addMeta()
+	}
+	o.insist(func(by members.Operator, ctx context.Context) error { return by.SetReplicas(ctx, count) })
+}
+
+func (o *operator) callOffDrain() {
+	m := o.any(config.Meta, config.Store)
+	err := o.command(func(by members.Operator, ctx context.Context) error { return by.Drain(ctx, m.Name) })
+	if errors.Is(err, members.ErrRefused) {
+		o.record.exercised["check: a drain was refused"]++
+	}
+	o.sleepBetween(0, oneOf(o.world, time.Second, 10*time.Second))
+	if err != nil {
+		o.sleep(time.Minute) // It may still be on its way.
+	}
+	o.insist(func(by members.Operator, ctx context.Context) error { return by.Undrain(ctx, m.Name) })
+}
