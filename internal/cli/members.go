@@ -26,7 +26,7 @@ command that was interrupted loses nothing: run it again to go on watching.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(a.nodeListCommand(), a.nodeAddCommand(), a.nodeDrainCommand(), a.nodeUndrainCommand(),
-		a.nodeRemoveCommand(), a.nodeReplaceCommand(), a.nodeReplicasCommand())
+		a.nodeRemoveCommand(), a.nodeReplaceCommand(), a.nodeReplicasCommand(), a.nodeReviveCommand())
 	return cmd
 }
 

@@ -84,19 +84,11 @@ func placeFlags(cmd *cobra.Command, newcomer *config.Newcomer) {
 
 // admit gives a newcomer its identity, unless an interrupted replacement has already.
 func (a *app) admit(cmd *cobra.Command, c *client.Client, newcomer config.Newcomer) (added config.Member, err error) {
-	path, err := a.clusterFile()
-	if err != nil {
-		return added, err
-	}
-	dir := filepath.Dir(path)
-	if !launch.HoldsAuthority(dir) {
-		return added, fmt.Errorf(`%s has no %s: run this where "quarry init" or "quarry up" wrote it`, dir, config.RosterFile)
-	}
 	// A node that is started for a cluster that is down would be stopped by nobody.
 	if _, err := c.Members(cmd.Context()); err != nil {
 		return added, err
 	}
-	folder, err := launch.ChangeFolder(cmd.Context(), dir, func(f *launch.Folder) (err error) {
+	err = a.changeFolder(cmd, &added, func(f *launch.Folder) (err error) {
 		if newcomer.Replaces != "" {
 			old := f.Member(newcomer.Replaces)
 			if old == nil {
@@ -114,11 +106,26 @@ func (a *app) admit(cmd *cobra.Command, c *client.Client, newcomer config.Newcom
 		added, err = f.Admit(newcomer)
 		return err
 	})
+	return added, err
+}
+
+// changeFolder makes a change that gives a node an identity, and says how to start
+// that node unless it has been.
+func (a *app) changeFolder(cmd *cobra.Command, made *config.Member, change func(*launch.Folder) error) error {
+	path, err := a.clusterFile()
+	if err != nil {
+		return err
+	}
+	dir := filepath.Dir(path)
+	if !launch.HoldsAuthority(dir) {
+		return fmt.Errorf(`%s has no %s: run this where "quarry init" or "quarry up" wrote it`, dir, config.RosterFile)
+	}
+	folder, err := launch.ChangeFolder(cmd.Context(), dir, change)
 	if err == nil && !folder.Local() {
 		cmd.PrintErrf("Move %s to /etc/quarry/%s on %s, open its ports %d and %d, and run there:\n\n    %s\n\n",
-			folder.IdentityDir(added.Name), added.Name, added.Host, added.HTTPPort, added.PeerPort, startCommand(added))
+			folder.IdentityDir(made.Name), made.Name, made.Host, made.HTTPPort, made.PeerPort, startCommand(*made))
 	}
-	return added, err
+	return err
 }
 
 func joined(name string) func(client.Membership) (string, bool) {

@@ -22,9 +22,6 @@ func (r *Roster) Admit(n Newcomer) (Member, error) {
 	if err != nil {
 		return Member{}, err
 	}
-	if err := host.validate(); err != nil {
-		return Member{}, err
-	}
 	// The plan lists the host's present nodes of this role, and one more.
 	plan := Plan{Port: r.lowestPort(host.Host)}
 	for _, m := range r.Members {
@@ -55,7 +52,7 @@ func (r *Roster) hostFor(n Newcomer) (Host, error) {
 	if i := slices.IndexFunc(r.Members, func(m Member) bool { return m.Host == host.Host }); i >= 0 {
 		host.Bind = r.Members[i].Bind
 	}
-	return host, nil
+	return host, host.validate()
 }
 
 // rackFor follows the host's other nodes: a rack of its own if they have one each,

@@ -87,7 +87,7 @@ func (o observation) shardProblems() []Problem {
 	return []Problem{{
 		fmt.Sprintf("Metadata groups %v take no requests, and the totals here leave them out: %s.", stopped, cmp.Or(why, "they have no leader")),
 		"They wait for enough replicas, rather than risk forgetting a write.",
-		"Bring back the meta nodes that are down, with their disks if at all possible.",
+		`Bring back the meta nodes that are down, with their disks if at all possible. For one that is gone for good, see "quarry node revive".`,
 	}}
 }
 

@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ type Folder struct {
 	*config.Roster
 	dir         string
 	description client.Cluster
+	revived     string
 }
 
 // ChangeFolder lets change alter the members of the cluster in dir, while no other
@@ -61,6 +63,18 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 	return f, f.describe(ctx)
 }
 
+// Revive makes a lost meta node anew. It destroys no data: a node that has some should just be started.
+func (f *Folder) Revive(name, host string) (config.Member, error) {
+	if member := f.Member(name); member != nil && f.Local() {
+		p := f.process(*member)
+		if left, _ := os.ReadDir(p.dir); p.running() || len(left) > 0 {
+			return config.Member{}, fmt.Errorf("%s is not lost: start it, or else stop it and move %s away", name, p.dir)
+		}
+	}
+	f.revived = name
+	return f.Roster.Revive(f.dir, name, host)
+}
+
 // HoldsAuthority reports whether dir has what it takes to admit a node.
 func HoldsAuthority(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, config.RosterFile))
@@ -83,7 +97,7 @@ func (f *Folder) describe(ctx context.Context) (err error) {
 	next := Describe(f.Roster)
 	for i := range next.Nodes {
 		node := &next.Nodes[i]
-		if at := slices.IndexFunc(f.description.Nodes, func(n client.Node) bool { return n.Name == node.Name }); at >= 0 {
+		if at := slices.IndexFunc(f.description.Nodes, func(n client.Node) bool { return n.Name == node.Name }); at >= 0 && node.Name != f.revived {
 			*node = f.description.Nodes[at]
 		} else if f.Local() {
 			p := f.process(*f.Member(node.Name))

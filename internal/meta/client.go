@@ -20,6 +20,10 @@ const (
 	attemptTimeout = 1500 * time.Millisecond
 	// patience bounds all attempts at one request.
 	patience = 10 * time.Second
+	// A group that has not answered for longer than any election is asked less often,
+	// or all the cluster's retries would add up to a storm.
+	longOutage  = 4 * time.Second
+	outagePause = 250 * time.Millisecond
 )
 
 var (
@@ -101,14 +105,17 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 			if node != believed {
 				leader.CompareAndSwap(believed, node)
 			}
-			c.groups[group].misses.Store(0)
+			c.groups[group].missedAt.Store(0)
 			return response, repeated, nil
 		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
 			return nil, false, ErrOverloaded
 		case err == nil && response.Status == Status_STATUS_UNKNOWN, err != nil && !errors.Is(err, rpc.ErrNotSent):
 			repeated = true
 		}
-		c.groups[group].misses.Add(1)
+		c.groups[group].missedAt.CompareAndSwap(0, int64(c.rt.Elapsed()))
+		if c.missedFor(group) > longOutage {
+			backoff.Longest = outagePause
+		}
 		if ctx.Err() == nil {
 			leader.CompareAndSwap(believed, cmp.Or(response.Leader, after(node, replicas)))
 		}
@@ -131,6 +138,14 @@ func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, requ
 		begun.failed()
 	}
 	return err
+}
+
+// missedFor is how long attempts at a group have been failing.
+func (c *Client) missedFor(group uint32) time.Duration {
+	if at := c.groups[group].missedAt.Load(); at != 0 {
+		return c.rt.Elapsed() - time.Duration(at)
+	}
+	return 0
 }
 
 func unavailable(group uint32) error { return fmt.Errorf("%w for shard %d", ErrUnavailable, group) }

@@ -14,8 +14,9 @@ import (
 const (
 	discoverPause   = 500 * time.Millisecond
 	discoverTimeout = time.Second
-	// lostAfter attempts in a row that found no leader make a client doubt its roster.
-	lostAfter = 3
+	// A root group that stays away is more likely down than elsewhere, and a
+	// thousand nodes must not keep calling each other meanwhile.
+	longestDiscoverPause = 8 * time.Second
 )
 
 var hearsayRoute = rpc.Route{Name: "node.roster"}
@@ -36,16 +37,20 @@ func (c *Client) ShareRoster(mux rpc.Mux) {
 // its contacts, or any one node that it has ever known, is still there.
 func (c *Client) Discover(ctx context.Context, contacts []string) {
 	task.Every(ctx, c.rt, discoverPause, func() {
-		if c.groups[roster.RootGroup].misses.Load() < lostAfter {
+		missedFor := c.missedFor(roster.RootGroup)
+		if missedFor < discoverPause/2 {
 			return
 		}
+		defer task.Sleep(ctx, c.rt, min(missedFor/8, longestDiscoverPause))
 		known := c.Roster()
 		var addresses []string
 		if len(contacts) > 0 {
 			addresses = append(addresses, contacts[c.rt.Random()%uint64(len(contacts))])
 		}
-		for _, nodes := range [][]*roster.Node{known.WithRole(config.Meta), known.Nodes} {
-			addresses = append(addresses, nodes[c.rt.Random()%uint64(len(nodes))].Address)
+		metas := known.WithRole(config.Meta)
+		addresses = append(addresses, metas[c.rt.Random()%uint64(len(metas))].Address)
+		if missedFor > longOutage {
+			addresses = append(addresses, known.Nodes[c.rt.Random()%uint64(len(known.Nodes))].Address)
 		}
 		addresses = slices.Compact(addresses)
 		ctx, cancel := c.rt.WithTimeout(ctx, discoverTimeout)

@@ -68,6 +68,7 @@ func (s *Server) record(ctx context.Context, node *roster.Node) error {
 }
 
 func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response, error) {
+	s.relocations.hear(request.Node, s.client.Roster())
 	var view *raftgroup.View
 	var err error
 	if request.Node == nil {

@@ -51,10 +51,11 @@ type Server struct {
 	merger   *task.Batcher[*proposal]
 	gateways atomic.Int64
 
-	watchers watchers
-	scans    scans
-	claims   claims
-	pulses   pulses
+	watchers    watchers
+	scans       scans
+	claims      claims
+	pulses      pulses
+	relocations relocations
 }
 
 // Open recovers a meta node from its disk.
@@ -73,7 +74,7 @@ func Open(c Config) (*Server, error) {
 	var err error
 	s.host, err = raftgroup.Open(raftgroup.Config{
 		ID: s.id, Runtime: c.Runtime, Network: c.Network, Dir: c.Log, Store: c.Store, Logger: c.Logger,
-		Address: c.Client.address, NewMachine: s.newMachine, Founding: founding, MayVote: s.mayVote,
+		Address: s.address, NewMachine: s.newMachine, Founding: founding, MayVote: s.mayVote,
 		SegmentBytes: c.SegmentBytes, RetainBytes: c.RetainBytes,
 	})
 	return s, err

@@ -74,6 +74,9 @@ func (o *operator) insist(work func(members.Operator, context.Context) error) {
 	for o.command(work) != nil {
 		o.sleep(time.Second)
 		o.replaceLostStores()
+		if o.world.Elapsed() > o.end+2*time.Minute { // Stripes that have no place left are the repacker's to move.
+			_ = o.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.SetPaused(ctx, false) })
+		}
 	}
 }
 
