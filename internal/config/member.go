@@ -107,7 +107,7 @@ func (p Plan) place(members []Member) ([]Member, error) {
 func (m *Member) takePorts(lowest int, others []Member) error {
 	taken := map[int]bool{}
 	for _, other := range others {
-		if other.Host == m.Host {
+		if portsOf(other.Host) == portsOf(m.Host) {
 			taken[other.PeerPort], taken[other.HTTPPort], taken[other.S3Port] = true, true, true
 		}
 	}
@@ -131,4 +131,12 @@ func (m *Member) takePorts(lowest int, others []Member) error {
 		return fmt.Errorf("host %s has no ports left above %d for %s", m.Host, lowest, m.Name)
 	}
 	return nil
+}
+
+// portsOf gives the two names of this machine, which share their ports, one name.
+func portsOf(host string) string {
+	if host == "localhost" {
+		return "127.0.0.1"
+	}
+	return host
 }

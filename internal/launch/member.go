@@ -49,8 +49,8 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 	if err := change(f); err != nil {
 		return nil, err
 	}
-	for _, member := range f.Members[known:] {
-		if f.Local() {
+	for i, member := range f.Members {
+		if f.Local() && (i >= known || member.Name == f.revived) {
 			err = errors.Join(err, f.process(member).checkPorts(ctx))
 		}
 	}

@@ -47,8 +47,8 @@ type Client struct {
 type groupClient struct {
 	// leader is the node to try first.
 	leader atomic.Uint64
-	// misses counts the attempts since the last answer.
-	misses   atomic.Int64
+	// missedAt is when the first attempt since the last answer failed, or zero.
+	missedAt atomic.Int64
 	commands *task.Batcher[*commandCall]
 	queries  *task.Batcher[*queryCall]
 }

@@ -111,8 +111,12 @@ func (c *Cluster) readDescription() error {
 		return fmt.Errorf("cluster.json: %w", err)
 	}
 	for _, node := range c.Nodes {
-		node.logPath = filepath.Join(c.root, node.Name+"-restarted.log")
-		node.process.Store(adoptProcess(node.FirstPID))
+		c.adopt(node)
 	}
 	return nil
+}
+
+func (c *Cluster) adopt(node *Node) {
+	node.logPath = filepath.Join(c.root, node.Name+"-restarted.log")
+	node.process.Store(adoptProcess(node.FirstPID))
 }
