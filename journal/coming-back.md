@@ -46,7 +46,7 @@ before the drop was durable. All 19 are now caught. `TestChaos` does not change 
 
 **Not covered.** A disk so old that it names voters which no longer overlap the present ones can form a group of its own: a
 copy from when the group had one voter elects itself. So can a removed replica whose former peers were all wiped rather than
-dropped. Do not restore a metadata disk from before a change of members; empty it.
+dropped. Do not restore a metadata disk from before a change of members; empty it. [changing-members.md](changing-members.md) later closed all but the group of one.
 
 ## Three changed tests, checked by someone who did not write them
 

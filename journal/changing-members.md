@@ -1,0 +1,66 @@
+# Changing the members of a running cluster
+
+**The problem.** Shards stayed on the founding meta nodes, and no node could leave. The Raft host could add, promote and
+remove a member, but nothing called that, and [coming-back.md](coming-back.md) listed what it did not cover: a disk that
+remembers an old membership.
+
+## The roster holds the plan; each group carries out its own part
+
+The root's leader computes moves as a value (`placement.PlanGroups`) and commits them. Each group's leader compares its
+members with the roster and takes the next step (`raftgroup.Steer`): add a learner, promote it once it is confirmed and keeps
+up, remove the old one, itself last. No step is remembered anywhere, so a new leader has nothing to resume. The other way,
+a coordinator that sends steps to leaders, was not built: it needs a record of each step, and a fence against its own predecessor.
+
+A stale plan is the danger. A leader reads the roster linearizably, then confirms its leadership, and makes the change only
+in that same term. So no leader acts on an older plan than an earlier leader did.
+
+The planner is greedy, one replica of a group at a time. From 3 meta nodes and 3 replicas to 30 and 5, with 256 shards, it
+copies 1,214 replicas where about 1,157 must be, and ends with 42 or 43 on each node, and 8 or 9 leaders.
+
+## An old membership, and empty disks
+
+The rule for quorums still holds between memberships that differ by one voter: a test tries every case for 3 to 7 voters.
+What it does not stop is a *revived* group. A replica that never heard of its removal asks its old peers; if those are
+empty, they vote, and all voters agree. A marker on a dropped replica covered that only until the disk was replaced. It also
+had a fault of its own, found by reading: a disk restored from when its replica was dropped would refuse its vote in a group
+that needs everyone.
+
+Now an empty replica votes only if the roster says that it has a vote, and each node keeps the roster **with its identity**,
+which outlives its data. My first rule, "votes if the roster lists it", was wrong on paper: a node that left a group and is
+planned back into it is listed, and empty, and with one wiped peer it revives the old group. So a joining replica is listed
+apart, and the leader has the roster admit it *before* the promotion.
+
+The kept roster is also how a node finds a root group whose founders are all gone. If that is too old, it asks other nodes
+for theirs: every roster was once committed, so the newer is the better.
+
+## A drained store is empty for good
+
+Counting a draining store's copies proves nothing while a gateway with an old roster can still record a slab there.
+Waiting "long enough" would be deletion by a clock. Each shard commits a bar on the store first, and then counts; a count
+of zero is final, and only then can the store be removed. There is no forced removal, so none loses data.
+
+## Rebalancing without a list of slabs
+
+A plan that named slabs would pass through one node. Having each shard even out its own slabs needs no plan, but at 400
+stores and 1 TB a shard has fewer copies than there are stores. The plan names only each store's surplus. A copy moves if a hash
+of slab, store and round falls below the store's surplus share, so shards need no word with each other, and a new leader
+draws the same lots. With 150 copies on four stores and an empty fifth, 28 moved where 30 is even, and then none for ten minutes.
+
+My first version began at once, and planned a round four seconds into the life of a test cluster, for 25 MB that a few uploads had
+tilted. It now wants to see a tilt three times in a row.
+
+## Accepting a loss
+
+Forcing a new membership on the survivors would need new code in the Raft host, run only on the worst day. But the rules already
+let an empty replica count when all voters agree. So `quarry node revive` only writes the lost node's identity anew. The
+one new thing is that peers believe its new address before the root group, which may be waiting for that very vote, records it.
+
+## What the simulation found
+
+`TestReshaping` is the simulation with an operator who adds, replaces, drains and undrains nodes, and changes the number of
+replicas, during all the faults.
+
+| found | cause | remedy |
+|---|---|---|
+| a storm of messages, in 1 of the first 120 seeds | with more nodes, the retries at groups without a quorum passed the limit | a group that has been away for 4 s is asked every 250 ms, not 50 |
+| a drain that never ended, in 2 of those 120 | the replacement was the sixth store, so stripes were written to all six just before the old one was barred. My check before the drain read a survey that had not seen them | the check is gone; a stripe without a place is rewritten by the repacker |
