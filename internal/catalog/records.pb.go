@@ -1737,7 +1737,7 @@ func (x *NewChunk) GetEnd() int64 {
 // BarredStores are those on which a shard records no further copy.
 type BarredStores struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of the roster that they were taken from. The highest stands.
+	// The version of the roster at which they last changed. The highest stands.
 	RosterVersion uint64 `protobuf:"varint,1,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	// Sorted.
 	Stores        []string `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`

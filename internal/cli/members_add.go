@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -121,11 +122,14 @@ func (a *app) changeFolder(cmd *cobra.Command, made *config.Member, change func(
 		return fmt.Errorf(`%s has no %s: run this where "quarry init" or "quarry up" wrote it`, dir, config.RosterFile)
 	}
 	folder, err := launch.ChangeFolder(cmd.Context(), dir, change)
-	if err == nil && !folder.Local() {
+	if err != nil || folder.Local() {
+		return err
+	}
+	if _, err := os.Stat(folder.IdentityDir(made.Name)); err == nil { // Or it has been moved since an earlier run.
 		cmd.PrintErrf("Move %s to /etc/quarry/%s on %s, open its ports %d and %d, and run there:\n\n    %s\n\n",
 			folder.IdentityDir(made.Name), made.Name, made.Host, made.HTTPPort, made.PeerPort, startCommand(*made))
 	}
-	return err
+	return nil
 }
 
 func joined(name string) func(client.Membership) (string, bool) {

@@ -92,25 +92,39 @@ func TestADeadStoreIsRebuiltOnManyOthers(t *testing.T) {
 	})
 }
 
+// createSlab records an open slab with a copy on store-4, whatever the roster says.
+func createSlab(c *rig.Cluster) catalog.Outcome {
+	session := lease.NewSession(c.Runtime, c.Meta)
+	c.Runtime.Go(func() { session.Run(context.Background()) })
+	c.Must(session.Ensure(context.Background(), 1))
+	slab := &catalog.Slab{Writer: session.Holder(), Serial: session.OpenSerial(), Copies: []*catalog.Copy{{Store: "store-1"}, {Store: "store-2"}, {Store: "store-4"}}}
+	result, err := c.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_CreateSlab{CreateSlab: slab}})
+	c.Must(err)
+	return result.Outcome
+}
+
 // What a writer with an old roster went on putting there would be lost with the store.
 func TestNoSlabIsRecordedOnADrainedStore(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
-		session := lease.NewSession(c.Runtime, c.Meta)
-		c.Runtime.Go(func() { session.Run(context.Background()) })
-		create := func() catalog.Outcome {
-			c.Must(session.Ensure(context.Background(), 1))
-			slab := &catalog.Slab{Writer: session.Holder(), Serial: session.OpenSerial(), Copies: []*catalog.Copy{{Store: "store-1"}, {Store: "store-2"}, {Store: "store-4"}}}
-			result, err := c.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_CreateSlab{CreateSlab: slab}})
-			c.Must(err)
-			return result.Outcome
-		}
 		drain(c, "store-4")
-		c.Check(create() == catalog.Outcome_OUTCOME_CONDITION_FAILED, "the slab was recorded")
+		c.Check(createSlab(c) == catalog.Outcome_OUTCOME_CONDITION_FAILED, "the slab was recorded")
 		c.Must(c.Operator().Undrain(context.Background(), "store-4"))
-		c.Until("the store's return", 5*time.Second, func() bool { return create() == catalog.Outcome_OUTCOME_DONE })
+		c.Until("the store's return", 5*time.Second, func() bool { return createSlab(c) == catalog.Outcome_OUTCOME_DONE })
 		c.Must(c.Operator().Drain(context.Background(), "store-4"))
 		c.Sleep(time.Minute)
 		c.Check(member(c, "store-4").State == members.Draining, "a store with an open slab counts as drained")
+	})
+}
+
+func TestADrainThatIsCalledOffAtOnceLeavesNoBar(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+		for pause := time.Duration(0); pause < time.Second; pause += 25 * time.Millisecond {
+			c.Must(c.Operator().Drain(context.Background(), "store-4"))
+			c.Sleep(pause)
+			c.Must(c.Operator().Undrain(context.Background(), "store-4"))
+			c.Sleep(3 * time.Second)
+			c.Check(createSlab(c) == catalog.Outcome_OUTCOME_DONE, "the bar outlasts a drain of %v", pause)
+		}
 	})
 }
 

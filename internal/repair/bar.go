@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -15,26 +14,21 @@ const barPause = time.Second
 // keepBars tells the shards that this node leads which stores take no copies. It
 // does not wait for a survey, as writers need a store again as soon as its drain is called off.
 func (r *Repairer) keepBars(ctx context.Context) {
-	type told struct {
-		term   uint64
-		stores []string
-	}
-	last := make([]told, r.Meta.Shards())
+	// Comparing the stores would not do: a survey may bar one for a drain so short that this never sees it.
+	told := make([]uint64, r.Meta.Shards())
 	task.Every(ctx, r.Runtime, barPause, func() {
 		current := r.Meta.Roster()
-		stores := current.BarredStores()
-		for i := range last {
+		for i := range told {
 			shard := uint32(i + 1)
-			term, leading := r.leading(shard)
-			if leading && (term != last[i].term || !slices.Equal(stores, last[i].stores)) && r.bar(ctx, shard, current) == nil {
-				last[i] = told{term, stores}
+			if _, leading := r.leading(shard); leading && told[i] < current.DrainsChangedAt && r.bar(ctx, shard, current) == nil {
+				told[i] = current.DrainsChangedAt
 			}
 		}
 	})
 }
 
 func (r *Repairer) bar(ctx context.Context, shard uint32, current *roster.Roster) error {
-	barred := &catalog.BarredStores{RosterVersion: current.Version, Stores: current.BarredStores()}
+	barred := &catalog.BarredStores{RosterVersion: current.DrainsChangedAt, Stores: current.BarredStores()}
 	_, err := r.Meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_BarStores{BarStores: barred}})
 	return err
 }

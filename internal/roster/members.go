@@ -132,7 +132,7 @@ func (r *Roster) setDrainedAt(name string, version uint64) bool {
 	if known {
 		r.Nodes = slices.Clone(r.Nodes)
 		r.Nodes[i] = r.Nodes[i].CloneVT()
-		r.Nodes[i].DrainedAt = version
+		r.Nodes[i].DrainedAt, r.DrainsChangedAt = version, r.Version
 	}
 	return known
 }

@@ -48,7 +48,7 @@ func (r *Roster) Apply(command *Command) *Roster {
 	next := &Roster{Version: r.Version + 1, Nodes: r.Nodes, Buckets: r.Buckets, Groups: r.Groups}
 	next.Keys, next.Revocations, next.Rulebook = r.Keys, r.Revocations, r.Rulebook
 	next.Dooms = r.Dooms
-	next.Removed, next.Replicas, next.Rebalance = r.Removed, r.Replicas, r.Rebalance
+	next.Removed, next.Replicas, next.Rebalance, next.DrainsChangedAt = r.Removed, r.Replicas, r.Rebalance, r.DrainsChangedAt
 	switch c := command.GetKind().(type) {
 	case *Command_Node:
 		i, known := r.find(c.Node.GetName())

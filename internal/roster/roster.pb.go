@@ -143,6 +143,8 @@ type Roster struct {
 	Replicas int32 `protobuf:"varint,31,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The latest plan to even out the stores.
 	Rebalance *Rebalance `protobuf:"bytes,32,opt,name=rebalance,proto3" json:"rebalance,omitempty"`
+	// The version at which a drain last began or was called off.
+	DrainsChangedAt uint64 `protobuf:"varint,33,opt,name=drains_changed_at,json=drainsChangedAt,proto3" json:"drains_changed_at,omitempty"`
 	// Sorted by id.
 	Keys []*Key `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
 	// How many keys were ever revoked.
@@ -231,6 +233,13 @@ func (x *Roster) GetRebalance() *Rebalance {
 		return x.Rebalance
 	}
 	return nil
+}
+
+func (x *Roster) GetDrainsChangedAt() uint64 {
+	if x != nil {
+		return x.DrainsChangedAt
+	}
+	return 0
 }
 
 func (x *Roster) GetKeys() []*Key {
@@ -1337,7 +1346,7 @@ var File_internal_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\x1a\x1ainternal/entry/entry.proto\"\xc1\x03\n" +
+	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\x1a\x1ainternal/entry/entry.proto\"\xed\x03\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -1345,7 +1354,8 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x14.quarry.roster.GroupR\x06groups\x12-\n" +
 	"\aremoved\x18\x1e \x03(\v2\x13.quarry.roster.NodeR\aremoved\x12\x1a\n" +
 	"\breplicas\x18\x1f \x01(\x05R\breplicas\x126\n" +
-	"\trebalance\x18  \x01(\v2\x18.quarry.roster.RebalanceR\trebalance\x12&\n" +
+	"\trebalance\x18  \x01(\v2\x18.quarry.roster.RebalanceR\trebalance\x12*\n" +
+	"\x11drains_changed_at\x18! \x01(\x04R\x0fdrainsChangedAt\x12&\n" +
 	"\x04keys\x18\n" +
 	" \x03(\v2\x12.quarry.roster.KeyR\x04keys\x12 \n" +
 	"\vrevocations\x18\v \x01(\x04R\vrevocations\x12)\n" +

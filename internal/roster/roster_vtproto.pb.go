@@ -29,6 +29,7 @@ func (m *Roster) CloneVT() *Roster {
 	r.Version = m.Version
 	r.Replicas = m.Replicas
 	r.Rebalance = m.Rebalance.CloneVT()
+	r.DrainsChangedAt = m.DrainsChangedAt
 	r.Revocations = m.Revocations
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
@@ -616,6 +617,9 @@ func (this *Roster) EqualVT(that *Roster) bool {
 		return false
 	}
 	if !this.Rebalance.EqualVT(that.Rebalance) {
+		return false
+	}
+	if this.DrainsChangedAt != that.DrainsChangedAt {
 		return false
 	}
 	if len(this.Dooms) != len(that.Dooms) {
@@ -1421,6 +1425,13 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.DrainsChangedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainsChangedAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Rebalance != nil {
 		size, err := m.Rebalance.MarshalToSizedBufferVT(dAtA[:i])
@@ -2676,6 +2687,9 @@ func (m *Roster) SizeVT() (n int) {
 		l = m.Rebalance.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DrainsChangedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainsChangedAt))
+	}
 	if len(m.Dooms) > 0 {
 		for _, e := range m.Dooms {
 			l = e.SizeVT()
@@ -3499,6 +3513,25 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainsChangedAt", wireType)
+			}
+			m.DrainsChangedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainsChangedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dooms", wireType)
@@ -6299,6 +6332,25 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainsChangedAt", wireType)
+			}
+			m.DrainsChangedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainsChangedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dooms", wireType)
