@@ -65,3 +65,4 @@ replicas, during all the faults.
 | a storm of messages, in 1 of the first 120 seeds | with more nodes, the retries at groups without a quorum passed the limit | a group that has been away for 4 s is asked every 250 ms, not 50 |
 | a drain that never ended, in 2 of those 120 | the replacement was the sixth store, so stripes were written to all six just before the old one was barred. My check before the drain read a survey that had not seen them | the check is gone; a stripe without a place is rewritten by the repacker |
 | a store that took no slab again after its drain was called off, in 1 of 1,000 | a survey barred it; the drain ended within a second, before the loop that lifts bars had seen it begin, and that loop compared lists of stores | it compares the version at which the drains last changed |
+| a group that waited for ever for a node that had been removed, in 1 of 1,000 | the removal was the last entry. A commit index is not worth an fsync of its own, so only the leader knew that it was committed, and it restarted. All then counted four voters, of which one was gone and one unconfirmed | a move is over only once one more entry has been committed, which carries that commit index to a quorum's disks |

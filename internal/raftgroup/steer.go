@@ -17,7 +17,8 @@ type Course struct {
 
 // Bearing is how far a group has come on its course.
 type Bearing struct {
-	// Arrived says that the voters are the course's members, and nobody else is a member.
+	// Arrived says that the course's members are the voters and nobody else is a
+	// member, and that a quorum would remember so after a crash.
 	Arrived bool
 	// Ready is an unadmitted member that has caught up, or zero.
 	Ready uint64
@@ -25,7 +26,7 @@ type Bearing struct {
 
 // Steer makes the next change on a course, if that is safe now. It keeps no state:
 // any leader goes on from the members that it finds. Calls for one group must
-// not overlap.
+// not overlap, and its machine must bear an empty command.
 func (h *Host) Steer(ctx context.Context, group uint32, course Course) (Bearing, error) {
 	// After this, every later leader learns the same course or a newer one.
 	view, err := h.Read(ctx, group)
@@ -39,6 +40,10 @@ func (h *Host) Steer(ctx context.Context, group uint32, course Course) (Bearing,
 	g := h.group(group)
 	if g.do(func() { bearing, p, err = g.steer(course) }); p != nil {
 		_, err = h.await(ctx, p)
+	} else if err == nil && bearing.Arrived {
+		// A replica writes down what is committed only with its next entry. Without
+		// one, all might restart and wait for the vote of a member that has left.
+		_, err = h.Propose(ctx, group, nil)
 	}
 	return bearing, err
 }
