@@ -18,6 +18,13 @@ const (
 	mostReprieves = 8
 )
 
+// noticeDecline follows every change of a hold's bytes.
+func (s *Shard) noticeDecline(hold *Hold) {
+	if !hold.Staged && hold.Decline == nil && hold.LiveBytes > 0 && hold.mostlyDead() {
+		s.watchDecline(hold, 0)
+	}
+}
+
 func (s *Shard) watchDecline(hold *Hold, reprieves uint32) {
 	hold.Decline = &Decline{LiveBytes: hold.LiveBytes, Reprieves: reprieves}
 	s.holds.put(hold.Slab, hold)

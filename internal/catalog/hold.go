@@ -31,6 +31,7 @@ func (s *Shard) takeHold(writer uint64, c *NewChunk, e *entry.Entry, fileOffset 
 		save(s.w, tenantSpace.key(chunk.Slab, uint64(chunk.Offset)),
 			&Tenant{File: e.Id, FileOffset: fileOffset, Length: chunk.PlainLength(), End: c.End})
 	}
+	s.noticeDecline(hold) // All that it had may have died, and then nobody was watching.
 }
 
 func (s *Shard) extendHold(slab uint64, until int64) {
@@ -52,13 +53,11 @@ func (s *Shard) loseBytes(x *entry.Extent) {
 		s.summary.StripedBytes -= x.Length - saved
 	}
 	s.holds.put(slab, hold)
-	switch {
-	case hold.LiveBytes == 0:
+	if hold.LiveBytes == 0 {
 		hold.DiedAt = s.index
 		s.w.Set(deadQueue.key(slab), nil)
-	case !hold.Staged && hold.Decline == nil && hold.mostlyDead():
-		s.watchDecline(hold, 0)
 	}
+	s.noticeDecline(hold)
 }
 
 // DeadBytes is the room that the hold's chunks take and no file needs.

@@ -103,6 +103,9 @@ func checkInvariants(t *rapid.T, v *View, slabs []*Slab) {
 		return true
 	})
 	queued := len(firstKeys(v.r, v.repackQueueStart(), repackQueue.end(), MaxPage))
+	if hidden := firstKeys(v.r, repackQueue.key(), v.repackQueueStart(), 1); len(hidden) > 0 {
+		t.Fatalf("no repacker will ever see %x", hidden[0])
+	}
 	if got := v.summary; got.Files != want.Files || got.LogicalBytes != want.LogicalBytes || got.GarbageBytes != want.GarbageBytes ||
 		got.SavedBytes != want.SavedBytes || int(got.BacklogFiles) != queued {
 		t.Fatalf("summary %v, want %v with %d queued", got, &want, queued)

@@ -74,3 +74,18 @@ func TestSurvivorsMoveOnlyOnceTheirSlabHasStoppedShrinking(t *testing.T) {
 		}
 	}
 }
+
+// A repacker's slab may lose all that it has before it gets its next chunk.
+func TestASlabThatDiedAndGotALittleMoreIsEmptied(t *testing.T) {
+	h := newHarness(time.Minute)
+	h.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1}, Ticket: new(uint64(0))}})
+	slab := h.do(&Command_CreateSlab{&Slab{Writer: 1, Kind: SlabKind_SLAB_KIND_PACK}}).Slab
+	h.change(&Change{Target: &Target{Name: "large"}, Writer: 1, Chunks: []*NewChunk{h.chunk(slab, 1000)}})
+	h.change(&Change{Verb: Verb_VERB_DELETE, Target: &Target{Name: "large"}})
+	h.change(&Change{Target: &Target{Name: "small"}, Writer: 1, Chunks: []*NewChunk{h.chunk(slab, 1)}})
+	h.do(&Command_ExpireLease{&ExpireLease{Holder: 1, RenewedAt: h.view().leases.get(h.store, 1).RenewedAt}})
+	h.sweepAfter(declineWatch)
+	if hold := h.view().holds.get(h.store, slab.Id); !hold.Sparse {
+		t.Errorf("one byte keeps the slab for ever: %v", hold)
+	}
+}

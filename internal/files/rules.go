@@ -34,6 +34,9 @@ func (s *Service) SetBucketRules(ctx context.Context, bucket string, rules []*en
 	current, err := s.rosterWith(ctx, bucket)
 	deadline := s.rt.Elapsed() + patience
 	for err == nil && !slices.EqualFunc(current.Rulebook.In(bucket), change.Rules, (*entry.Rule).EqualVT) {
+		if !current.HasBucket(bucket) {
+			return fmt.Errorf("%w: %q", ErrNoSuchBucket, bucket)
+		}
 		if len(current.Rulebook.With(bucket, change.Rules).Rules) > entry.MaxRules {
 			return errManyRules
 		}
