@@ -94,8 +94,8 @@ func describeRules(w io.Writer, bucket string, rules []client.Rule) {
 		}
 		return formatSeconds(float64(seconds))
 	}
-	fmt.Fprintln(w, "PREFIX\tTTL\tANCHOR\tCOLD AFTER")
+	fmt.Fprintln(w, "PREFIX\tTTL\tANCHOR\tCOLD AFTER\tABORT UPLOADS AFTER")
 	for _, r := range rules {
-		fmt.Fprintf(w, "%s/%s\t%s\t%s\t%s\n", bucket, r.Prefix, span(r.TTLSeconds), cmp.Or(r.TTLAnchor, "-"), span(r.ColdAfterSeconds))
+		fmt.Fprintf(w, "%s/%s\t%s\t%s\t%s\t%s\n", bucket, r.Prefix, span(r.TTLSeconds), cmp.Or(r.TTLAnchor, "-"), span(r.ColdAfterSeconds), span(r.AbortAfterSeconds))
 	}
 }

@@ -43,8 +43,8 @@ On a folder that was used before, the same cluster comes back.`,
 			if err := rememberCluster(cluster.Path); err != nil {
 				cmd.PrintErrf("other verbs will need --cluster %s: %v\n", cluster.Path, err)
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes at %s, described in %s\nconsole: %s (sign in with its admin_token)\n",
-				len(cluster.Description.Nodes), cluster.Description.Gateways[0], cluster.Path, cluster.Description.Gateways[0]+console.Path)
+			fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes at %s, described in %s\nconsole: %s (sign in with its admin_token)\ns3: %s\n",
+				len(cluster.Description.Nodes), cluster.Description.Gateways[0], cluster.Path, cluster.Description.Gateways[0]+console.Path, cluster.Description.S3.Endpoint)
 			<-ctx.Done()
 			return cluster.Stop(ctx)
 		},

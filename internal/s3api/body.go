@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
 	"hash"
 	"io"
 	"net/http"
@@ -106,7 +107,7 @@ func (b *body) Read(buffer []byte) (count int, err error) {
 		return 0, b.err
 	}
 	count, b.err = b.from.Read(buffer)
-	if b.read += int64(count); b.read > b.length || b.err == io.EOF && b.read < b.length {
+	if b.read += int64(count); b.read > b.length || b.ended() && b.read < b.length {
 		b.err = errIncompleteBody
 	}
 	for _, h := range [...]hash.Hash{b.md5, b.checksum, b.sha256} {
@@ -117,12 +118,14 @@ func (b *body) Read(buffer []byte) (count int, err error) {
 	return count, b.err
 }
 
+func (b *body) ended() bool { return errors.Is(b.err, io.EOF) }
+
 // verify reads on to the end, and checks every claim.
 func (b *body) verify() error {
 	for b.err == nil {
 		_, _ = b.Read(make([]byte, 1)) // b.err has it.
 	}
-	if b.err != io.EOF {
+	if !b.ended() {
 		return b.err
 	}
 	if b.chunked != nil && b.chunked.trailer.name != b.claimed.trailer {
@@ -154,7 +157,7 @@ func (b *body) label(fields []*entry.Field) *entry.Label {
 
 // explain prefers the body's own failure to what the write made of it.
 func (b *body) explain(err error) error {
-	if err != nil && b.err != nil && b.err != io.EOF {
+	if err != nil && b.err != nil && !b.ended() {
 		return b.err
 	}
 	return err

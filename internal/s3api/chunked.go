@@ -3,6 +3,7 @@ package s3api
 import (
 	"bufio"
 	"crypto/sha256"
+	"errors"
 	"hash"
 	"io"
 	"strconv"
@@ -89,7 +90,7 @@ func (c *chunkedBody) readTrailer() error {
 		line = strings.TrimRight(line, "\r\n")
 		name, value, _ := strings.Cut(line, ":")
 		switch {
-		case err != nil && err != io.EOF:
+		case err != nil && !errors.Is(err, io.EOF):
 			return errIncompleteBody
 		case name == "x-amz-trailer-signature":
 			claimed = value

@@ -4,6 +4,7 @@ package s3api
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -77,6 +78,9 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		x.fail(problemOf(err))
 	case x.status == 0:
 		x.answer(http.StatusOK)
+	}
+	if errors.Is(err, files.ErrOverloaded) {
+		x.status = http.StatusTooManyRequests // What it is counted as, though S3 spells it 503.
 	}
 	d.Metrics.Served(r.Context(), operation, x.status, time.Since(began))
 	if brokenOff {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"strings"
 	"testing"
 	"time"
@@ -79,7 +81,7 @@ func TestBodyThatIsNotWhatItClaimsIsNotStored(t *testing.T) {
 		{chunked + "3", "1\r\no\r\n2\r\nne\r\n0\r\n" + sum, "200 OK"},
 	} {
 		b.refused("NotFound")(b.head("a"))
-		r := must(http.NewRequest("PUT", b.url("a"), strings.NewReader(c.body)))(t)
+		r := must(http.NewRequest(http.MethodPut, b.url("a"), strings.NewReader(c.body)))(t)
 		for header := range strings.SplitSeq("X-Amz-Content-Sha256: UNSIGNED-PAYLOAD|"+c.headers, "|") {
 			name, value, _ := strings.Cut(header, ": ")
 			r.Header.Set(name, value)
@@ -114,4 +116,17 @@ func TestEachSignedChunkIsChecked(t *testing.T) {
 	b.refused("NotFound")(b.head("a"))
 	must(0, put(tampering{}))(t)
 	b.want("a", []byte(content))
+}
+
+// Without it, botocore hangs on the next request of the connection.
+func TestEmptyBodyGetsItsContinue(t *testing.T) {
+	b, continued := newBucket(t), false
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+		continued = status == http.StatusContinue
+		return nil
+	}})
+	r := must(http.NewRequestWithContext(ctx, http.MethodPut, b.url("a"), nil))(t)
+	r.Header.Set("Expect", "100-continue")
+	send(t, r)
+	equal(t, "whether it came", continued, true)
 }
