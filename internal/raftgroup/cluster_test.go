@@ -46,6 +46,7 @@ type node struct {
 	err     error // from Run
 	// machines counts those made in this boot: one at Open, one for each snapshot.
 	machines int
+	mayVote  func(group uint32) bool
 }
 
 func address(id uint64) string { return fmt.Sprint("node", id) }
@@ -130,7 +131,7 @@ func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config
 	return raftgroup.Config{
 		ID: n.id, Runtime: n.process, Network: c.network.From(n.process, address(n.id)),
 		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Logger: slog.New(slog.DiscardHandler),
-		Address: address, Founding: founding, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
+		Address: address, Founding: founding, MayVote: n.mayVote, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
 		NewMachine: func(group uint32, state kv.Reader) raftgroup.Machine {
 			if group == theGroup {
 				n.machines++
