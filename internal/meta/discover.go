@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/config"
@@ -12,11 +11,12 @@ import (
 )
 
 const (
-	discoverPause   = 500 * time.Millisecond
-	discoverTimeout = time.Second
+	// doubtAfter without an answer from the root group, a node doubts its roster.
+	doubtAfter  = 250 * time.Millisecond
+	seekTimeout = time.Second
 	// A root group that stays away is more likely down than elsewhere, and a
 	// thousand nodes must not keep calling each other meanwhile.
-	longestDiscoverPause = 8 * time.Second
+	longestSeekPause = 8 * time.Second
 )
 
 var hearsayRoute = rpc.Route{Name: "node.roster"}
@@ -32,33 +32,37 @@ func (c *Client) ShareRoster(mux rpc.Mux) {
 	})
 }
 
-// Discover asks around for a newer roster whenever the root group is not where
-// this one says, until ctx ends. So a node finds its cluster as long as one of
-// its contacts, or any one node that it has ever known, is still there.
-func (c *Client) Discover(ctx context.Context, contacts []string) {
-	task.Every(ctx, c.rt, discoverPause, func() {
-		missedFor := c.missedFor(roster.RootGroup)
-		if missedFor < discoverPause/2 {
-			return
+// Seeker finds a node's cluster as long as one of its contacts, or any one node
+// that it has ever known, is still there.
+type Seeker struct {
+	Client   *Client
+	Contacts []string
+
+	notBefore time.Duration
+}
+
+// Seek asks around for a newer roster, if the root group is not where this one says.
+func (s *Seeker) Seek(ctx context.Context) {
+	c := s.Client
+	known, missedFor := c.Roster(), c.missedFor(roster.RootGroup)
+	if missedFor < doubtAfter || c.rt.Elapsed() < s.notBefore {
+		return
+	}
+	s.notBefore = c.rt.Elapsed() + min(missedFor/8, longestSeekPause)
+	addresses := []string{anyOf(c.rt, known.WithRole(config.Meta)).Address}
+	if len(s.Contacts) > 0 {
+		addresses = append(addresses, anyOf(c.rt, s.Contacts))
+	}
+	if missedFor > longOutage {
+		addresses = append(addresses, anyOf(c.rt, known.Nodes).Address)
+	}
+	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	task.Each(c.rt, len(addresses), len(addresses), func(i int) {
+		if response := (&Response{}); c.network.Call(ctx, addresses[i], hearsayRoute, &RosterRequest{Version: known.Version}, response) == nil {
+			c.adopt(response.Roster)
 		}
-		defer task.Sleep(ctx, c.rt, min(missedFor/8, longestDiscoverPause))
-		known := c.Roster()
-		var addresses []string
-		if len(contacts) > 0 {
-			addresses = append(addresses, contacts[c.rt.Random()%uint64(len(contacts))])
-		}
-		metas := known.WithRole(config.Meta)
-		addresses = append(addresses, metas[c.rt.Random()%uint64(len(metas))].Address)
-		if missedFor > longOutage {
-			addresses = append(addresses, known.Nodes[c.rt.Random()%uint64(len(known.Nodes))].Address)
-		}
-		addresses = slices.Compact(addresses)
-		ctx, cancel := c.rt.WithTimeout(ctx, discoverTimeout)
-		defer cancel()
-		task.Each(c.rt, len(addresses), len(addresses), func(i int) {
-			if response := (&Response{}); c.network.Call(ctx, addresses[i], hearsayRoute, &RosterRequest{Version: known.Version}, response) == nil {
-				c.adopt(response.Roster)
-			}
-		})
 	})
 }
+
+func anyOf[T any](rt task.Runtime, choices []T) T { return choices[rt.Random()%uint64(len(choices))] }

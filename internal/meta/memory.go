@@ -1,28 +1,23 @@
 package meta
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/task"
 )
 
 const (
 	memoryFile    = "roster"
 	memoryDraft   = "roster.new"
-	memoryPause   = time.Second
 	checksumBytes = 8
 )
 
@@ -32,11 +27,13 @@ const (
 type Memory struct {
 	Client *Client
 	Dir    disk.Dir
-	Logger *slog.Logger
+
+	kept *roster.Roster
 }
 
-// Recall gives the client the roster that was kept, if there is one.
-func (m Memory) Recall() error {
+// Recall gives the client the roster that was kept, if there is one. It comes before any Keep.
+func (m *Memory) Recall() error {
+	defer func() { m.kept = m.Client.Roster() }()
 	info, err := m.Dir.Stat(memoryFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -61,23 +58,20 @@ func (m Memory) Recall() error {
 	return nil
 }
 
-// Keep writes the roster whenever a group has moved or a node has left, until ctx ends.
-func (m Memory) Keep(ctx context.Context, recalled *roster.Roster) {
-	kept := recalled
-	task.Every(ctx, m.Client.rt, memoryPause, func() {
-		current := m.Client.Roster()
-		if len(current.Removed) == len(kept.Removed) && slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
-			return
-		}
-		if err := m.write(current); err != nil {
-			m.Logger.Warn("the roster could not be kept with the node's identity", "cause", err)
-			return
-		}
-		kept = current
-	})
+// Keep writes the client's roster if a group has moved or a node has left since the last time.
+func (m *Memory) Keep() error {
+	current := m.Client.Roster()
+	if len(current.Removed) == len(m.kept.Removed) && slices.EqualFunc(current.Groups, m.kept.Groups, (*roster.Group).EqualVT) {
+		return nil
+	}
+	err := m.write(current)
+	if err == nil {
+		m.kept = current
+	}
+	return err
 }
 
-func (m Memory) write(r *roster.Roster) error {
+func (m *Memory) write(r *roster.Roster) error {
 	if err := m.Dir.Remove(memoryDraft); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

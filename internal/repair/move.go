@@ -55,7 +55,8 @@ type Remainder struct {
 // their copies final. A round that the shard has done is not planned again.
 func (r *Repairer) beginPlan(ctx context.Context, shard uint32) (*movePlan, error) {
 	current := r.Meta.Roster()
-	p := &movePlan{roster: current, picker: r.picker, racks: roster.Racks(current.Able(config.Store))}
+	takers := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !placement.TakesSlabs(n) })
+	p := &movePlan{roster: current, picker: r.picker, racks: roster.Racks(takers)}
 	if current.Rebalance.GetRound() != r.Health(shard).RebalancedRound {
 		p.round = placement.NewRound(current.Rebalance)
 	}
