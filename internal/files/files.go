@@ -81,7 +81,9 @@ type Service struct {
 // NewService returns a Service that keeps temporary files in scratch.
 func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, scratch disk.Dir) (*Service, error) {
 	s := &Service{rt: rt, meta: metadata, session: session, chunks: data, scratch: scratch}
-	s.smallWrites, s.mediumWrites = s.newStager(smallLimits), s.newStager(mediumLimits)
+	paced := smallLimits
+	paced.Pace = s.smallPace
+	s.smallWrites, s.mediumWrites = s.newStager(paced), s.newStager(mediumLimits)
 	s.stagingMemory.limit, s.uploadMemory.limit, s.readMemory.limit = 256<<20, 512<<20, 512<<20
 	s.readAheadMemory.limit, s.uploadDisk.limit, s.draining = 256<<20, 16<<30, task.NewSlots(rt, drainedAtOnce)
 	s.batchMemory.limit = 256 << 20

@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/task"
 )
@@ -19,14 +20,16 @@ const (
 )
 
 var (
-	smallLimits  = task.BatchLimits{Workers: 3, BatchWeight: 1 << 20, QueueWeight: 32 << 20, Pace: smallPace}
+	smallLimits  = task.BatchLimits{Workers: 3, BatchWeight: 1 << 20, QueueWeight: 32 << 20}
 	mediumLimits = task.BatchLimits{Workers: 4, BatchWeight: 4 << 20, QueueWeight: 256 << 20}
 )
 
 // smallPace spaces batches further apart as they grow. Whatever its size, a batch
 // costs three fsyncs and a round in each of its shards: the CPU of dozens of appends.
-func smallPace(writes int) time.Duration {
-	return min(1500*time.Microsecond+time.Duration(writes)*20*time.Microsecond, 5*time.Millisecond)
+// Where there are many meta nodes it also takes more writes to share a packet to each.
+func (s *Service) smallPace(writes int) time.Duration {
+	eachWrite := max(20*time.Microsecond, time.Duration(s.meta.Roster().Count(config.Meta))*7*time.Microsecond)
+	return min(1500*time.Microsecond+time.Duration(writes)*eachWrite, 5*time.Millisecond)
 }
 
 type commitReply = meta.Reply[*catalog.Result]

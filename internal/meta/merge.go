@@ -82,9 +82,11 @@ func (s *Server) proposeTogether(shard uint32, proposals []*proposal) {
 }
 
 func (s *Server) commit(ctx context.Context, group uint32, command []byte) (*Response, error) {
+	began := s.rt.Elapsed()
 	response, err := s.host.Propose(ctx, group, command)
 	if err != nil {
 		return nil, err
 	}
+	s.sluggishness.note(s.rt.Elapsed() - began)
 	return response.(*Response), nil
 }

@@ -48,8 +48,9 @@ type Server struct {
 	// applied is the roster as this node's replica of the root group has it.
 	applied atomic.Pointer[news]
 
-	merger   *task.Batcher[*proposal]
-	gateways atomic.Int64
+	sluggishness sluggishness
+	merger       *task.Batcher[*proposal]
+	gateways     atomic.Int64
 
 	watchers    watchers
 	scans       scans
@@ -125,6 +126,9 @@ func (s *Server) Run(ctx context.Context) (err error) {
 			s.scans.closeIdle(s.rt.Elapsed())
 			s.claims.forgetLapsed(s.rt.Elapsed())
 			s.countGateways()
+			if s.sluggishness.check() {
+				s.logger.Warn("commits are slow here, so others will lead if they can")
+			}
 			s.spreadLeaders()
 			s.markSilentNodes(ctx)
 		})
@@ -140,19 +144,6 @@ func (s *Server) Leading(group uint32) (term uint64, ok bool) { return s.host.Le
 
 // Groups describes this node's replicas.
 func (s *Server) Groups() []raftgroup.GroupStatus { return s.host.Status() }
-
-// spreadLeaders hands each group back to the replica that should lead it.
-func (s *Server) spreadLeaders() {
-	groups := s.client.Roster().Groups
-	for _, status := range s.host.Status() {
-		if status.Leader != s.id || int(status.Group) >= len(groups) {
-			continue
-		}
-		if first := groups[status.Group].Replicas[0]; first != s.id && slices.Contains(status.CaughtUp, first) {
-			s.host.TransferLeadership(status.Group, first)
-		}
-	}
-}
 
 func (s *Server) settings(shard uint32) catalog.Settings {
 	return catalog.Settings{Shard: shard, Shards: s.cluster.Shards, Granularity: s.cluster.ExpiryGranularity}

@@ -49,8 +49,9 @@ type Node struct {
 	boot uint64
 	// jobs run for the node's life. One that returns an error ends the node.
 	jobs []func(context.Context) error
-	// disk and reporters add what a role has to say about itself.
+	// disk, sluggish and reporters add what a role has to say about itself.
 	disk      func() roster.Disk
+	sluggish  func() bool
 	reporters []func(*inspect.Report)
 	// collectors are a role's metrics, which only a real process registers.
 	collectors []prometheus.Collector
@@ -60,6 +61,7 @@ func newNode(w World) *Node {
 	n := &Node{World: w, Mux: rpc.Mux{}, Meta: meta.NewClient(w.Runtime, w.Network, w.Config.Cluster), boot: w.Runtime.Random() | 1}
 	n.disk = func() roster.Disk { return roster.Disk_DISK_FINE }
 	n.join()
+	n.sluggish = func() bool { return false }
 	inspect.ServeReports(n.Mux, n.report)
 	n.always(func(ctx context.Context) { n.Meta.Heartbeat(ctx, n.describe) })
 	return n
@@ -84,7 +86,7 @@ func (n *Node) Run(ctx context.Context) error {
 
 func (n *Node) describe() *roster.Node {
 	c := n.Config
-	return &roster.Node{Id: c.ID, Name: c.Name, Role: string(c.Role), Rack: c.Rack, Address: c.Address, Boot: n.boot, Disk: n.disk()}
+	return &roster.Node{Id: c.ID, Name: c.Name, Role: string(c.Role), Rack: c.Rack, Address: c.Address, Boot: n.boot, Disk: n.disk(), Sluggish: n.sluggish()}
 }
 
 func (n *Node) report() *inspect.Report {
@@ -122,6 +124,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 		return nil, err
 	}
 	server.Register(n.Mux)
+	n.sluggish = server.Sluggish
 	repairer := repair.New(n.census(), server.Leading, w.Logger)
 	n.jobs = append(n.jobs, server.Run)
 	n.always(repairer.Run)

@@ -533,6 +533,8 @@ type Node struct {
 	Disk Disk   `protobuf:"varint,7,opt,name=disk,proto3,enum=quarry.roster.Disk" json:"disk,omitempty"`
 	// The root group has not heard from it for a while.
 	Down bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
+	// A meta node whose commits were slow lately.
+	Sluggish bool `protobuf:"varint,9,opt,name=sluggish,proto3" json:"sluggish,omitempty"`
 	// The roster's version when the operator had it drained; zero while it is in service.
 	DrainedAt     uint64 `protobuf:"varint,30,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -621,6 +623,13 @@ func (x *Node) GetDisk() Disk {
 func (x *Node) GetDown() bool {
 	if x != nil {
 		return x.Down
+	}
+	return false
+}
+
+func (x *Node) GetSluggish() bool {
+	if x != nil {
+		return x.Sluggish
 	}
 	return false
 }
@@ -1378,7 +1387,7 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\x04Tilt\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xdc\x01\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xf8\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1387,7 +1396,8 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04boot\x18\x06 \x01(\x04R\x04boot\x12'\n" +
 	"\x04disk\x18\a \x01(\x0e2\x13.quarry.roster.DiskR\x04disk\x12\x12\n" +
-	"\x04down\x18\b \x01(\bR\x04down\x12\x1d\n" +
+	"\x04down\x18\b \x01(\bR\x04down\x12\x1a\n" +
+	"\bsluggish\x18\t \x01(\bR\bsluggish\x12\x1d\n" +
 	"\n" +
 	"drained_at\x18\x1e \x01(\x04R\tdrainedAt\"\x8e\x01\n" +
 	"\x03Key\x12\x0e\n" +

@@ -196,6 +196,7 @@ func (m *Node) CloneVT() *Node {
 	r.Boot = m.Boot
 	r.Disk = m.Disk
 	r.Down = m.Down
+	r.Sluggish = m.Sluggish
 	r.DrainedAt = m.DrainedAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -809,6 +810,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.Down != that.Down {
+		return false
+	}
+	if this.Sluggish != that.Sluggish {
 		return false
 	}
 	if this.DrainedAt != that.DrainedAt {
@@ -1836,6 +1840,16 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Sluggish {
+		i--
+		if m.Sluggish {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Down {
 		i--
 		if m.Down {
@@ -2825,6 +2839,9 @@ func (m *Node) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
 	if m.Down {
+		n += 2
+	}
+	if m.Sluggish {
 		n += 2
 	}
 	if m.DrainedAt != 0 {
@@ -4467,6 +4484,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Down = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sluggish", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sluggish = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DrainedAt", wireType)
@@ -7310,6 +7347,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Down = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sluggish", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sluggish = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DrainedAt", wireType)

@@ -29,7 +29,8 @@ const (
 	shunPeriod = time.Second
 )
 
-// Client spreads requests over servers in turn. It opens a connection for each
+// Client spreads requests over servers as a load balancer would: each goes to the less
+// busy of the next two. It opens a connection for each
 // request in flight, so its callers bound their number.
 type Client struct {
 	dial    func(*server) (*connection, error)
@@ -43,6 +44,7 @@ type server struct {
 		DialContext(ctx context.Context, network, address string) (net.Conn, error)
 	}
 	shunnedUntil atomic.Int64 // Unix nanoseconds
+	inFlight     atomic.Int64
 
 	mutex sync.Mutex
 	idle  []*connection // by age; using the youngest keeps few of them in the caches
@@ -97,6 +99,8 @@ func (c *Client) Prepare(connections int) {
 func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, error) {
 	now := time.Now()
 	target := c.choose(now)
+	target.inFlight.Add(1)
+	defer target.inFlight.Add(-1)
 	link := target.take(now)
 	if link == nil {
 		var err error
@@ -117,9 +121,19 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 	return response, err
 }
 
-func (c *Client) choose(now time.Time) (next *server) {
-	for range c.servers {
-		next = c.servers[c.turn.Add(1)%uint64(len(c.servers))]
+func (c *Client) choose(now time.Time) *server {
+	turn := c.turn.Add(1)
+	first, second := c.willing(turn, now), c.willing(turn+1, now)
+	if second.inFlight.Load() < first.inFlight.Load() {
+		return second
+	}
+	return first
+}
+
+// willing returns the first server from a turn on that is not shunned, if there is one.
+func (c *Client) willing(turn uint64, now time.Time) (next *server) {
+	for i := range uint64(len(c.servers)) {
+		next = c.servers[(turn+i)%uint64(len(c.servers))]
 		if next.shunnedUntil.Load() < now.UnixNano() {
 			break
 		}

@@ -1,0 +1,94 @@
+package meta
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/roster"
+)
+
+// Among dozens of machines one is usually unwell. As a follower it costs nothing,
+// since a quorum does without it; as a leader it is the whole cluster's p99. So a
+// node whose commits are slow says so in its heartbeat, and leads nothing for a while.
+const (
+	slowCommit = 25 * time.Millisecond
+	// A check is bad if it saw enough commits, and one in slowOdds was slow. Several
+	// bad ones in a row tell a sick machine from a collection or a change of leader.
+	enoughCommits, slowOdds, badChecks = 100, 10, 3
+	// restChecks is how long the node then leaves the leading to others.
+	restChecks = 120
+)
+
+// sluggishness is what a node has noticed of its own commits.
+type sluggishness struct {
+	mu            sync.Mutex
+	commits, slow int
+	bad, resting  int // in checks
+}
+
+func (s *sluggishness) note(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.commits++; took > slowCommit {
+		s.slow++
+	}
+}
+
+// check judges the commits since the last one, about a second ago.
+func (s *sluggishness) check() (restBegins bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.bad++; s.commits < enoughCommits || s.slow*slowOdds < s.commits {
+		s.bad = 0
+	}
+	if s.resting = max(s.resting-1, 0); s.bad >= badChecks {
+		restBegins, s.resting = s.resting == 0, restChecks
+	}
+	s.commits, s.slow = 0, 0
+	return restBegins
+}
+
+// Sluggish reports whether this node would rather not lead.
+func (s *Server) Sluggish() bool {
+	s.sluggishness.mu.Lock()
+	defer s.sluggishness.mu.Unlock()
+	return s.sluggishness.resting > 0
+}
+
+// spreadLeaders hands each group to the replica that should lead it.
+func (s *Server) spreadLeaders() {
+	current := s.client.Roster()
+	for _, status := range s.host.Status() {
+		if status.Leader != s.id || int(status.Group) >= len(current.Groups) {
+			continue
+		}
+		if next := nextLeader(current, status.Group, s.id, status.CaughtUp); next != s.id {
+			s.host.TransferLeadership(status.Group, next)
+		}
+	}
+}
+
+// nextLeader is a group's first replica, unless that is behind or excused. Then it is
+// the present leader, unless that is excused too.
+func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []uint64) uint64 {
+	metas := current.WithRole(config.Meta)
+	sluggish := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !n.Sluggish || n.Down })
+	if 4*len(sluggish) > len(metas) {
+		sluggish = nil // It is the load, and the others could not take more.
+	}
+	excused := func(id uint64) bool {
+		return slices.ContainsFunc(sluggish, func(n *roster.Node) bool { return n.Id == id })
+	}
+	replicas := current.Groups[group].Replicas
+	fit := slices.DeleteFunc(slices.Clone(replicas), func(id uint64) bool { return excused(id) || id != leader && !slices.Contains(caughtUp, id) })
+	switch {
+	case slices.Contains(fit, replicas[0]):
+		return replicas[0]
+	case !excused(leader) || len(fit) == 0:
+		return leader
+	default:
+		return fit[int(group)/len(metas)%len(fit)] // A node's groups go to different ones.
+	}
+}

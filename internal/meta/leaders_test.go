@@ -1,0 +1,51 @@
+package meta
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/roster"
+)
+
+func TestWhoShouldLead(t *testing.T) {
+	for name, c := range map[string]struct {
+		sluggish, caughtUp []uint64
+		leader, want       uint64
+	}{
+		"the first":                    {nil, []uint64{1, 2, 3}, 2, 1},
+		"not while it is behind":       {nil, []uint64{2, 3}, 3, 3},
+		"not while it is sluggish":     {[]uint64{1}, []uint64{1, 2, 3}, 3, 3},
+		"a sluggish leader hands over": {[]uint64{1, 2}, []uint64{1, 2, 3}, 1, 3},
+		"but to nobody who is behind":  {[]uint64{1}, []uint64{1}, 1, 1},
+		"nor when many are sluggish":   {[]uint64{1, 7, 8}, []uint64{1, 2, 3}, 1, 1},
+	} {
+		current := &roster.Roster{Groups: []*roster.Group{{Replicas: []uint64{1, 2, 3}}}}
+		for id := uint64(1); id <= 8; id++ {
+			current.Nodes = append(current.Nodes, &roster.Node{Id: id, Name: fmt.Sprint(id), Role: string(config.Meta), Sluggish: slices.Contains(c.sluggish, id)})
+		}
+		if got := nextLeader(current, 0, c.leader, c.caughtUp); got != c.want {
+			t.Errorf("%s: node %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyLastingSlownessMakesANodeRest(t *testing.T) {
+	s := &Server{}
+	spend := func(checks int, took time.Duration) bool {
+		for range checks {
+			for range enoughCommits {
+				s.sluggishness.note(took)
+			}
+			s.sluggishness.check()
+		}
+		return s.Sluggish()
+	}
+	const fast, slow = time.Millisecond, time.Second
+	got := []bool{spend(badChecks-1, slow), spend(1, fast), spend(badChecks-1, slow), spend(1, slow), spend(restChecks-1, fast), spend(1, fast)}
+	if want := []bool{false, false, false, true, true, false}; !slices.Equal(got, want) {
+		t.Errorf("resting: %v, want %v", got, want)
+	}
+}
