@@ -19,7 +19,7 @@ dry runs of a build in a row, so it repeats itself at a distance of more than 1 
 | **better, 1 MiB (cold)** | 0.95 | 0.94 | 0.92 | 1.13 | 3.4–6.1 |
 | best, 1 MiB | 0.92 | 0.90 | 0.88 | | 14–18 |
 
-Decoding takes 0.5 to 0.9 ns a byte in these. One block to each 64 KiB frame of the slab would have been simplest, and
+Decoding takes 0.5 to 1.2 ns a byte in these. One block to each 64 KiB frame of the slab would have been simplest, and
 misses the 15 %. What limits a block is the bytes *fetched*, not those decoded, and the data that loses most by small blocks is
 the data that compresses best. So blocks start large, and halve until one is stored in at most 144 KiB.
 
@@ -68,7 +68,7 @@ peak on the stores as it was: 426 and 405 MB against 414. `1dbd836` removed all 
 | `bench read`: repacked against put, 4 MB | 1.00, 0.98, 0.99 | 0.83, 0.83, 0.80 |
 | the same, 100 kB | 0.94, 0.99, 0.95 | 0.97, 0.93, 0.93 |
 
-A crowded machine favours fewer bytes on the network. At a quieter moment the reads of 4 MB gave 0.90 and 0.98, one run each.
+A crowded machine favours fewer bytes on the network. At a quieter moment the reads of 4 MB gave 0.98 without and 0.90 with, one run each.
 An idle machine was not to be had.
 
 ## Wrong guesses

@@ -9,6 +9,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/codec"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/task"
@@ -89,6 +90,9 @@ func (s *Service) open(ctx context.Context, target *catalog.Target, part Range, 
 
 func (r *Reader) start() error {
 	s, reserved := r.service, min(r.Range.To-r.Range.From, ownWindowBytes)
+	if extents := r.version.first.Extents; len(extents) > 0 && extents[0].Chunk.Compression != nil {
+		reserved = max(reserved, min(extents[0].Chunk.Length, codec.MaxStoredBlockBytes)) // Even one byte takes its block.
+	}
 	reserved += int64(max(len(r.version.first.Extents)-fewExtents, 0)) * extentBytes
 	if err := s.readMemory.take(r.ctx, s.rt, reserved); err != nil {
 		return err
