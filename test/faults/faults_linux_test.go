@@ -49,6 +49,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	n.run(*rounds)
 	stop()
 	clients.Wait()
+	if cold := cluster.Status(t).Cold; cold.Redundancy != "3 copies" {
+		if t.Logf("%d bytes are in %s", cold.StripedBytes, cold.Redundancy); cold.StripedBytes == 0 {
+			t.Error("stripes were never put to the test")
+		}
+	}
 	load.Settle(t.Context())
 	must(t, recorder.Close())
 

@@ -50,6 +50,7 @@ func (l *load) moveBetweenTiers() {
 			o.request.Tier = entry.Tier_TIER_COLD
 		}
 		l.perform(o)
+		l.attempt(newOperation(kindLayout, o.family, l.world.Rand().IntN(familyNames)))
 	}
 }
 
@@ -72,15 +73,22 @@ func (l *load) tiered() error {
 	return nil
 }
 
-// verifyStripe checks what no store can: that losing a rack would lose nothing,
-// and that each fragment is what the others say it should be.
-func (c *cluster) verifyStripe(ctx context.Context, stores store.Client, record *catalog.Slab) (err error) {
-	inRack, copies := map[string]int{}, make([][]byte, len(record.Copies))
-	for i, held := range record.Copies {
-		rack := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.Name == held.Store })].Rack
-		if inRack[rack]++; inRack[rack] > record.Code.Spare() {
-			return fmt.Errorf("%s has too many fragments of %v", rack, record)
+// checkRacks holds that losing a rack would lose nothing, whenever a layout is seen.
+func (c *cluster) checkRacks(piece files.Piece) {
+	inRack, code := map[string]int{}, piece.Chunk.Code
+	for _, m := range c.machines {
+		if code.Striped() && slices.Contains(piece.Stores, m.Name) {
+			if inRack[m.Rack]++; inRack[m.Rack] > code.Spare() {
+				c.world.Fail(fmt.Errorf("%s has too many fragments of %s on %v", m.Rack, code.Label(), piece.Stores))
+			}
 		}
+	}
+}
+
+// verifyStripe checks what no store can: that each fragment is what the others say it should be.
+func (c *cluster) verifyStripe(ctx context.Context, stores store.Client, record *catalog.Slab) (err error) {
+	copies := make([][]byte, len(record.Copies))
+	for i, held := range record.Copies {
 		request := &store.ReadRequest{Id: census.CopyID(record, held), Offsets: []int64{0}, Lengths: []int64{record.Length}}
 		if copies[i], err = stores.Read(ctx, held.Store, request); err != nil {
 			return err
