@@ -55,7 +55,8 @@ noisy, and only reads made in turn (hot and cold) compare well. The store was ki
 | with a store down, against hot with all up | 0.4 | 0.98 | 0.66 | 0.76 | 0.72 |
 | the large file striped at, MB/s | | 189 | 77 | 93 | 130 |
 
-Reads of 64 KiB fetched 85 to 149 KiB from the stores' disks (`TestColdFilesTakeHalfTheSpace`). Encoding, with the check
+Reads of 64 KiB fetched 85 to 149 KiB from the stores' disks (`TestColdFilesTakeHalfTheSpace`), and at most
+256 KiB of compressed data (`TestNoSmallReadOfAColdFileFetchesMuch`). Encoding, with the check
 that decodes it again from all of the parity, runs at 2.0 GB/s on one core (`BenchmarkStripeAndCheck`).
 
 ## What went wrong
@@ -70,3 +71,5 @@ that decodes it again from all of the parity, runs at 2.0 GB/s on one core (`Ben
   traffic, just when it hurts. A process now has 16 rebuilds at a time.
 - The simulation first checked racks only once the cluster had settled, and so missed a planted bug that overfills them:
   placement spreads anyway, and rebalancing mends the rest. It now checks each layout that it sees during the faults.
+- A gateway went on rebuilding a fragment after repair had made it anew elsewhere: it looked a slab up again only when a
+  read failed, and these succeeded. Found by reading, and shown by `TestReadsStopRebuildingOnceTheFragmentHasANewStore`.

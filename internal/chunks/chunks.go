@@ -54,6 +54,8 @@ type Client struct {
 	places *lru.Cache[uint64, []*catalog.Copy]
 	// suspected holds when each slab was last reported to repair.
 	suspected *lru.Cache[uint64, time.Duration]
+	// refreshed holds when each slab that reads go around a store of was last looked up.
+	refreshed *lru.Cache[uint64, time.Duration]
 }
 
 // NewClient returns a Client that writes under the session's leases.
@@ -61,10 +63,11 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	// These fail only for a size of zero.
 	places, _ := lru.New[uint64, []*catalog.Copy](cachedSlabs)
 	suspected, _ := lru.New[uint64, time.Duration](recentSuspects)
+	refreshed, _ := lru.New[uint64, time.Duration](recentSuspects)
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
 		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewCoder(), rebuilds: task.NewSlots(rt, rebuildsAtOnce),
-		places: places, suspected: suspected,
+		places: places, suspected: suspected, refreshed: refreshed,
 	}
 }
 

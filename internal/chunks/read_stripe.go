@@ -135,11 +135,28 @@ func (c *Client) fragmentOrder(r *fragmentRead, own *catalog.Copy, slow time.Dur
 	others := c.byPreference(slices.DeleteFunc(slices.Clone(r.copies), func(held *catalog.Copy) bool { return held == own }), warmCopy)
 	switch {
 	case !c.meta.Roster().Node(own.Store).Serving():
+		c.refresh(r.slabID)
 		return append(others, own), r.needed, slow
 	case !c.picker.Responsive(own.Store):
 		slow /= 8
 	}
 	return append([]*catalog.Copy{own}, others...), 1, slow
+}
+
+// refresh looks a slab up again now and then, in the background. Reads that succeed
+// by rebuilding would otherwise never learn that repair has made the fragment anew.
+func (c *Client) refresh(id uint64) {
+	const pause = 10 * time.Second
+	now := c.rt.Elapsed()
+	if last, ok := c.refreshed.Get(id); ok && now-last < pause {
+		return
+	}
+	c.refreshed.Add(id, now)
+	c.rt.Go(func() {
+		ctx, cancel := c.rt.WithTimeout(context.Background(), pause)
+		defer cancel()
+		_, _ = c.lookUp(ctx, id) // The places that are known still serve.
+	})
 }
 
 func (r *fragmentRead) answers() (count int) {
