@@ -47,7 +47,9 @@ of slab, store and round falls below the store's surplus share, so shards need n
 draws the same lots. With 150 copies on four stores and an empty fifth, 28 moved where 30 is even, and then none for ten minutes.
 
 My first version began at once, and planned a round four seconds into the life of a test cluster, for 25 MB that a few uploads had
-tilted. It now wants to see a tilt three times in a row.
+tilted. It now wants to see a tilt three times in a row. That was not enough: on 100 fresh stores under appends, with 90 MB each,
+it moved about 1 GB a round of slabs that were seconds old, and each move made readers report a missing copy. A tilt must now
+also be worth 1 % of a disk, unless the store is nearly empty, and a reader looks a slab up again before it complains.
 
 ## Accepting a loss
 
@@ -66,3 +68,6 @@ replicas, during all the faults.
 | a drain that never ended, in 2 of those 120 | the replacement was the sixth store, so stripes were written to all six just before the old one was barred. My check before the drain read a survey that had not seen them | the check is gone; a stripe without a place is rewritten by the repacker |
 | a store that took no slab again after its drain was called off, in 1 of 1,000 | a survey barred it; the drain ended within a second, before the loop that lifts bars had seen it begin, and that loop compared lists of stores | it compares the version at which the drains last changed |
 | a group that waited for ever for a node that had been removed, in 1 of 1,000 | the removal was the last entry. A commit index is not worth an fsync of its own, so only the leader knew that it was committed, and it restarted. All then counted four voters, of which one was gone and one unconfirmed | a move is over only once one more entry has been committed, which carries that commit index to a quorum's disks |
+| a replacement that was refused for ever, in 9 of about 900 | I had made the rule for racks stricter: no drain may crowd five replicas more than before. But a successor that has just joined improves "before", even in the same rack | the rule is the simple one again: three racks must be left |
+| a repack that took 2.3 s without a fault, in 1 of those | the gateway heard that a drain was called off before the shard did | a writer that is refused refreshes its roster, and tells the shard of it |
+| a drain that never ended, in 1 of those | a stripe had no place left, as another store was lost for good, but that one still counted | for a stripe on a draining store, a store that repair has given up on does not count |

@@ -57,6 +57,7 @@ func (c *Client) openIn(ctx context.Context, kind catalog.SlabKind, code entry.C
 	}
 	result, err := c.meta.Do(ctx, home, &catalog.Command{Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}})
 	if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CONDITION_FAILED {
+		c.agreeOnBars(ctx, home)
 		err = fmt.Errorf("%w: one of %v is being drained", meta.ErrUnavailable, stores)
 	} else if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
 		if err = c.session.Refresh(ctx, home); err == nil {
@@ -71,4 +72,13 @@ func (c *Client) openIn(ctx context.Context, kind catalog.SlabKind, code entry.C
 	slab.users.Store(1)
 	c.places.Add(slab.record.Id, slab.record.Copies)
 	return slab, nil
+}
+
+// agreeOnBars brings up to date whichever is behind, this process or the shard, so
+// that a write need not wait for the next heartbeat of either.
+func (c *Client) agreeOnBars(ctx context.Context, shard uint32) {
+	refreshing, cancel := c.rt.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	current, _ := c.meta.RefreshRoster(refreshing) // The last one known will do.
+	_ = c.meta.BarStores(ctx, shard, current)      // Or the shard's leader does.
 }

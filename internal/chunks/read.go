@@ -220,8 +220,13 @@ func (c *Client) complain(id uint64, name string, cause error) {
 		return
 	}
 	c.suspected.Add(id, now)
-	c.logger.Warn("a copy could not be read", "slab", id, "store", name, "cause", cause)
 	c.rt.Go(func() {
+		there := func(held *catalog.Copy) bool { return held.Store == name }
+		if copies, err := c.lookUp(context.Background(), id); err == nil && !slices.ContainsFunc(copies, there) {
+			c.suspected.Remove(id) // It has only been moved.
+			return
+		}
+		c.logger.Warn("a copy could not be read", "slab", id, "store", name, "cause", cause)
 		// If this is lost, the scrub finds the copy.
 		_, _ = c.meta.Do(context.Background(), entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: id}})
 	})

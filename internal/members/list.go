@@ -83,7 +83,7 @@ func (o Operator) List(ctx context.Context) (Membership, error) {
 		}
 	}
 	list.GroupsSettled = list.MovingGroups == 0 && len(placement.PlanGroups(current, func(*roster.Node) bool { return false })) == 0
-	list.UnevenBytes = surplus(current.Rebalance)
+	list.UnevenBytes = placement.Surplus(current.Rebalance)
 	return list, nil
 }
 

@@ -84,7 +84,7 @@ func (s Steward) planRounds(ctx context.Context) {
 			return
 		}
 		last, next := current.Rebalance, placement.PlanRebalance(current.Rebalance, s.weigh(ctx, current))
-		if pause = min(2*pause, longestRoundPause); surplus(next) < surplus(last)-surplus(last)/16 || surplus(last) == 0 {
+		if pause = min(2*pause, longestRoundPause); placement.Progressed(last, next) || len(last.GetTilts()) == 0 {
 			pause = shortestRoundPause
 		}
 		if uneven++; len(next.Tilts) == 0 {
@@ -94,7 +94,7 @@ func (s Steward) planRounds(ctx context.Context) {
 			return
 		}
 		if _, err := s.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Rebalance{Rebalance: next}}); err == nil {
-			s.Logger.Info("planned a round of rebalancing", "round", next.Round, "bytes", surplus(next))
+			s.Logger.Info("planned a round of rebalancing", "round", next.Round, "bytes", placement.Surplus(next))
 		}
 	})
 }
@@ -120,11 +120,4 @@ func (s Steward) weigh(ctx context.Context, current *roster.Roster) (usages []pl
 		}
 	}
 	return usages
-}
-
-func surplus(plan *roster.Rebalance) (bytes int64) {
-	for _, tilt := range plan.GetTilts() {
-		bytes += max(tilt.SurplusBytes, 0)
-	}
-	return bytes
 }

@@ -12,11 +12,15 @@ import (
 )
 
 const (
-	// Rebalancing begins when a store is this far from its fair share, and then
-	// goes on until all are much nearer. Young slabs come and go, and a single
-	// threshold would keep chasing them.
-	beginAtTilt = 0.25
-	endAtTilt   = 0.08
+	// Rebalancing begins when a store is this far from its fair share, and that is
+	// worth a part of its disk; or when it has next to nothing. Young slabs come
+	// and go, and are not worth chasing.
+	beginAtTilt       = 0.25
+	beginAtPartOfDisk = 0.01
+	nearlyEmptyAtTilt = 0.9
+	// It goes on until all are much nearer, or a round has achieved too little.
+	endAtTilt     = 0.08
+	leastProgress = 0.05
 	// leastTiltBytes is not worth a move, however small the cluster.
 	leastTiltBytes = 1 << 20
 )
@@ -31,23 +35,37 @@ type Usage struct {
 // It has no tilts if they are all about equally full.
 func PlanRebalance(last *roster.Rebalance, stores []Usage) *roster.Rebalance {
 	next := &roster.Rebalance{Round: last.GetRound() + 1}
-	tolerance := beginAtTilt
-	if len(last.GetTilts()) > 0 {
-		tolerance = endAtTilt
-	}
-	uneven := false
-	for i, share := range fairShares(stores) {
-		s := stores[i]
-		surplus := s.StoredBytes - share
-		uneven = uneven || math.Abs(float64(surplus)) > max(tolerance*float64(share), leastTiltBytes)
-		if math.Abs(float64(surplus)) > endAtTilt/8*float64(share) {
+	var begin, goOn bool
+	for i, fair := range fairShares(stores) {
+		s, share := stores[i], float64(fair)
+		surplus := s.StoredBytes - fair
+		off := math.Abs(float64(surplus))
+		if off > leastTiltBytes {
+			begin = begin || off > max(beginAtTilt*share, beginAtPartOfDisk*float64(s.StoredBytes+s.FreeBytes)) ||
+				surplus < 0 && off > nearlyEmptyAtTilt*share
+			goOn = goOn || off > endAtTilt*share
+		}
+		if off > endAtTilt/8*share {
 			next.Tilts = append(next.Tilts, &roster.Tilt{Store: s.Store, StoredBytes: s.StoredBytes, SurplusBytes: surplus})
 		}
 	}
-	if !uneven {
+	if !begin && (!goOn || !Progressed(last, next)) {
 		next.Tilts = nil
 	}
 	return next
+}
+
+// Progressed reports whether a round left clearly less to move than it found.
+func Progressed(last, next *roster.Rebalance) bool {
+	return float64(Surplus(next)) < (1-leastProgress)*float64(Surplus(last))
+}
+
+// Surplus is how many bytes a round sets out to move.
+func Surplus(round *roster.Rebalance) (bytes int64) {
+	for _, tilt := range round.GetTilts() {
+		bytes += max(tilt.SurplusBytes, 0)
+	}
+	return bytes
 }
 
 // fairShares divides what is stored by capacity; but no rack's share is more than

@@ -28,9 +28,9 @@ func TakesSlabs(n *roster.Node) bool { return n.Serving() && n.TakesCopies() }
 func ColdCode(current *roster.Roster) entry.Code { return widestOn(current, TakesSlabs) }
 
 // LastingCode returns the widest code for which there will be stores when the
-// drains are over, and all others up.
-func LastingCode(current *roster.Roster) entry.Code {
-	return widestOn(current, (*roster.Node).InService)
+// drains are over, and all others up but for the lost ones.
+func LastingCode(current *roster.Roster, lost func(store string) bool) entry.Code {
+	return widestOn(current, func(n *roster.Node) bool { return n.InService() && !lost(n.Name) })
 }
 
 func widestOn(current *roster.Roster, usable func(*roster.Node) bool) entry.Code {

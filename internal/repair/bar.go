@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -20,15 +18,9 @@ func (r *Repairer) keepBars(ctx context.Context) {
 		current := r.Meta.Roster()
 		for i := range told {
 			shard := uint32(i + 1)
-			if _, leading := r.leading(shard); leading && told[i] < current.DrainsChangedAt && r.bar(ctx, shard, current) == nil {
+			if _, leading := r.leading(shard); leading && told[i] < current.DrainsChangedAt && r.Meta.BarStores(ctx, shard, current) == nil {
 				told[i] = current.DrainsChangedAt
 			}
 		}
 	})
-}
-
-func (r *Repairer) bar(ctx context.Context, shard uint32, current *roster.Roster) error {
-	barred := &catalog.BarredStores{RosterVersion: current.DrainsChangedAt, Stores: current.BarredStores()}
-	_, err := r.Meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_BarStores{BarStores: barred}})
-	return err
 }

@@ -68,7 +68,7 @@ func (r *Repairer) beginPlan(ctx context.Context, shard uint32) (*movePlan, erro
 	if len(p.remainders) == 0 {
 		return p, nil
 	}
-	return p, r.bar(ctx, shard, current)
+	return p, r.Meta.BarStores(ctx, shard, current)
 }
 
 func (p *movePlan) countRemainders(slabs []*catalog.Slab) {

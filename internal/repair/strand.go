@@ -11,9 +11,9 @@ import (
 
 // evacuateStranded has the repacker empty the stripes that a drain leaves too few
 // stores for. Their files go into a narrower code, and then the slabs are deleted.
-// A store that is merely down strands nothing: that would rewrite all cold data twice.
+// Without a drain, a store that is down strands nothing: that would rewrite all cold data twice.
 func (r *Repairer) evacuateStranded(ctx context.Context, shard uint32, current *roster.Roster, slabs []*catalog.Slab) {
-	lasting := placement.LastingCode(current)
+	lasting := placement.LastingCode(current, r.lost)
 	draining := func(held *catalog.Copy) bool { return current.Node(held.Store).Draining() }
 	var commands []*catalog.Command
 	for _, slab := range slabs {

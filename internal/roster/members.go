@@ -79,22 +79,11 @@ func (r *Roster) CheckDrain(name string) error {
 	case len(left) < needed:
 		return fmt.Errorf("%w: without %s, %d %s nodes would be up and in service, and %d are needed: add one first",
 			ErrRefused, name, len(left), role, needed)
-	case spread(left, needed) < spread(before, needed):
-		return fmt.Errorf("%w: without %s, too few %s nodes would be left in rack %s for the loss of another rack to do no harm: add one there first",
-			ErrRefused, name, role, node.Rack)
+	case Racks(left) < min(Racks(before), needed, config.MinStores):
+		return fmt.Errorf("%w: %s is the last %s node of rack %s, and the %d racks left could not each be lost without harm: add one there first",
+			ErrRefused, name, role, node.Rack, Racks(left))
 	}
 	return nil
-}
-
-// spread is how many of some replicas or copies the nodes can hold with no majority in one rack.
-func spread(nodes []*Node, replicas int) (held int) {
-	inRack := map[string]int{}
-	for _, n := range nodes {
-		if inRack[n.Rack]++; inRack[n.Rack] <= replicas/2 {
-			held++
-		}
-	}
-	return min(held, replicas)
 }
 
 // CheckReplicas says why the groups cannot have so many replicas.

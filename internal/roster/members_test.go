@@ -47,8 +47,8 @@ func TestADrainThatWouldBreakRedundancyIsRefused(t *testing.T) {
 		{"its rack has another", founded(3, "abc", "abcc"), "store-4", nil},
 		{"there never were racks", founded(3, "abc", "aaaa"), "store-1", nil},
 		{"two meta nodes are left", four, "meta-1", roster.ErrRefused},
-		{"three of five would share a rack", founded(5, "aaabbc", "abc"), "meta-4", roster.ErrRefused},
-		{"two of five would", founded(5, "aaabbc", "abc"), "meta-1", nil},
+		{"five replicas would have two racks", founded(5, "aaabbc", "abc"), "meta-6", roster.ErrRefused},
+		{"its successor stands beside it", founded(5, "aaabcc", "abc"), "meta-5", nil},
 		{"it is the only gateway", four, "gateway-1", roster.ErrRefused},
 		{"it is unknown", four, "store-9", roster.ErrNoSuchNode},
 	} {
