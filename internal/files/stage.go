@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	smallLimits  = task.BatchLimits{Workers: 3, BatchWeight: 1 << 20, QueueWeight: 32 << 20}
+	smallLimits  = task.BatchLimits{Workers: 3, BatchWeight: 4 << 20, QueueWeight: 32 << 20}
 	mediumLimits = task.BatchLimits{Workers: 4, BatchWeight: 4 << 20, QueueWeight: 256 << 20}
 )
 

@@ -55,9 +55,11 @@ func (w *logWriter) run(ctx context.Context) error {
 			return err
 		}
 		if checkpointed {
-			if err := w.startSegment(w.segment.number + 1); err != nil {
-				return err
+			next, err := w.segment.succeed(w.host.config.Dir, w.host.image())
+			if err != nil {
+				return fmt.Errorf("start a segment of the Raft log: %w", err)
 			}
+			w.segment, w.asked = next, false
 		}
 		if !w.asked && w.segment.sizeBytes-w.segment.imageBytes >= w.host.config.SegmentBytes {
 			w.asked = true
@@ -86,25 +88,16 @@ func (w *logWriter) writeRound(round []write) error {
 	return nil
 }
 
-// startSegment replaces the log by an image of what the flushed store lacks.
-func (w *logWriter) startSegment(number uint64) error {
+// image returns what the flushed store lacks, and forgets the entries before that.
+func (h *Host) image() *Frame {
 	image := &Frame{}
-	for _, g := range w.host.allGroups() {
+	for _, g := range h.allGroups() {
 		g.mu.Lock()
 		image.Records = append(image.Records, g.log.image(g.id, g.flushed))
 		g.log.compact(g.flushed, g.retainBytes())
 		g.mu.Unlock()
 	}
-	next, err := createSegment(w.host.config.Dir, number, uint32(w.host.rt.Random()), image)
-	if err != nil {
-		return fmt.Errorf("start a segment of the Raft log: %w", err)
-	}
-	old := w.segment
-	w.segment, w.asked = next, false
-	if old == nil {
-		return nil
-	}
-	return old.file.Close()
+	return image
 }
 
 // runCheckpoints flushes the store whenever the segment is full. That can take

@@ -52,8 +52,8 @@ func Open(config Config) (*Host, error) {
 	sweepSlots(config.Store, states)
 	config.Store.Flush()
 	// A fresh segment records what recovery decided, and leaves any torn tail behind.
-	if err := h.writer.startSegment(lastSegment + 1); err != nil {
-		return nil, err
+	if h.writer.segment, err = createSegment(config.Dir, lastSegment+1, uint32(h.rt.Random()), h.image()); err != nil {
+		return nil, fmt.Errorf("start a segment of the Raft log: %w", err)
 	}
 	return h, nil
 }

@@ -90,3 +90,15 @@ func FuzzReplayFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestWhatAFileHeldBeforeIsATornTail(t *testing.T) {
+	old, ends := sampleSegment()
+	data := binary.LittleEndian.AppendUint32(slices.Clone(old[:segmentHeaderBytes-4]), testSalt+2)
+	data = appendFrame(data, testSalt+2, 1, &Frame{Records: []*Record{{Term: 1, Base: &Position{Index: 1, Term: 1}}}})
+	if len(data) != ends[0] {
+		t.Fatal("the old second frame does not follow the new first")
+	}
+	if logs, err := replay("log", append(data, old[ends[0]:]...)); err != nil || logs[0].lastIndex() != 1 {
+		t.Fatalf("%+v, %v", logs[0], err)
+	}
+}

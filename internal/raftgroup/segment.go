@@ -14,6 +14,10 @@ import (
 // A segment file is the magic, a version (4 bytes), a salt (4 bytes) and frames
 // numbered from 1. The first frame is an image of every replica's log, and is
 // durable before the file gets its name. So only the newest segment matters.
+//
+// Two files take turns. Removing one and growing another would free and allocate
+// blocks, which holds up every fsync on the disk. What a file held before has
+// another salt, and so reads as a torn tail.
 const (
 	segmentMagic       = "QUARRYRL"
 	segmentVersion     = 1
@@ -53,45 +57,62 @@ type segment struct {
 	buffer     []byte
 }
 
-// createSegment makes image the whole log, and removes the older segments.
+// createSegment makes image the whole log, in a new file, and removes all others.
 func createSegment(dir disk.Dir, number uint64, salt uint32, image *Frame) (*segment, error) {
 	if err := dir.Remove(draftName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	file, err := dir.Create(draftName)
-	if err != nil {
+	s := &segment{number: number, salt: salt}
+	if err := s.publish(dir, image); err != nil {
 		return nil, err
 	}
-	s := &segment{file: file, number: number, salt: salt}
-	if err := s.publish(dir, image); err != nil {
-		return nil, errors.Join(err, file.Close())
+	names, err := dir.List()
+	for _, name := range names {
+		if older, ok := segmentNumber(name); ok && older < number && err == nil {
+			err = dir.Remove(name)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.file.Close())
 	}
 	return s, nil
 }
 
-func (s *segment) publish(dir disk.Dir, image *Frame) error {
-	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), segmentVersion)
-	if err := s.write(binary.LittleEndian.AppendUint32(header, s.salt), image, 0); err != nil {
-		return err
+// succeed makes image the whole log, in the next segment. This one's file becomes
+// the draft for the segment after that.
+func (s *segment) succeed(dir disk.Dir, image *Frame) (*segment, error) {
+	next := &segment{number: s.number + 1, salt: s.salt + 1, buffer: s.buffer}
+	if err := next.publish(dir, image); err != nil {
+		return nil, err
 	}
-	s.imageBytes = s.sizeBytes
-	if err := dir.Rename(draftName, segmentName(s.number)); err != nil {
-		return err
+	if err := errors.Join(s.file.Close(), dir.Rename(segmentName(s.number), draftName)); err != nil {
+		return nil, errors.Join(err, next.file.Close())
 	}
-	if err := dir.Sync(); err != nil {
-		return err
+	return next, nil
+}
+
+// publish writes the image over the draft, and gives that the segment's name.
+func (s *segment) publish(dir disk.Dir, image *Frame) (err error) {
+	if info, missing := dir.Stat(draftName); missing == nil {
+		s.fileBytes = info.SizeBytes
+		s.file, err = dir.Open(draftName)
+	} else {
+		s.file, err = dir.Create(draftName)
 	}
-	names, err := dir.List()
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		if number, ok := segmentNumber(name); ok && number < s.number {
-			if err := dir.Remove(name); err != nil {
-				return err
-			}
-		}
+	header := binary.LittleEndian.AppendUint32(append(s.buffer[:0], segmentMagic...), segmentVersion)
+	if err = s.write(binary.LittleEndian.AppendUint32(header, s.salt), image, 0); err == nil {
+		err = dir.Rename(draftName, segmentName(s.number))
 	}
+	if err == nil {
+		err = dir.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, s.file.Close())
+	}
+	s.imageBytes = s.sizeBytes
 	return nil
 }
 
