@@ -18,6 +18,7 @@ linters:
             - fernhill.example/quarry/internal/s3api$
             - fernhill.example/quarry/internal/console$
             - fernhill.example/quarry/internal/metrics$
+            - fernhill.example/quarry/internal/patient$
             - fernhill.example/quarry/internal/files$
             - fernhill.example/quarry/internal/repack$
             - fernhill.example/quarry/internal/reclaim$
@@ -49,6 +50,7 @@ linters:
           allow:
             - fernhill.example/quarry/internal/files$
             - fernhill.example/quarry/internal/metrics$
+            - fernhill.example/quarry/internal/patient$
             - fernhill.example/quarry/internal/repack$
             - fernhill.example/quarry/internal/reclaim$
             - fernhill.example/quarry/internal/repair$
@@ -196,7 +198,7 @@ linters:
             - fernhill.example/quarry/internal/rpc$
           deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
         ground:
-          files: ["**/internal/task/*.go", "**/internal/disk/*.go", "**/internal/kv/*.go", "**/internal/rpc/*.go", "!$test"]
+          files: ["**/internal/task/*.go", "**/internal/disk/*.go", "**/internal/kv/*.go", "**/internal/rpc/*.go", "**/internal/patient/*.go", "!$test"]
           list-mode: lax
           deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
         client:

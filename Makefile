@@ -11,8 +11,9 @@ TOOL_PACKAGES = chromium prometheus awscli rclone
 
 .PHONY: build demo test test-tools race lint models simulation generate clean
 
+# Without cgo the program is one static file, and Pebble's memory gets huge pages too.
 build:
-	go build -o bin/quarry ./cmd/quarry
+	CGO_ENABLED=0 go build -o bin/quarry ./cmd/quarry
 
 demo: build
 	sh scripts/demo.sh

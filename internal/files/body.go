@@ -10,9 +10,12 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/rpc"
 )
 
 var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge, MaxAppendBytes)
+
+var smallBuffers rpc.BufferPool
 
 // body is a request's bytes.
 type body struct {
@@ -20,6 +23,7 @@ type body struct {
 	fingerprint uint64
 	// small is a body that is staged on its way to each commit that needs it.
 	small    []byte
+	buffer   *[]byte
 	memory   *budget
 	reserved int64
 }
@@ -41,6 +45,9 @@ func (b *body) releaseChunks() {
 
 func (b *body) release() {
 	b.releaseChunks()
+	if b.buffer != nil {
+		smallBuffers.Put(b.buffer)
+	}
 	if b.memory != nil {
 		b.memory.give(b.reserved)
 	}
@@ -69,7 +76,8 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 			return err
 		}
 		b.reserved = most
-		buffer := make([]byte, most)
+		b.buffer = smallBuffers.Get(int(most))
+		buffer := *b.buffer
 		read, err := fill(buffer[copy(buffer, data):], request.Body)
 		if err != nil {
 			return brokenBody(err)

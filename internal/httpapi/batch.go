@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/patient"
 )
 
 // batchResult is the status and headers, or the error, that a single append would get.
@@ -34,7 +35,7 @@ func (x *exchange) batch() error {
 		}
 	}
 	decode := func(body []byte) ([]files.Append, error) { return decodeBatch(body, x.key) }
-	appended, err := x.Files.AppendBatch(x.r.Context(), &patientBody{x: x}, x.r.ContentLength, decode)
+	appended, err := x.Files.AppendBatch(x.r.Context(), patient.Body(x.r), x.r.ContentLength, decode)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/patient"
 )
 
 // maxBucketBytes has room for the most rules, with the longest prefixes.
@@ -33,7 +34,7 @@ var anchorNames = []string{entry.Anchor_ANCHOR_CREATED: "created", entry.Anchor_
 
 func (x *exchange) putBucket() error {
 	var settings bucketJSON
-	decoder := json.NewDecoder(io.LimitReader(&patientBody{x: x}, maxBucketBytes))
+	decoder := json.NewDecoder(io.LimitReader(patient.Body(x.r), maxBucketBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&settings); err != nil && !errors.Is(err, io.EOF) {
 		return invalid("the bucket's settings cannot be read: %v", err)

@@ -83,12 +83,17 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// appendQuery is nearly every request's, and is parsed once. Nothing changes a query.
+var appendQuery = url.Values{"append": {""}}
+
 // route returns what the request asks for, if its key allows that.
 func (x *exchange) route() (op operation, err error) {
 	if err := x.authenticate(); err != nil {
 		return op, err
 	}
-	if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
+	if x.r.URL.RawQuery == "append" {
+		x.query = appendQuery
+	} else if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
 		return op, invalid("the query cannot be read: %v", err)
 	}
 	var isFile bool

@@ -45,22 +45,25 @@ func (f fields) header(name string) (string, bool) {
 
 // conditions returns nil if the request has none.
 func (f fields) conditions() (*catalog.Conditions, error) {
-	c := catalog.Conditions{Match: files.ParseTags(f["If-Match"]), NoneMatch: files.ParseTags(f["If-None-Match"])}
-	if text, ok := f.header("Quarry-If-Size"); ok {
-		size, err := wholeNumber("Quarry-If-Size", text)
+	match, noneMatch := files.ParseTags(f["If-Match"]), files.ParseTags(f["If-None-Match"])
+	sizeText, hasSize := f.header("Quarry-If-Size")
+	fileText, hasFile := f.header("Quarry-If-File-Id")
+	if match == nil && noneMatch == nil && !hasSize && !hasFile {
+		return nil, nil
+	}
+	c := &catalog.Conditions{Match: match, NoneMatch: noneMatch}
+	if hasSize {
+		size, err := wholeNumber("Quarry-If-Size", sizeText)
 		if err != nil {
 			return nil, err
 		}
 		c.Size = &size
 	}
-	if text, ok := f.header("Quarry-If-File-Id"); ok {
-		file, _ := strconv.ParseUint(text, 10, 64) // What is not an id names no file.
+	if hasFile {
+		file, _ := strconv.ParseUint(fileText, 10, 64) // What is not an id names no file.
 		c.File = &file
 	}
-	if c.Match == nil && c.NoneMatch == nil && c.Size == nil && c.File == nil {
-		return nil, nil
-	}
-	return c.CloneVT(), nil
+	return c, nil
 }
 
 // expiry returns nil if the request says nothing.

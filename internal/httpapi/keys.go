@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/patient"
 	"fernhill.example/quarry/internal/roster"
 )
 
@@ -32,7 +33,7 @@ func listKey(record *roster.Key) listedKey {
 }
 
 func (x *exchange) createKey() error {
-	decoder := json.NewDecoder(io.LimitReader(&patientBody{x: x}, maxKeyRequestBytes))
+	decoder := json.NewDecoder(io.LimitReader(patient.Body(x.r), maxKeyRequestBytes))
 	decoder.DisallowUnknownFields() // A misspelt "buckets" must not make a key for all of them.
 	var scope keyScope
 	if err := decoder.Decode(&scope); err != nil {

@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/patient"
 )
 
 // change completes a request from what all writes share, and carries it out.
@@ -38,7 +39,7 @@ func (x *exchange) change(request *files.Request) (err error) {
 }
 
 func (x *exchange) withBody(verb catalog.Verb) *files.Request {
-	return &files.Request{Verb: verb, Body: &patientBody{x: x}, Length: x.r.ContentLength}
+	return &files.Request{Verb: verb, Body: patient.Body(x.r), Length: x.r.ContentLength}
 }
 
 func (x *exchange) create(verb catalog.Verb) (err error) {

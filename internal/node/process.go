@@ -17,6 +17,7 @@ import (
 	"fernhill.example/quarry/internal/httpapi"
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/metrics"
+	"fernhill.example/quarry/internal/patient"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/s3api"
 	"fernhill.example/quarry/internal/task"
@@ -64,7 +65,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		if address == "" {
 			continue
 		}
-		public, err := httpapi.Listen(address)
+		public, err := patient.Listen(address)
 		if err != nil {
 			return err
 		}
@@ -74,8 +75,8 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		}
 		n.jobs = append(n.jobs, func(ctx context.Context) error { return httpapi.Serve(ctx, public, handler, logger) })
 	}
-	if c.Role == config.Gateway {
-		n.always(func(ctx context.Context) { easeCollector(ctx, n.Runtime) })
+	if c.Role == config.Gateway || c.Role == config.Meta {
+		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime) })
 	}
 	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen)
 	return n.Run(ctx)

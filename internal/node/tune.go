@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -26,26 +27,47 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 	// Little is live and much passes through, so the collector would run all the time.
 	// It counts these bytes as live, though they are never touched and take no memory.
 	if role == config.Store || role == config.Gateway {
-		return make([]byte, 16<<20)
+		ballast = make([]byte, 16<<20)
+	} else {
+		ballast = make([]byte, 64<<20)
 	}
-	return make([]byte, 64<<20)
+	if role == config.Gateway || role == config.Meta {
+		task.PreferHugePages(1 << 30)
+	}
+	return ballast
 }
 
-// easeCollector trades memory for fewer collections while there are many
-// connections: each collection scans all their stacks, and requests wait for it.
-func easeCollector(ctx context.Context, rt task.Runtime) {
-	const manyGoroutines, headroomBytes = 1000, 384 << 20
+// paceCollector sets the heap's headroom by what a collection costs, and not by the
+// heap's size, since requests wait for collections. A meta node's heap may be mostly
+// bytes, which cost nothing; a gateway's is small, but every connection has a stack.
+func paceCollector(ctx context.Context, rt task.Runtime) {
+	const (
+		manyGoroutines            = 1000
+		usualHeadroomBytes        = 320 << 20
+		headroomBytesPerCPUSecond = 1 << 30
+	)
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 100
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
+	}
+	var cycles uint64
+	var spent, cost float64
+	percent := 100
 	task.Every(ctx, rt, time.Second, func() {
-		wanted := 100
-		if runtime.NumGoroutine() >= manyGoroutines {
-			metrics.Read(live)
-			wanted *= int(min(max(headroomBytes/(live[0].Value.Uint64()+1), 1), 4))
+		metrics.Read(samples)
+		live, nowCycles, nowSpent := float64(samples[0].Value.Uint64()+1), samples[1].Value.Uint64(), samples[2].Value.Float64()
+		if nowCycles > cycles {
+			cost = (cost + (nowSpent-spent)/float64(nowCycles-cycles)) / 2
+			cycles, spent = nowCycles, nowSpent
 		}
-		if wanted != percent {
+		headroom := min(usualHeadroomBytes, live)
+		if runtime.NumGoroutine() >= manyGoroutines {
+			headroom = usualHeadroomBytes
+		}
+		headroom = max(headroom, cost*headroomBytesPerCPUSecond)
+		if wanted := min(max(int(math.Ceil(4*headroom/live)), 1), 16) * 25; wanted != percent { // Each change stops the world.
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}

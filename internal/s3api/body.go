@@ -12,13 +12,10 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"time"
 
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/patient"
 )
-
-// writerStall is how long a client may stand still in the middle of a body.
-const writerStall = 2 * time.Minute
 
 // body is some bytes on their way in, with all that was claimed about them.
 type body struct {
@@ -60,7 +57,7 @@ func (x *exchange) openBody(required algorithm) (*body, error) {
 	case inHeader != "" && inTrailer != "" || cmp.Or(named, a) != a || cmp.Or(alsoNamed, a) != a || cmp.Or(required, a) != a:
 		return nil, invalidRequest("a request has one checksum, and a part that of its upload")
 	}
-	b := newBody(patientBody{x}, x.r.ContentLength, a)
+	b := newBody(sentBody{patient.Body(x.r)}, x.r.ContentLength, a)
 	b.claimed.checksum, b.claimed.trailer = claimed, trailer
 	if inHeader != "" {
 		if err := a.check(claimed); err != nil {
@@ -163,18 +160,12 @@ func (b *body) explain(err error) error {
 	return err
 }
 
-// patientBody is a request's body that fails when its sender stands still.
-type patientBody struct{ x *exchange }
+// sentBody is a request's body, whose failures are the client's.
+type sentBody struct{ io.Reader }
 
-func (b patientBody) Read(buffer []byte) (int, error) {
-	// Without deadlines, a stalled body ends with its connection. One that stayed
-	// after the body's end would cancel the request later.
-	control := http.NewResponseController(b.x.w)
-	_ = control.SetReadDeadline(time.Now().Add(writerStall))
-	count, err := b.x.r.Body.Read(buffer)
-	if err == io.EOF {
-		_ = control.SetReadDeadline(time.Time{})
-	} else if err != nil {
+func (b sentBody) Read(buffer []byte) (int, error) {
+	count, err := b.Reader.Read(buffer)
+	if err != nil && err != io.EOF {
 		err = errIncompleteBody
 	}
 	return count, err

@@ -96,11 +96,11 @@ func build() (string, error) {
 		return "", errors.New("the package's TestMain must call testcluster.Main")
 	}
 	path := filepath.Join(buildDir, "quarry")
-	arguments := []string{"build", "-o", path}
-	if RaceDetector() {
-		arguments = append(arguments, "-race")
+	build := exec.Command("go", "build", "-o", path, fmt.Sprint("-race=", RaceDetector()), "fernhill.example/quarry/cmd/quarry")
+	if !RaceDetector() {
+		build.Env = append(build.Environ(), "CGO_ENABLED=0") // As "make build" does.
 	}
-	output, err := exec.Command("go", append(arguments, "fernhill.example/quarry/cmd/quarry")...).CombinedOutput()
+	output, err := build.CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build the program: %w\n%s", err, output)
 	}

@@ -1,0 +1,110 @@
+// Package patient gives the doors connections and bodies that let a client be as slow
+// as it likes, but not stand still for ever.
+package patient
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// ReaderStall is how long a client may take no byte of an answer.
+	ReaderStall = 5 * time.Minute
+	// writerStall is how long it may send no byte of a body.
+	writerStall = 2 * time.Minute
+	// check is how often a blocked read or write looks at the time.
+	check = 10 * time.Second
+)
+
+// Listen returns a listener of patient connections.
+func Listen(address string) (net.Listener, error) {
+	inner, err := net.Listen("tcp", address)
+	return listener{inner, check}, err
+}
+
+type listener struct {
+	net.Listener
+	check time.Duration
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	// Should this fail, so does the first read.
+	_ = socket.SetDeadline(time.Now().Add(l.check))
+	return &conn{TCPConn: socket.(*net.TCPConn), check: l.check}, nil
+}
+
+// conn keeps its deadlines only to within a check. net/http moves them ten times a
+// request, and with real timers that is a twentieth of what an append costs a gateway.
+// The socket's own deadlines just ring now and then.
+type conn struct {
+	*net.TCPConn
+	check time.Duration
+	// unwatched is set from the start of a body to the start of its answer.
+	unwatched atomic.Bool
+
+	mutex  sync.Mutex
+	readBy time.Time
+}
+
+func (c *conn) SetReadDeadline(deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.readBy = deadline; c.readOverdue() {
+		return c.TCPConn.SetReadDeadline(deadline)
+	}
+	return nil
+}
+
+func (c *conn) readOverdue() bool { return !c.readBy.IsZero() && time.Until(c.readBy) <= 0 }
+
+// readOn sets the socket's deadline anew, unless the one that was asked for has passed.
+func (c *conn) readOn() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.readOverdue() && c.TCPConn.SetReadDeadline(time.Now().Add(c.check)) == nil
+}
+
+func (c *conn) Read(buffer []byte) (int, error) {
+	// After a request's body, net/http waits for one byte, to learn if the client hangs
+	// up. Calling that off again costs a system call and two wake-ups.
+	if len(buffer) == 1 && c.unwatched.Swap(false) {
+		return 0, nil
+	}
+	for {
+		count, err := c.TCPConn.Read(buffer)
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !c.readOn() {
+			return count, err
+		}
+	}
+}
+
+// SetWriteDeadline does nothing, as Write has its own rule.
+func (*conn) SetWriteDeadline(time.Time) error { return nil }
+
+// Write times the client's stalls, not the write: one window of a file may take
+// a slow reader an hour.
+func (c *conn) Write(data []byte) (written int, err error) {
+	c.unwatched.Store(false)
+	for stalled := -c.check; stalled < ReaderStall; stalled += c.check {
+		var count int
+		count, err = c.TCPConn.Write(data[written:])
+		if written += count; !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+		if count > 0 {
+			stalled = -c.check
+		}
+		if err := c.TCPConn.SetWriteDeadline(time.Now().Add(c.check)); err != nil {
+			return written, err
+		}
+	}
+	return written, err
+}

@@ -1,0 +1,76 @@
+package patient
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+)
+
+func listen(t *testing.T) (listener, net.Conn) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	client, err := net.Dial("tcp", inner.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = inner.Close(), client.Close() })
+	return listener{inner, time.Millisecond}, client
+}
+
+func TestAReadEndsAtItsDeadlineAndAtNoCheckBefore(t *testing.T) {
+	l, client := listen(t)
+	server, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	deadline := time.Now().Add(50 * l.check)
+	_ = server.SetReadDeadline(deadline)
+	if _, err := server.Read(make([]byte, 2)); !errors.Is(err, os.ErrDeadlineExceeded) || time.Now().Before(deadline) {
+		t.Fatalf("%v, with %v to go", err, time.Until(deadline))
+	}
+	_ = server.SetReadDeadline(time.Time{})
+	time.AfterFunc(50*l.check, func() { _, _ = client.Write([]byte("x")) })
+	if count, err := server.Read(make([]byte, 2)); count != 1 || err != nil {
+		t.Fatalf("without a deadline: %d, %v", count, err)
+	}
+}
+
+func TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies(t *testing.T) {
+	l, client := listen(t)
+	waiting, cancelled := make(chan struct{}), make(chan struct{})
+	server := &http.Server{ConnContext: ConnContext, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body := Body(r); r.URL.Path == "/echo" {
+			_, _ = io.Copy(w, body)
+		} else if r.Method == http.MethodGet {
+			close(waiting)
+			<-r.Context().Done()
+			close(cancelled)
+		}
+	})}
+	go func() { _ = server.Serve(l) }()
+	defer server.Close()
+	answers := bufio.NewReader(client)
+	for _, step := range [][2]string{{"/echo", "x"}, {"/ignore", ""}, {"/echo", "x"}, {"/ignore", ""}} {
+		_, _ = fmt.Fprintf(client, "POST %s HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\nx", step[0])
+		answer, err := http.ReadResponse(answers, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _ := io.ReadAll(answer.Body); string(got) != step[1] || answer.Body.Close() != nil {
+			t.Fatalf("%s answered %q", step[0], got)
+		}
+	}
+	_, _ = io.WriteString(client, "GET / HTTP/1.1\r\nHost: h\r\n\r\n")
+	<-waiting
+	_ = client.Close()
+	<-cancelled
+}
