@@ -31,7 +31,7 @@ has a thousand goroutines.
 
 **5. Not understood.** Most runs at 35,000 a second and more have one stall of 150 to 400 ms in their first half minute.
 No single stage, when each was timed, accounted for it. A storm of new connections growing the table of descriptors was suspected,
-and the table is now grown at the start; the stall stayed.
+and the table is now grown at the start; the stall stayed. (It was [found later](the-stall-at-each-checkpoint.md).)
 
 **6. What only a long run shows.** Fifteen minutes at 35,000 a second had a p99 of 20 to 35 ms in most ten-second
 windows, and 270 to 590 ms for twenty seconds in every two minutes: 80 ms in all, a miss. Those are the moments when the
@@ -42,7 +42,7 @@ but the windows from 120 to 170 s were at 85 to 175 ms, worse than before. That 
 the fault runs, so it was taken out again. It is the place to go on from. The meta nodes also grow dearer as receipts pile
 up: 247 µs an append over the fifteen minutes, against 174 over the first.
 
-**What is left.** At 50,000 a second, in µs an append:
+**What was left then,** and [what came of it](cheaper-commits.md). At 50,000 a second, in µs an append:
 
 | | | where it goes |
 |---|---|---|

@@ -1,0 +1,45 @@
+# What an append writes to the metadata
+
+**The problem.** In fifteen minutes at 35,000 appends a second the meta nodes took 247 of the 421 µs that an append
+cost, up from 174 in the first minute. In a profile of one at 45,000 a second, Pebble's memtable was 19 %, its flushes
+and compactions 23 %, and its reads and iterators 11 %. An append wrote about four keys: its entry, its extent, its
+receipt, and later the extent's tombstone. The receipt's key is a hash, so it landed all over the tree and was compacted
+again and again. Tuning Pebble had already been tried, and had given nothing. So the keys had to go.
+
+## Layouts in pages
+
+Extents are stored a dozen to a key, and the last page lies inside the entry, which an append rewrites anyway. Pages
+are protobuf lists, and joining two encodings joins the lists, so an append adds 40 bytes to a byte slice and decodes
+nothing. A small file has no key but its entry and its name, and needs no iterator to be read, repacked or deleted.
+
+The starting design had one key an extent, so that the millionth append costs what the first does. That still holds.
+The price: an entry is up to 512 bytes longer, and an overwrite rewrites a page where it rewrote one extent.
+
+Considered and not built: a write-back cache in front of Pebble, to let an extent and its tombstone cancel. It needs
+snapshots and scans, and so is a second memtable. Joining one batch's appends to a file helps only the hottest files.
+
+## Receipts in the order of the log
+
+Each log entry's receipts are one record, under its index. A table in memory says which record may hold a key: four
+bytes a slot, for 15 bits of the key's hash and the record's place. It replaces the Bloom filters, takes about six bytes
+a receipt where they took three to five, and is rebuilt from the records when a replica starts.
+
+The price: that rebuilding reads up to fifteen minutes of receipts. And only the state machine has the table, so asking
+a name's former shards for a receipt is now a log entry, where it was a read. That concerns only names that were bound
+to another shard's file in the last quarter of an hour.
+
+*Wrong guess:* that a lookup in memory would cost nothing. The first table grew in layers of at most 2 MiB, and probing
+them all was 8 % of a meta node, mostly cache misses. A layer is now sized by the period before, so that a steady load
+has five.
+
+## The result
+
+Single runs at 45,000 a second on a busy machine, of 100 s before and 70 s after, and before the layers were resized:
+
+| | before | after |
+|---|---|---|
+| meta nodes, µs an append | 136 | 103 |
+| memtable, share of the profile | 19 % | 11 % |
+| flushes and compactions | 23 % | 7 % |
+
+The alternating and the long runs are in [docs/performance.md](../docs/performance.md).
