@@ -45,6 +45,8 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 		manyGoroutines            = 1000
 		usualHeadroomBytes        = 320 << 20
 		headroomBytesPerCPUSecond = 1 << 30
+		// A starved machine makes any collection look dear.
+		mostHeadroomBytes = 3 << 29
 	)
 	if os.Getenv("GOGC") != "" {
 		return
@@ -66,7 +68,7 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 		if runtime.NumGoroutine() >= manyGoroutines {
 			headroom = usualHeadroomBytes
 		}
-		headroom = max(headroom, cost*headroomBytesPerCPUSecond)
+		headroom = max(headroom, min(cost*headroomBytesPerCPUSecond, mostHeadroomBytes))
 		if wanted := min(max(int(math.Ceil(4*headroom/live)), 1), 16) * 25; wanted != percent { // Each change stops the world.
 			percent = wanted
 			debug.SetGCPercent(percent)
