@@ -38,13 +38,15 @@ func (n *nemesis) faults() []fault {
 	}
 }
 
-func (n *nemesis) kill(victims ...*node) func() {
+func (n *nemesis) kill(victims ...*node) func() { return n.killFor(outage, victims...) }
+
+func (n *nemesis) killFor(length time.Duration, victims ...*node) func() {
 	return func() {
 		if len(victims) > 1 {
 			n.each(victims, (*node).Pause) // so that none outlives another
 		}
 		n.each(victims, (*node).Kill)
-		time.Sleep(outage)
+		time.Sleep(length)
 		n.each(victims, (*node).Restart)
 	}
 }
@@ -58,11 +60,13 @@ func (n *nemesis) pause(length time.Duration, victims ...*node) func() {
 }
 
 // cutOff leaves the victims with each other, and with the clients.
-func (n *nemesis) cutOff(victims ...*node) func() {
+func (n *nemesis) cutOff(victims ...*node) func() { return n.cutOffFor(ordeal, victims...) }
+
+func (n *nemesis) cutOffFor(length time.Duration, victims ...*node) func() {
 	others := slices.DeleteFunc(slices.Clone(n.cluster.Nodes), func(other *node) bool { return slices.Contains(victims, other) })
 	return func() {
 		n.separate(victims, others)
-		time.Sleep(ordeal)
+		time.Sleep(length)
 		n.board.Heal()
 	}
 }

@@ -26,10 +26,37 @@ var (
 func TestMain(m *testing.M) { testcluster.Main(m) }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	trial{
+		cluster: testcluster.Options{Meta: 3, Stores: *stores, Gateways: 3, Repackers: 1, ExpiryGranularity: time.Second},
+		load:    (*workload.Workload).Run,
+		faults:  func(n *nemesis) { n.run(n.faults(), *rounds) },
+		check:   promise.Check,
+	}.run(t)
+}
+
+func TestPromisesHoldWhileTheClusterChanges(t *testing.T) {
+	trial{
+		cluster: testcluster.Options{Meta: 3, Stores: 9, Gateways: 3, Repackers: 2, ExpiryGranularity: time.Second, Flags: []string{"--racks", "3"}},
+		load:    (*workload.Workload).RunWide,
+		faults:  func(n *nemesis) { n.run(n.changes(), 1) }, // each builds on the one before
+		check:   promise.CheckWide,
+	}.run(t)
+}
+
+// A trial is a cluster under load, what is done to it, and how its record is judged.
+type trial struct {
+	cluster testcluster.Options
+	load    func(*workload.Workload, context.Context)
+	faults  func(*nemesis)
+	check   func(*history.History) promise.Report
+}
+
+func (trial trial) run(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes minutes, to outlast leases at their real length")
 	}
-	cluster := testcluster.Start(t, testcluster.Options{Meta: 3, Stores: *stores, Gateways: 3, Repackers: 1, ExpiryGranularity: time.Second})
+	t.Parallel()
+	cluster := testcluster.Start(t, trial.cluster)
 	evidence := keepEvidence(t, cluster)
 	path := filepath.Join(evidence, "history.jsonl")
 	recorder, err := history.Create(path)
@@ -39,14 +66,17 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		board: rewire(t, cluster), random: rand.New(rand.NewPCG(*seed, 0)),
 	}
 	load := workload.New(
-		workload.Cluster{Gateways: cluster.Gateways, Token: cluster.Token, AdminToken: cluster.AdminToken},
+		workload.Cluster{
+			Gateways: cluster.Gateways, Token: cluster.Token, AdminToken: cluster.AdminToken,
+			S3: workload.Credentials{AccessKey: cluster.S3.AccessKey, SecretKey: cluster.S3.SecretKey},
+		},
 		workload.Options{Seed: *seed, Scale: *scale, Think: 20 * time.Millisecond}, recorder)
 
 	var clients sync.WaitGroup
 	loaded, stop := context.WithCancel(t.Context())
 	defer stop()
-	clients.Go(func() { load.Run(loaded) })
-	n.run(*rounds)
+	clients.Go(func() { trial.load(load, loaded) })
+	trial.faults(n)
 	stop()
 	clients.Wait()
 	if cold := cluster.Status(t).Cold; cold.Redundancy != "3 copies" {
@@ -59,7 +89,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 
 	record, err := history.Load(path)
 	must(t, err)
-	report := promise.Check(record)
+	report := trial.check(record)
 	t.Logf("\n%v", report)
 	if !report.Passed() {
 		t.Error("a promise was broken, or never put to the test")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,8 +38,7 @@ type nemesis struct {
 	random   *rand.Rand
 }
 
-func (n *nemesis) run(rounds int) {
-	faults := n.faults()
+func (n *nemesis) run(faults []fault, rounds int) {
 	for range rounds {
 		for _, fault := range faults {
 			time.Sleep(calm)
@@ -46,7 +46,7 @@ func (n *nemesis) run(rounds int) {
 			start := n.recorder.Now()
 			strike()
 			end := n.recorder.Now()
-			n.recorder.Record(history.Event{Fault: &history.Fault{Kind: fault.kind, Start: start, End: end}})
+			n.recorder.Record(history.Event{Fault: &history.Fault{Kind: fault.kind, Start: start, End: end, Bearable: strings.HasPrefix(fault.kind, bear)}})
 			n.t.Logf("%s %s for %.1f s", time.Unix(0, int64(start)).Format("15:04:05.000"), fault.kind, (end - start).Seconds())
 			n.cluster.WaitHealthy(n.t)
 			n.t.Logf("%12s healthy %.1f s later", "", (n.recorder.Now() - end).Seconds())

@@ -18,25 +18,30 @@ func rewire(t *testing.T, cluster *testcluster.Cluster) *switchboard.Switchboard
 	board := switchboard.New(t.Context())
 	t.Cleanup(board.Wait)
 	for _, node := range cluster.Nodes {
-		node.Kill(t)
-		path := filepath.Join(node.Argv[slices.Index(node.Argv, "--identity")+1], "node.json")
-		text, err := os.ReadFile(path)
-		must(t, err)
-		var identity map[string]json.RawMessage
-		must(t, json.Unmarshal(text, &identity))
-		var address string
-		must(t, json.Unmarshal(identity["address"], &address))
-
-		listen := strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)
-		identity["listen"] = json.RawMessage(`"` + listen + `"`)
-		text, err = json.Marshal(identity)
-		must(t, err)
-		must(t, os.WriteFile(path, text, 0o600))
-		must(t, board.Add(node.Name, address, listen, node.PID))
+		plugIn(t, board, node)
 	}
 	for _, node := range cluster.Nodes {
 		node.Restart(t)
 	}
 	cluster.WaitHealthy(t)
 	return board
+}
+
+// plugIn kills a node, and has it come back behind the switchboard.
+func plugIn(t *testing.T, board *switchboard.Switchboard, node *node) {
+	node.Kill(t)
+	path := filepath.Join(node.Argv[slices.Index(node.Argv, "--identity")+1], "node.json")
+	text, err := os.ReadFile(path)
+	must(t, err)
+	var identity map[string]json.RawMessage
+	must(t, json.Unmarshal(text, &identity))
+	var address string
+	must(t, json.Unmarshal(identity["address"], &address))
+
+	listen := strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)
+	identity["listen"] = json.RawMessage(`"` + listen + `"`)
+	text, err = json.Marshal(identity)
+	must(t, err)
+	must(t, os.WriteFile(path, text, 0o600))
+	must(t, board.Add(node.Name, address, listen, node.PID))
 }

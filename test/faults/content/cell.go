@@ -18,12 +18,15 @@ const (
 	garbage = 1<<64 - 1 // the "write" of a cell that nobody sent
 )
 
+// Noise marks the id of a write whose payload does not compress.
+const Noise = 1 << 39
+
 // Payload returns the body of the write with this id, which is not zero.
 func Payload(write uint64, length int64) []byte {
 	body := make([]byte, 0, length)
 	for index := range uint64(length / CellBytes) {
 		label := write<<indexBits | index
-		body = binary.LittleEndian.AppendUint64(body, label)
+		body = binary.LittleEndian.AppendUint64(body, label^mask(write, seal(label)))
 		body = binary.LittleEndian.AppendUint32(body, seal(label))
 		body = append(body, byte(seal(label)>>7))
 	}
@@ -33,13 +36,25 @@ func Payload(write uint64, length int64) []byte {
 // seal is zero for the label zero, which makes a gap a valid cell.
 func seal(label uint64) uint32 { return uint32(label * 0x9e3779b97f4a7c15 >> 32) }
 
-func decodeCell(cell []byte) run {
-	label := binary.LittleEndian.Uint64(cell)
-	if binary.LittleEndian.Uint32(cell[8:]) != seal(label) || cell[12] != byte(seal(label)>>7) {
-		return run{write: garbage, length: CellBytes}
+// mask hides the labels of noise, which would otherwise repeat most of their bytes.
+func mask(write uint64, seal uint32) uint64 {
+	if write&Noise == 0 {
+		return 0
 	}
-	index := int64(label & (1<<indexBits - 1))
-	return run{write: label >> indexBits, from: index * CellBytes, length: CellBytes}
+	mixed := (uint64(seal) + 1) * 0xbf58476d1ce4e5b9
+	return (mixed ^ mixed>>31) * 0x94d049bb133111eb
+}
+
+func decodeCell(cell []byte) run {
+	sealed := binary.LittleEndian.Uint32(cell[8:])
+	for _, kind := range [...]uint64{0, Noise} {
+		label := binary.LittleEndian.Uint64(cell) ^ mask(kind, sealed)
+		write, index := label>>indexBits, int64(label&(1<<indexBits-1))
+		if write&Noise == kind && sealed == seal(label) && cell[12] == byte(sealed>>7) {
+			return run{write: write, from: index * CellBytes, length: CellBytes}
+		}
+	}
+	return run{write: garbage, length: CellBytes}
 }
 
 // Decoder is an io.Writer that turns the bytes of a read back into Content.

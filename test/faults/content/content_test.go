@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
 	"pgregory.net/rapid"
 )
 
@@ -37,4 +38,16 @@ func TestContentFollowsRealBytes(t *testing.T) {
 			t.Fatal("a flipped bit left the digest as it was")
 		}
 	})
+}
+
+func TestNoiseDecodesAndDoesNotCompress(t *testing.T) {
+	const write, length = Noise | 7, 10_000 * CellBytes
+	var decoder Decoder
+	_, _ = decoder.Write(Payload(write, length))
+	if decoder.Content().Digest() != (Content{}).Overwrite(0, write, length).Digest() {
+		t.Errorf("noise decodes as %v", decoder.Content())
+	}
+	if plain, noise := len(zstd.EncodeTo(nil, Payload(7, length))), len(zstd.EncodeTo(nil, Payload(write, length))); plain > length*4/5 || noise < length {
+		t.Errorf("%d bytes compress to %d, and as noise to %d", length, plain, noise)
+	}
 }

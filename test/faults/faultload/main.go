@@ -22,7 +22,8 @@ func main() {
 }
 
 func checkCommand() *cobra.Command {
-	return &cobra.Command{
+	var wide bool
+	command := &cobra.Command{
 		Use:   "check HISTORY FAULTS",
 		Short: "Hold a history against each promise",
 		Long: `Hold a history against each promise.
@@ -30,14 +31,21 @@ func checkCommand() *cobra.Command {
 FAULTS has a line for each fault, with times in nanoseconds since 1970 by the
 clock of the machine that ran the load:
 
-  {"Fault": {"Kind": "power cut of a store", "Start": 1799058151000000000, "End": 1799058171000000000}}`,
+  {"Fault": {"Kind": "power cut of a store", "Start": 1799058151000000000, "End": 1799058171000000000}}
+
+Add "Bearable": true to one that the cluster promises to serve through, such as
+the loss of a rack, if it lasts 20 s or more.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, paths []string) error {
 			record, err := history.Load(paths...)
 			if err != nil {
 				return err
 			}
-			report := promise.Check(record)
+			check := promise.Check
+			if wide {
+				check = promise.CheckWide
+			}
+			report := check(record)
 			fmt.Print(report)
 			if !report.Passed() {
 				return errors.New("a promise was broken, or never put to the test")
@@ -45,4 +53,6 @@ clock of the machine that ran the load:
 			return nil
 		},
 	}
+	command.Flags().BoolVar(&wide, "wide", false, `the history is of "run --wide", and a store was removed in it`)
+	return command
 }

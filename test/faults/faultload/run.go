@@ -21,6 +21,7 @@ import (
 func runCommand() *cobra.Command {
 	var options workload.Options
 	var duration time.Duration
+	var wide bool
 	command := &cobra.Command{
 		Use:   "run CLUSTER_JSON HISTORY",
 		Short: "Put a cluster under load, wait for it to settle, and read everything back",
@@ -37,7 +38,12 @@ The load ends after --duration, or at SIGUSR1. Heal the last fault just before t
 			if err != nil {
 				return err
 			}
-			run(command.Context(), workload.New(cluster, options, recorder), duration)
+			load := workload.New(cluster, options, recorder)
+			play := load.Run
+			if wide {
+				play = load.RunWide
+			}
+			run(command.Context(), play, load.Settle, duration)
 			return recorder.Close()
 		},
 	}
@@ -45,18 +51,19 @@ The load ends after --duration, or at SIGUSR1. Heal the last fault just before t
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "chooses the requests")
 	command.Flags().IntVar(&options.Scale, "scale", 1, "multiplies the number of clients")
 	command.Flags().DurationVar(&options.Think, "think", 20*time.Millisecond, "a client's mean pause between two requests")
+	command.Flags().BoolVar(&wide, "wide", false, "also use the S3 door, batches, the cold tier, buckets' rules and keys")
 	return command
 }
 
-func run(ctx context.Context, load *workload.Workload, duration time.Duration) {
+func run(ctx context.Context, play, settle func(context.Context), duration time.Duration) {
 	loaded, stop := signal.NotifyContext(ctx, syscall.SIGUSR1)
 	defer stop()
 	loaded, cancel := context.WithTimeout(loaded, duration)
 	defer cancel()
 	slog.Info("the load begins")
-	load.Run(loaded)
+	play(loaded)
 	slog.Info("the load is over; waiting for the cluster to settle")
-	load.Settle(ctx)
+	settle(ctx)
 	slog.Info("everything was read back")
 }
 

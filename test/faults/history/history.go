@@ -13,17 +13,21 @@ import (
 	"slices"
 )
 
-// History is a whole record. Each list is in the order of its beginnings.
+// History is a whole record. Each list but Keys is in the order of its beginnings.
 type History struct {
 	Ops    []*Op
 	Faults []Fault
 	Audits []Audit
+	Keys   []Key
 }
 
 // Fault is something done to the cluster at Start and undone by End.
 type Fault struct {
 	Kind       string
 	Start, End Time
+
+	// Bearable says that the documents promise service throughout.
+	Bearable bool `json:",omitzero"`
 }
 
 // Audit is one look at the cluster's status and fsck.
@@ -36,6 +40,9 @@ type Audit struct {
 	UnderReplicated int64 `json:"under_replicated_chunks"`
 	Orphans         int64 `json:"orphan_chunks"`
 	PinnedBytes     int64 `json:"pinned_bytes"`
+
+	Racks   map[string]string `json:",omitzero"` // of the stores, by name
+	Removed []string          `json:",omitzero"` // the nodes that had left before At
 }
 
 // Whole reports whether every node is up and every chunk has all its copies.
@@ -49,6 +56,7 @@ type Event struct {
 	Op    *Op    `json:",omitzero"`
 	Fault *Fault `json:",omitzero"`
 	Audit *Audit `json:",omitzero"`
+	Key   *Key   `json:",omitzero"`
 }
 
 // Load reads history files and merges them. There can be several, because the
@@ -86,6 +94,8 @@ func (h *History) load(path string) error {
 			h.Faults = append(h.Faults, *event.Fault)
 		case event.Audit != nil:
 			h.Audits = append(h.Audits, *event.Audit)
+		case event.Key != nil:
+			h.Keys = append(h.Keys, *event.Key)
 		}
 	}
 }

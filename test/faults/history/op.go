@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/test/faults/content"
@@ -44,6 +45,7 @@ type Answer struct {
 
 	// ChunksExpire is the earliest expiry in a layout; zero if there is none.
 	ChunksExpire Time     `json:",omitzero"`
+	Storage      Storage  `json:",omitzero"`
 	Listed       []Listed `json:",omitzero"`
 	More         bool     `json:",omitzero"` // the list has another page
 }
@@ -64,6 +66,27 @@ type Body struct {
 	Digest    uint64 // of the whole cells among them
 	Broken    bool   `json:",omitzero"` // the connection ended before the body did
 	FollowEnd string `json:",omitzero"`
+}
+
+// Storage is what a layout says of how its file is kept.
+type Storage struct {
+	Tier       string
+	Compressed bool    `json:",omitzero"` // some of it is
+	Places     []Place `json:",omitzero"` // each once
+}
+
+// Place is the stores that hold an extent.
+type Place struct {
+	Redundancy string
+	Stores     []string
+}
+
+// Copies is the redundancy of an extent that is in no stripe.
+const Copies = "3 copies"
+
+// Striped reports whether some of the file is in stripes.
+func (s Storage) Striped() bool {
+	return slices.ContainsFunc(s.Places, func(p Place) bool { return p.Redundancy != Copies })
 }
 
 // Listed is one line of a listing.

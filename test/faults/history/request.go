@@ -46,13 +46,23 @@ func (k Kind) WritesContent() bool {
 // leave a family, so each family can be checked alone.
 const Names = "abc"
 
+// Door is the protocol of a request.
+type Door string
+
+// An answer of the S3 door tells of a version only its size and its ETag.
+const (
+	Native Door = ""
+	S3     Door = "s3"
+)
+
 // Request is what a client asked for.
 type Request struct {
 	Kind   Kind
+	Door   Door `json:",omitzero"`
 	Family string
 	Name   string `json:",omitzero"` // of a list: the name to start after
 	Target string `json:",omitzero"` // the new name, or the tier
-	Offset int64  `json:",omitzero"` // of a truncation: the new size
+	Offset int64  `json:",omitzero"` // of a truncation: the new size; of an S3 append: where it must land
 	Length int64  `json:",omitzero"` // of the body or the range; of a list: the limit
 
 	Expiry    Expiry    `json:",omitzero"`
@@ -62,6 +72,17 @@ type Request struct {
 	// again. The body is that write's too, unless OtherBody is set.
 	Repeats   uint64 `json:",omitzero"`
 	OtherBody bool   `json:",omitzero"`
+
+	// Upload is the id of the multipart upload that a put completes.
+	Upload string `json:",omitzero"`
+
+	// Batch is shared by the appends that were first sent together, and
+	// Position is the place of this one among them.
+	Batch    uint64 `json:",omitzero"`
+	Position int    `json:",omitzero"`
+
+	// Ruled says that Expiry was not sent, but is due by the bucket's rules.
+	Ruled bool `json:",omitzero"`
 
 	// Linger is how long a get dawdles over its body, or a follow listens.
 	Linger time.Duration `json:",omitzero"`

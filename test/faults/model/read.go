@@ -22,7 +22,7 @@ func (s state) read(op *history.Op) []state {
 	case op.Kind == history.Get && !op.ReadExactly(f.content):
 		return nil
 	default:
-		return s.reveal(op.Name, op.Answer.Version)
+		return s.reveal(op.Name, op)
 	}
 }
 

@@ -28,7 +28,11 @@ func (s state) groundsToRefuse(op *history.Op) grounds {
 	var g grounds
 	f, now := s[slot(op.Name)], during(op)
 	creates := op.Kind == history.Put || op.Kind == history.Append
-	g.must(!f.exists() && !creates, http.StatusNotFound)
+	if op.Door == history.S3 {
+		g.asS3Has(op, f)
+	} else {
+		g.must(!f.exists() && !creates, http.StatusNotFound)
+	}
 
 	switch op.Kind {
 	case history.Link:
@@ -44,6 +48,13 @@ func (s state) groundsToRefuse(op *history.Op) grounds {
 		g.test(op.Condition, f)
 	}
 	return g
+}
+
+// asS3Has adds where S3 differs: deleting nothing is a success, and an append names its offset.
+func (g *grounds) asS3Has(op *history.Op, f file) {
+	needsFile := op.Kind == history.Rename || op.Condition.ETag != "" || op.Offset > 0
+	g.must(!f.exists() && needsFile, http.StatusNotFound)
+	g.must(op.Kind == history.Append && op.Offset != f.content.Size(), http.StatusBadRequest)
 }
 
 func (g *grounds) test(condition history.Condition, f file) {

@@ -71,15 +71,18 @@ func (s state) equal(other state) bool {
 }
 
 // reveal checks an answer's description of the named file, and learns from it.
-func (s state) reveal(name string, seen history.Version) []state {
-	f := s[slot(name)]
-	agrees := f.exists() && seen.FileID != "" && seen.Size == f.content.Size() &&
-		(f.id == "" || f.id == seen.FileID) &&
-		(f.etag == seen.ETag || f.etag == "" && f.formerETag != seen.ETag) &&
+func (s state) reveal(name string, op *history.Op) []state {
+	f, seen := s[slot(name)], op.Answer.Version
+	agrees := f.exists() && seen.Size == f.content.Size() &&
+		(f.etag == seen.ETag || f.etag == "" && f.formerETag != seen.ETag)
+	f.etag, f.formerETag = seen.ETag, ""
+	if op.Door == history.S3 {
+		return s.replace(f.birth, f).only(agrees && seen.ETag != "")
+	}
+	agrees = agrees && seen.FileID != "" && (f.id == "" || f.id == seen.FileID) &&
 		(f.version == seen.Number || !f.exact && f.version < seen.Number) &&
 		f.expires.contains(seen.Expires)
-	f.id, f.etag, f.formerETag = seen.FileID, seen.ETag, ""
-	f.version, f.exact, f.expires = seen.Number, true, span{seen.Expires, seen.Expires}
+	f.id, f.version, f.exact, f.expires = seen.FileID, seen.Number, true, span{seen.Expires, seen.Expires}
 	return s.replace(f.birth, f).only(agrees)
 }
 

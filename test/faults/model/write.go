@@ -20,17 +20,20 @@ func (s state) write(op *history.Op) []state {
 		return nil
 	case op.Kind == history.Append && op.Answer.Offset != s[slot(op.Name)].content.Size():
 		return nil
-	case op.Kind == history.Delete:
+	case op.Kind == history.Delete, op.Kind == history.Rename && op.Door == history.S3:
 		return []state{s.apply(op)}
 	case op.Kind == history.Rename:
-		return s.apply(op).reveal(op.Target, op.Answer.Version)
+		return s.apply(op).reveal(op.Target, op)
 	default:
-		return s.apply(op).reveal(op.Name, op.Answer.Version)
+		return s.apply(op).reveal(op.Name, op)
 	}
 }
 
 // apply carries out a write that is not refused.
 func (s state) apply(op *history.Op) state {
+	if op.Upload != "" {
+		s = s.unbind(op.Name) // it takes over the one name, where a put writes under all
+	}
 	f := s[slot(op.Name)]
 	f.exact = false
 	switch op.Kind {

@@ -8,16 +8,19 @@ package promise
 
 import (
 	"fmt"
+	"slices"
 
 	"fernhill.example/quarry/test/faults/history"
 )
 
 type checker func(*record, *Verdict)
 
-var promises = []struct {
+type promise struct {
 	name  string
 	check checker
-}{
+}
+
+var promises = []promise{
 	{"linearizable", linearizable},
 	{"saved", saved},
 	{"one version", oneVersion},
@@ -38,6 +41,24 @@ var promises = []struct {
 	{"follow", follow},
 	{"listing", listing},
 	{"errors", documentedErrors},
+}
+
+// widePromises are put to the test only by the wide workload, on a cluster
+// that has racks and stripes, and loses nodes for good.
+var widePromises = []promise{
+	{"both doors", bothDoors},
+	{"uploads", uploads},
+	{"batch order", batchOrder},
+	{"compressed reads", compressedReads},
+	{"striped reads", stripedReads},
+	{"tiers", tiers},
+	{"spread", spread},
+	{"rules", rules},
+	{"new keys", newKeys},
+	{"rights", rights},
+	{"revoked keys", revokedKeys},
+	{"removed stores", removedStores},
+	{"keeps serving", keepsServing},
 }
 
 // Verdict is how one promise fared.
@@ -74,7 +95,12 @@ func (v *Verdict) require(holds bool, complaint string, witnesses ...any) {
 }
 
 // Check judges a history.
-func Check(h *history.History) Report {
+func Check(h *history.History) Report { return check(h, promises) }
+
+// CheckWide judges a history of the wide workload.
+func CheckWide(h *history.History) Report { return check(h, slices.Concat(promises, widePromises)) }
+
+func check(h *history.History, promises []promise) Report {
 	r := index(h)
 	report := Report{Ops: len(h.Ops), Pauses: pauses(h)}
 	for _, promise := range promises {

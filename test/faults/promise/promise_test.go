@@ -16,7 +16,7 @@ func TestATrueHistoryPasses(t *testing.T) {
 }
 
 func TestAPromiseThatWasNeverExercisedFails(t *testing.T) {
-	for _, verdict := range Check(new(history.History)).Verdicts {
+	for _, verdict := range CheckWide(new(history.History)).Verdicts {
 		if verdict.Held() {
 			t.Errorf("%q held in an empty history", verdict.Promise)
 		}
@@ -31,11 +31,13 @@ func notFound(label string) func(*story) {
 	return func(s *story) { s.op[label].Answer = history.Answer{Status: http.StatusNotFound, Code: "not_found"} }
 }
 
-var forgeries = []struct {
+type forgery struct {
 	name    string
 	doctor  func(*story)
 	catches []string
-}{
+}
+
+var forgeries = []forgery{
 	{"a stale read", answersLike("last read of log/a", "read beside a write"), []string{"saved", "linearizable"}},
 	{"a lost file", notFound("last read of log/a"), []string{"linearizable"}},
 	{"a file that cannot be read", func(s *story) { s.op["last read of log/a"].Answer = history.Answer{} }, []string{"saved"}},
@@ -71,12 +73,14 @@ var forgeries = []struct {
 	{"a refused write that happened", answersLike("overwrite", "failed condition"), []string{"linearizable"}},
 }
 
-func TestEachCheckerRejectsAForgery(t *testing.T) {
+func TestEachCheckerRejectsAForgery(t *testing.T) { requireRejection(t, tell, forgeries, promises) }
+
+func requireRejection(t *testing.T, tell func() *story, forgeries []forgery, promises []promise) {
 	proven := map[string]bool{}
 	for _, forgery := range forgeries {
 		s := tell()
 		forgery.doctor(s)
-		for _, verdict := range Check(&s.History).Verdicts {
+		for _, verdict := range CheckWide(&s.History).Verdicts {
 			if slices.Contains(forgery.catches, verdict.Promise) {
 				proven[verdict.Promise] = true
 				if verdict.Violations == 0 {

@@ -22,7 +22,8 @@ type file struct {
 	ops    []*history.Op // in the order of their calls, without repeats
 	writes []*history.Op // of content or expiry, in the order of their versions
 
-	// known is false if a write in doubt may be missing from writes.
+	// known is false if a write may be missing from writes: one in doubt, or
+	// one through the S3 door, whose answer names no file.
 	known bool
 }
 
@@ -31,7 +32,7 @@ func index(h *history.History) *record {
 	doubted := map[string]bool{}
 	for _, op := range h.Ops {
 		r.families[op.Family] = append(r.families[op.Family], op)
-		doubted[op.Family] = doubted[op.Family] || op.InDoubt()
+		doubted[op.Family] = doubted[op.Family] || op.InDoubt() || op.Door == history.S3 && op.Acknowledged()
 	}
 	for _, op := range h.Ops {
 		id := op.Answer.Version.FileID

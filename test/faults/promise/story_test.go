@@ -86,11 +86,15 @@ func body(c content.Content) history.Body { return history.Body{Bytes: c.Size(),
 
 func tell() *story {
 	s := &story{op: map[string]*history.Op{}, now: time.Hour}
+	s.tellOfTheBasics()
+	return s
+}
+
+func (s *story) tellOfTheBasics() {
 	s.tellOfALog()
 	s.tellOfNames()
 	s.tellOfExpiries()
-	s.Audits = []history.Audit{{At: s.now, Orphans: 3}, {At: s.now + time.Minute, Healthy: true}}
-	return s
+	s.Audits = append(s.Audits, history.Audit{At: s.now, Orphans: 3}, history.Audit{At: s.now + time.Minute, Healthy: true})
 }
 
 func (s *story) tellOfALog() {
@@ -116,7 +120,7 @@ func (s *story) tellOfALog() {
 	s.refuse("failed condition", history.Request{Kind: history.Append, Length: cell, Condition: history.Condition{Size: cell}},
 		http.StatusPreconditionFailed, "precondition_failed")
 
-	s.Faults = []history.Fault{{Kind: "kill all", Start: s.now + time.Second, End: s.now + 2*time.Second}}
+	s.Faults = append(s.Faults, history.Fault{Kind: "kill all", Start: s.now + time.Second, End: s.now + 2*time.Second})
 	s.now += 5 * time.Minute
 	s.readBack("a")
 }

@@ -8,7 +8,7 @@ import (
 func (s *Switchboard) putThrough(caller net.Conn, to, address string) {
 	defer caller.Close()
 	from := s.identify(caller)
-	if from == "" || !s.passes(direction{from, to}) {
+	if from == "" && !s.welcoming.Load() || !s.passes(direction{from, to}) {
 		return
 	}
 	callee, err := new(net.Dialer).DialContext(s.ctx, "tcp4", address)

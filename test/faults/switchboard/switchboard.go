@@ -9,12 +9,15 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // Switchboard connects the parties that were added to it.
 type Switchboard struct {
 	ctx     context.Context
 	workers sync.WaitGroup
+
+	welcoming atomic.Bool
 
 	mutex   sync.Mutex
 	parties map[string]func() (pid int)
@@ -57,6 +60,13 @@ func (s *Switchboard) Add(name, public, private string, pid func() int) error {
 		}
 	})
 	return nil
+}
+
+// Welcome puts through the calls of processes that are no party yet, until end
+// is called. No cut applies to them, which is why they are otherwise turned away.
+func (s *Switchboard) Welcome() (end func()) {
+	s.welcoming.Store(true)
+	return func() { s.welcoming.Store(false) }
 }
 
 // Cut holds back what one party sends to another, whichever of them called.

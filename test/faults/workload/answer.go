@@ -3,9 +3,12 @@ package workload
 import (
 	"context"
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"io"
 	"net/http"
+	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -50,12 +53,21 @@ func (w *Workload) readAnswer(ctx context.Context, op *history.Op, response *htt
 func readRefusal(op *history.Op, body io.Reader) error {
 	text, err := io.ReadAll(body)
 	var refusal struct{ Code, Message string }
-	_ = json.Unmarshal(text, &refusal) // the checkers miss the code
-	op.Answer.Code = refusal.Code
-	if op.Answer.Status >= http.StatusInternalServerError || op.Answer.Status == http.StatusTooManyRequests {
-		return errors.New(strconv.Itoa(op.Answer.Status) + " " + refusal.Message)
+	unmarshal := json.Unmarshal
+	if op.Door == history.S3 {
+		unmarshal = xml.Unmarshal
 	}
-	return err
+	_ = unmarshal(text, &refusal) // the checkers miss the code
+	op.Answer.Code = refusal.Code
+	return errors.Join(err, doubt(op.Answer.Status, refusal.Message))
+}
+
+// doubt returns an error for a status that is no definite answer.
+func doubt(status int, message string) error {
+	if status >= http.StatusInternalServerError || status == http.StatusTooManyRequests {
+		return errors.New(strconv.Itoa(status) + " " + message)
+	}
+	return nil
 }
 
 // readBody spreads a get's body over its Linger, and hurries once ctx is done.
@@ -83,9 +95,21 @@ func readBody(ctx context.Context, op *history.Op, response *http.Response) hist
 }
 
 func readLayout(answer *history.Answer, body io.Reader) error {
-	var layout struct{ Extents []struct{ Expires string } }
+	var layout struct {
+		Tier    string
+		Extents []struct {
+			Expires, Encoding string
+			history.Place
+		}
+	}
 	err := json.NewDecoder(body).Decode(&layout)
+	storage := &answer.Storage
+	storage.Tier = layout.Tier
 	for _, extent := range layout.Extents {
+		storage.Compressed = storage.Compressed || extent.Encoding == "zstd"
+		if !slices.ContainsFunc(storage.Places, func(p history.Place) bool { return reflect.DeepEqual(p, extent.Place) }) {
+			storage.Places = append(storage.Places, extent.Place)
+		}
 		if expires := moment(extent.Expires); expires != 0 && (answer.ChunksExpire == 0 || expires < answer.ChunksExpire) {
 			answer.ChunksExpire = expires
 		}

@@ -2,8 +2,6 @@ package workload
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -46,31 +44,29 @@ func (w *Workload) audit(ctx context.Context, turn int) (history.Audit, error) {
 	defer cancel()
 	gateway := w.gateways[turn%len(w.gateways)].url
 	var status struct{ Healthy bool }
-	if err := w.admin(ctx, http.MethodGet, gateway+"/v1/status", &status); err != nil {
+	if err := w.admin(ctx, http.MethodGet, gateway+"/v1/status", nil, &status); err != nil {
 		return history.Audit{}, err
 	}
 	audit := history.Audit{Healthy: status.Healthy}
-	if err := w.admin(ctx, http.MethodPost, gateway+"/v1/fsck", &audit); err != nil {
+	if err := w.admin(ctx, http.MethodPost, gateway+"/v1/fsck", nil, &audit); err != nil {
 		return history.Audit{}, err
 	}
+	w.noteMembers(ctx, gateway, &audit)
 	audit.At = w.recorder.Now()
 	w.recorder.Record(history.Event{Audit: &audit})
 	return audit, nil
 }
 
-func (w *Workload) admin(ctx context.Context, method, url string, answer any) error {
-	request, err := http.NewRequestWithContext(ctx, method, url, nil)
-	if err != nil {
-		return err
+func (w *Workload) noteMembers(ctx context.Context, gateway string, audit *history.Audit) {
+	var members struct {
+		Nodes   []struct{ Name, Role, Rack string }
+		Removed []string
 	}
-	request.Header.Set("Authorization", "Bearer "+w.cluster.AdminToken)
-	response, err := w.http.Do(request)
-	if err != nil {
-		return err
+	_ = w.admin(ctx, http.MethodGet, gateway+"/v1/nodes", nil, &members) // the audit counts without them
+	audit.Racks, audit.Removed = map[string]string{}, members.Removed
+	for _, node := range members.Nodes {
+		if node.Role == "store" {
+			audit.Racks[node.Name] = node.Rack
+		}
 	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", url, response.Status)
-	}
-	return json.NewDecoder(response.Body).Decode(answer)
 }

@@ -15,6 +15,7 @@ func (c *client) together(parts ...func(*client)) {
 	var group sync.WaitGroup
 	for _, part := range parts {
 		other := c.newClient(c.random.Uint64(), c.family)
+		other.texture = c.texture
 		group.Go(func() { part(other) })
 	}
 	group.Wait()

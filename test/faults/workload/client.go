@@ -24,15 +24,23 @@ const (
 // client is one user, who does one thing at a time within one family.
 type client struct {
 	*Workload
-	random *rand.Rand
-	family string
+	random  *rand.Rand
+	family  string
+	texture uint64 // content.Noise, or zero
 }
 
 // do sends a request and records it. A write is retried through other gateways
 // until it has a definite answer, even after ctx is done; a read is tried once.
 func (c *client) do(ctx context.Context, request history.Request) *history.Op {
+	return c.persist(ctx, c.newOp(request))
+}
+
+func (c *client) newOp(request history.Request) *history.Op {
 	request.Family = c.family
-	op := &history.Op{ID: c.lastID.Add(1), Request: request, Call: c.recorder.Now()}
+	return &history.Op{ID: c.lastID.Add(1) | c.texture, Request: request, Call: c.recorder.Now()}
+}
+
+func (c *client) persist(ctx context.Context, op *history.Op) *history.Op {
 	defer c.recorder.Record(history.Event{Op: op})
 
 	gateway := c.gateways.pick(c.random)
@@ -65,7 +73,11 @@ func (c *client) attempt(ctx context.Context, op *history.Op, gateway string, ti
 
 	op.LastCall, op.Answer = c.recorder.Now(), history.Answer{Gateway: gateway}
 	err := func() error {
-		request, err := c.newRequest(exchange, gateway, op)
+		newRequest, readAnswer := c.newRequest, c.readAnswer
+		if op.Door == history.S3 {
+			newRequest, readAnswer = c.newS3Request, c.readS3Answer
+		}
+		request, err := newRequest(exchange, gateway, op)
 		if err != nil {
 			return err
 		}
@@ -82,7 +94,7 @@ func (c *client) attempt(ctx context.Context, op *history.Op, gateway string, ti
 			timer.Reset(op.Linger)
 		default:
 		}
-		return c.readAnswer(ctx, op, response)
+		return readAnswer(ctx, op, response)
 	}()
 	op.End = c.recorder.Now()
 	if err != nil {
@@ -93,13 +105,13 @@ func (c *client) attempt(ctx context.Context, op *history.Op, gateway string, ti
 }
 
 // repeat sends an acknowledged write again under its idempotency key, now and
-// then with another body.
+// then with another body, if the door says what that gets.
 func (c *client) repeat(ctx context.Context, first *history.Op) {
 	if first == nil || !first.Acknowledged() || c.recorder.Now()-first.Call > time.Minute {
 		return
 	}
 	request := first.Request
-	request.Repeats = first.ID
-	request.OtherBody = request.Length > 0 && c.random.IntN(4) == 0
+	request.Repeats, request.Batch, request.Position = first.ID, 0, 0
+	request.OtherBody = request.Door == history.Native && request.Length > 0 && c.random.IntN(4) == 0
 	c.do(ctx, request)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/test/faults/content"
@@ -17,9 +18,17 @@ import (
 // run, so that a cluster can be used again.
 func (w *Workload) prefix(family string) string { return w.run + "/" + family + "/" }
 
+// bucket returns where a family lives. One that sets rules has its own.
+func (w *Workload) bucket(family string) string {
+	if strings.HasPrefix(family, ruledScenario) {
+		return w.run + "-" + family
+	}
+	return "default"
+}
+
 // route returns the method and the URL, without its host.
 func (w *Workload) route(r history.Request) (method, path string) {
-	const bucket = "/v1/files/default/"
+	bucket := "/v1/files/" + w.bucket(r.Family) + "/"
 	prefix := w.prefix(r.Family)
 	file := bucket + prefix + r.Name
 	switch r.Kind {
@@ -32,7 +41,7 @@ func (w *Workload) route(r history.Request) (method, path string) {
 	case history.SetTier:
 		return http.MethodPost, file + "?tier=" + r.Target
 	case history.Link, history.Rename:
-		return http.MethodPost, fmt.Sprintf("%s?%s=default/%s%s", file, r.Kind, prefix, r.Target)
+		return http.MethodPost, fmt.Sprintf("%s?%s=%s/%s%s", file, r.Kind, w.bucket(r.Family), prefix, r.Target)
 	case history.Delete:
 		return http.MethodDelete, file
 	case history.Get:
@@ -50,38 +59,57 @@ func (w *Workload) route(r history.Request) (method, path string) {
 	}
 }
 
-func (w *Workload) newRequest(ctx context.Context, gateway string, op *history.Op) (*http.Request, error) {
-	original := cmp.Or(op.Repeats, op.ID)
-	var body []byte
+// original returns the id of the write whose idempotency key is used.
+func original(op *history.Op) uint64 { return cmp.Or(op.Repeats, op.ID) }
+
+func (w *Workload) idempotencyKey(op *history.Op) string {
+	return fmt.Sprintf("%s-%d", w.run, original(op))
+}
+
+func payload(op *history.Op) []byte {
 	switch {
 	case op.OtherBody:
-		body = content.Payload(op.ID, op.Length)
+		return content.Payload(op.ID, op.Length)
 	case op.Kind.WritesContent():
-		body = content.Payload(original, op.Length)
+		return content.Payload(original(op), op.Length)
+	default:
+		return nil
 	}
+}
+
+func (w *Workload) newRequest(ctx context.Context, gateway string, op *history.Op) (*http.Request, error) {
 	method, path := w.route(op.Request)
-	request, err := http.NewRequestWithContext(ctx, method, gateway+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, gateway+path, bytes.NewReader(payload(op)))
 	if err != nil {
 		return nil, err
 	}
-	header := request.Header
-	header.Set("Authorization", "Bearer "+w.cluster.Token)
+	request.Header.Set("Authorization", "Bearer "+w.cluster.Token)
+	w.setHeaders(request.Header, op)
+	return request, nil
+}
+
+func (w *Workload) setHeaders(header http.Header, op *history.Op) {
 	if op.Kind.Writes() {
 		// In its usual spelling this header makes net/http retry by itself,
 		// which would keep an attempt in doubt out of the history.
 		const key = "idempotency-key"
-		map[string][]string(header)[key] = []string{fmt.Sprintf("%s-%d", w.run, original)}
+		map[string][]string(header)[key] = []string{w.idempotencyKey(op)}
 	}
-	if op.Kind == history.Get && op.Length > 0 {
-		header.Set("Range", fmt.Sprintf("bytes=%d-%d", op.Offset, op.Offset+op.Length-1))
-	}
+	setRange(header, op.Request)
 	setExpiry(header, op.Request)
 	setCondition(header, op.Condition)
-	return request, nil
+}
+
+func setRange(header http.Header, r history.Request) {
+	if r.Kind == history.Get && r.Length > 0 {
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+r.Length-1))
+	}
 }
 
 func setExpiry(header http.Header, r history.Request) {
 	switch {
+	case r.Ruled:
+		return
 	case r.Expiry.At != 0:
 		header.Set("Quarry-Expires-At", time.Unix(0, int64(r.Expiry.At)).UTC().Format(time.RFC3339Nano))
 	case r.Expiry.TTL != 0:

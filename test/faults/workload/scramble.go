@@ -9,12 +9,18 @@ import (
 
 // scramble has three clients do everything the contract offers to three names.
 func scramble(ctx context.Context, c *client) {
-	part := func(c *client) {
+	part := doing(ctx, (*client).anything)
+	c.together(part, part, part)
+}
+
+// doing returns a client's part in a scramble, with its requests taken from next.
+func doing(ctx context.Context, next func(c *client, name string, seen history.Version) history.Request) func(*client) {
+	return func(c *client) {
 		seen := map[string]history.Version{}
 		var earlier *history.Op
 		for step := 0; step < 60 && c.think(ctx); step++ {
 			name := c.name()
-			op := c.do(ctx, c.anything(name, seen[name]))
+			op := c.do(ctx, next(c, name, seen[name]))
 			if op.Succeeded() {
 				seen[name] = op.Answer.Version
 			}
@@ -24,7 +30,6 @@ func scramble(ctx context.Context, c *client) {
 			}
 		}
 	}
-	c.together(part, part, part)
 }
 
 // anything returns a request that suits the version last seen under the name.

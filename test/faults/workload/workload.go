@@ -17,16 +17,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/test/faults/content"
 	"fernhill.example/quarry/test/faults/history"
 )
 
 // Cluster is what a client needs of cluster.json.
 type Cluster struct {
-	Gateways   []string `json:"gateways"`
-	Token      string   `json:"token"`
-	AdminToken string   `json:"admin_token"`
+	Gateways   []string    `json:"gateways"`
+	Token      string      `json:"token"`
+	AdminToken string      `json:"admin_token"`
+	S3         Credentials `json:"s3"`
 
 	TLS *tls.Config `json:"-"`
+}
+
+// Credentials open the S3 door.
+type Credentials struct {
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
 }
 
 // Options size the load.
@@ -71,12 +79,41 @@ type scenario struct {
 // Run keeps up the load until ctx is done, and returns once each write under
 // way has its answer.
 func (w *Workload) Run(ctx context.Context) {
-	scenarios := []scenario{
+	w.play(ctx, []scenario{
 		{"scramble", scramble}, {"scramble", scramble}, {"scramble", scramble}, {"scramble", scramble},
 		{"log", busyLog}, {"log", busyLog}, {"contest", contestedRepack},
 		{"lapse", lapse}, {"lapse", lapse}, {"rescue", rescue}, {"rescue", rescue},
 		{"slow", slowRead}, {"slow", slowRead},
+	})
+}
+
+// RunWide is Run with more of the contract: both doors, batches, bytes that do
+// not compress, the cold tier, buckets' rules and keys.
+func (w *Workload) RunWide(ctx context.Context) {
+	var group sync.WaitGroup
+	for lane := range uint64(2 * w.options.Scale) {
+		group.Go(func() { w.newClient(1<<32+lane, "").revisitCold(ctx) })
+		group.Go(func() { w.newClient(2<<32+lane, "").useKeys(ctx) })
 	}
+	w.play(ctx, []scenario{
+		{"scramble", scramble}, {"scramble", noisy(scramble)}, {"log", noisy(busyLog)}, {"contest", contestedRepack},
+		{"lapse", lapse}, {"rescue", rescue}, {"slow", slowRead},
+		{"doors", bothDoors}, {"doors", bothDoors}, {"doors", noisy(bothDoors)}, {"upload", upload},
+		{"batch", batches}, {"batch", noisy(batches)},
+		{coldScenario, chill}, {coldScenario, noisy(chill)}, {ruledScenario, underRules},
+	})
+	group.Wait()
+}
+
+// noisy makes a scenario write bytes that do not compress.
+func noisy(play func(context.Context, *client)) func(context.Context, *client) {
+	return func(ctx context.Context, c *client) {
+		c.texture = content.Noise
+		play(ctx, c)
+	}
+}
+
+func (w *Workload) play(ctx context.Context, scenarios []scenario) {
 	var group sync.WaitGroup
 	for lane, scenario := range slices.Repeat(scenarios, w.options.Scale) {
 		group.Go(func() { w.playOverAndOver(ctx, lane, scenario) })
