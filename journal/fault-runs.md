@@ -96,3 +96,31 @@ it. A run that passes says little about so rare a race, so the fix was tried on 
 it judges the same last fsck, which came too late.)
 
 **The status does not know of missing chunks.** In the control, fsck counted 223 while the status said `healthy`.
+
+## The wide workload
+
+Both doors, batches, the cold tier, rules and keys, on nine stores in three racks that fail, grow and shrink
+([PROMISES.md](../test/faults/PROMISES.md)). The machine has 32 cores and was busy with other work; its load average is given.
+
+| commit | run | load | operations | result |
+|---|---|---|---|---|
+| 6f54e0b | the first test, seed 1 | 42–128 | 142,556 | passed, in 367 s. A store that was cut off cost 2.6 s, where the aim is 0.2 |
+| 77504ff | wide, seed 1, 16 faults; S3 writes sent once | 93–119 | 285,436 | **failed**: one rack, and the append to nothing, below. The other 31 promises were exercised, and held |
+| 77504ff | 24 nodes on loopback, to try out the plan for separate machines | 93–190 | | broken off after two thirds, and not judged |
+| 149068b | wide, 25 s without faults; S3 writes retried and repeated | 190 | about 19,000 | **failed**: the repeated delete, and the append to nothing. Stopped before it had settled |
+
+In the second run `linearizable` also objected to every multipart upload, and there the model was wrong: it had a completion keep
+the file's id, as a put does. docs/s3.md, which came during the run, says that it takes over the name. With that mended, the same
+record leaves 26 families, each with an append to nothing.
+
+**One rack.** Appends were acknowledged with all three copies in one rack, first while every node was up, and later beside a status
+that said healthy. Layouts showed it 36 times. Nothing was lost, but that rack's loss would have taken them.
+
+**The append to nothing.** An S3 append at offset 0 got `NoSuchKey`, 26 times, each while its name was renamed or deleted. It
+should have created the object or got `InvalidWriteOffset`.
+
+**The repeated delete.** An S3 delete of a missing key answers 204, but does not use up its invocation id. Sent again after someone
+has written that key, it deletes the new object. Three requests show it, with no fault.
+
+In the wide run, the slowest append took 10.2 s with a rack cut off and 13.0 s with one paused. Each rack has a gateway, and a
+client gives an attempt five seconds; whether that explains all of it was not looked into.
