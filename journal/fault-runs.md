@@ -106,7 +106,7 @@ Both doors, batches, the cold tier, rules and keys, on nine stores in three rack
 |---|---|---|---|---|
 | 6f54e0b | the first test, seed 1 | 42–128 | 142,556 | passed, in 367 s. A store that was cut off cost 2.6 s, where the aim is 0.2 |
 | 77504ff | wide, seed 1, 16 faults; S3 writes sent once | 93–119 | 285,436 | **failed**: one rack, and the append to nothing, below. The other 31 promises were exercised, and held |
-| 77504ff | 24 nodes on loopback, to try out the plan for separate machines | 93–190 | | broken off after two thirds, and not judged |
+| 77504ff | 24 nodes on loopback, to try out the plan for separate machines | 93–190 | | broken off after eight of ten minutes. Only its layouts were judged: one rack again |
 | 149068b | wide, 25 s without faults; S3 writes retried and repeated | 190 | about 19,000 | **failed**: the repeated delete, and the append to nothing. Stopped before it had settled |
 
 In the second run `linearizable` also objected to every multipart upload, and there the model was wrong: it had a completion keep
