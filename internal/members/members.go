@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/roster"
 )
 
@@ -36,7 +37,7 @@ func (o Operator) Drain(ctx context.Context, name string) error {
 	}
 	drain := &roster.Command{Kind: &roster.Command_Drain{Drain: name}}
 	if current.Node(name).Role == string(config.Store) {
-		if err := o.checkRoom(ctx, current, name); err != nil {
+		if err := o.checkRoom(ctx, current.Apply(drain)); err != nil {
 			return err
 		}
 	}
@@ -49,12 +50,15 @@ func (o Operator) Drain(ctx context.Context, name string) error {
 	return errOvertaken
 }
 
-// checkRoom refuses a drain whose bytes, with those of the drains under way, do not fit elsewhere.
-func (o Operator) checkRoom(ctx context.Context, current *roster.Roster, name string) error {
+// checkRoom refuses a roster in which the draining stores' bytes do not fit elsewhere.
+func (o Operator) checkRoom(ctx context.Context, planned *roster.Roster) error {
 	var needed, free int64
-	stores := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !n.Serving() })
+	if away := func(store string) bool { return !planned.Node(store).Serving() }; !placement.LastingCode(planned, away).Striped() {
+		needed = o.Status(ctx).Cold.SavedBytes // The stripes will be rewritten as copies.
+	}
+	stores := slices.DeleteFunc(planned.WithRole(config.Store), func(n *roster.Node) bool { return !n.Serving() })
 	for i, report := range o.Reports(ctx, stores) {
-		if stores[i].Name == name || stores[i].Draining() {
+		if stores[i].Draining() {
 			needed += report.GetStoredBytes()
 		} else if stores[i].TakesCopies() {
 			free += report.GetFreeBytes()

@@ -12,6 +12,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/rpc"
@@ -136,6 +137,29 @@ func TestADeadMetaNodesReplicasGoToASpare(t *testing.T) {
 		c.Check(member(c, "meta-1").Replicas > 0, "a node that might only be restarting lost its replicas")
 		c.Until("the moves", 2*time.Minute, func() bool { return member(c, "meta-1").Replicas == 0 })
 		c.Processes["meta-2"].Kill()
+		check()
+	})
+}
+
+// Five stores hold no stripe, and three copies take twice the room.
+func TestADrainThatEndsTheStripesNeedsRoomForTheirCopies(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
+		ctx, check := context.Background(), fill(c, 12)
+		c.Must(c.Files.SetBucketRules(ctx, "default", []*entry.Rule{{ColdAfter: int64(time.Minute)}}))
+		c.Until("the stripes", 20*time.Minute, func() bool {
+			status := c.Inspector.Status(ctx)
+			return status.Cold.StripedBytes == 24<<20 && status.StoredBytes < 40<<20
+		})
+		resize := func(bytes int64) {
+			for _, n := range c.Meta.Roster().WithRole(config.Store) {
+				c.Disks[n.Name].CapacityBytes = bytes
+			}
+		}
+		resize(12 << 20)
+		err := c.Operator().Drain(ctx, "store-6")
+		c.Check(errors.Is(err, members.ErrRefused), "72 MiB of copies are to go into 60 MiB: %v", err)
+		resize(100 << 20)
+		drain(c, "store-6")
 		check()
 	})
 }
