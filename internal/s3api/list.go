@@ -33,6 +33,11 @@ func (p *page) encode(key string) string {
 	return strings.ReplaceAll(escape(key), "%2F", "/")
 }
 
+// foreignToXML reports whether the encoder would put another character in this one's place.
+func foreignToXML(c rune) bool {
+	return c < ' ' && c != '\t' && c != '\n' && c != '\r' || c == 0xFFFE || c == 0xFFFF
+}
+
 func (x *exchange) browse(limitParameter, after string, browse func(files.Listing) ([]files.Listed, bool, error)) (*page, error) {
 	limit, err := x.number(limitParameter, maxPage)
 	if err != nil {
@@ -48,6 +53,9 @@ func (x *exchange) browse(limitParameter, after string, browse func(files.Listin
 	}
 	listed, more, err := browse(l)
 	for _, item := range listed {
+		if p.EncodingType == "" && strings.ContainsFunc(item.Key, foreignToXML) {
+			return nil, invalidArgument("XML cannot carry the key %q: ask for encoding-type=url", item.Key)
+		}
 		if item.Info == nil {
 			p.CommonPrefixes = append(p.CommonPrefixes, struct{ Prefix string }{p.encode(item.Key)})
 		} else {

@@ -111,3 +111,15 @@ func TestKeyThatXMLCannotCarryIsListed(t *testing.T) {
 	}
 	equal(t, "the listing", fmt.Sprint(listed), fmt.Sprint([]string{key}))
 }
+
+// Put in as U+FFFD, it would name another object, and as a marker skip most of the rest.
+func TestKeyThatXMLCannotCarryIsNeverListedAsAnother(t *testing.T) {
+	b := newBucket(t)
+	for _, key := range []string{"a\x01", "ab", "b\x01/c", "c\t\r\n\uFFFD"} {
+		b.put(key, nil)
+	}
+	b.refused("InvalidArgument")(b.ListObjects(t.Context(), &s3.ListObjectsInput{Bucket: b.name, MaxKeys: new(int32(1))}))
+	b.refused("InvalidArgument")(b.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: b.name, Prefix: new("b"), Delimiter: new("/")}))
+	page := must(b.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: b.name, Prefix: new("c")}))(t)
+	equal(t, "the listing", fmt.Sprint(keysOf(page.Contents)), "[c\t\r\n\uFFFD]")
+}
