@@ -57,6 +57,15 @@ Forcing a new membership on the survivors would need new code in the Raft host, 
 let an empty replica count when all voters agree. So `quarry node revive` only writes the lost node's identity anew. The
 one new thing is that peers believe its new address before the root group, which may be waiting for that very vote, records it.
 
+## On real processes
+
+One machine, shared with other work at a load average above 50, so the latencies say little. A cluster of `quarry init` with 64
+shards went from 3 meta nodes and 3 replicas to 20 and 5, and from 4 stores to 21, during `quarry bench appends --rate 1500`.
+`quarry node replicas 5` took 17 s. None of 226,205 requests failed and no answer was wrong; the p99 of the two ten-second windows of
+the move was 16 and 213 ms, and later ones, with 1 GB of puts alongside, reached 848 ms. Then a rack of three stores and three meta nodes was
+killed, with a fourth meta node. Slabs and groups were all whole again after 70 s, of which 65 are the wait for a node that may
+only be restarting.
+
 ## What the simulation found
 
 `TestReshaping` is the simulation with an operator who adds, replaces, drains and undrains nodes, and changes the number of
