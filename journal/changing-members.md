@@ -80,3 +80,9 @@ replicas, during all the faults.
 | a replacement that was refused for ever, in 9 of about 900 | I had made the rule for racks stricter: no drain may crowd five replicas more than before. But a successor that has just joined improves "before", even in the same rack | the rule is the simple one again: three racks must be left |
 | a repack that took 2.3 s without a fault, in 1 of those | the gateway heard that a drain was called off before the shard did | a writer that is refused refreshes its roster, and tells the shard of it |
 | a drain that never ended, in 1 of those | a stripe had no place left, as another store was lost for good, but that one still counted | for a stripe on a draining store, a store that repair has given up on does not count |
+
+## All three copies in one rack
+
+The fault test, on three racks of three stores on an overloaded machine, saw acknowledged appends with every copy in one rack,
+while all nodes were up. Placement passed over stores that had just been slow before it minded racks, and shared racks "as far as
+it must". I had tested racks that were dead, and never racks that were slow. A rack now takes two copies at most, and the write waits for a slow store instead.

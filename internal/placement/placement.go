@@ -40,7 +40,9 @@ type Picker struct {
 	mu      sync.Mutex
 	ringsOf *roster.Roster
 	rings   [ringCount][]*roster.Node
-	avoided map[string]avoidance
+	// copiesPerRack goes with the rings.
+	copiesPerRack int
+	avoided       map[string]avoidance
 }
 
 type avoidance struct{ until, length time.Duration }
@@ -122,6 +124,9 @@ func (p *Picker) pick(code entry.Code, count int, kept []string, usable func(*ro
 	}
 	// Racks are shared only as far as they must be.
 	most := perRack(code, ring)
+	if !code.Striped() {
+		most = p.copiesPerRack
+	}
 	if slices.ContainsFunc(kept, func(name string) bool { return inRack[p.ringsOf.Node(name).GetRack()] > most }) {
 		most = code.Width() // The stripe dates from when there was one rack, and must still be mended.
 	}
@@ -141,7 +146,7 @@ func (p *Picker) pick(code entry.Code, count int, kept []string, usable func(*ro
 
 func (p *Picker) ring(i uint64) []*roster.Node {
 	if current := p.roster(); current != p.ringsOf {
-		p.ringsOf, p.rings = current, [ringCount][]*roster.Node{}
+		p.ringsOf, p.rings, p.copiesPerRack = current, [ringCount][]*roster.Node{}, copiesPerRack(current)
 	}
 	if p.rings[i] == nil {
 		place := func(n *roster.Node) uint64 { return xxhash.Sum64String(n.Name + "/" + strconv.FormatUint(i, 10)) }
@@ -150,4 +155,15 @@ func (p *Picker) ring(i uint64) []*roster.Node {
 		p.rings[i] = roster.AlternateRacks(stores)
 	}
 	return p.rings[i]
+}
+
+// copiesPerRack keeps a slab from lying wholly in one rack, however slow the others
+// are: a write may wait, but must outlive the rack. Only a cluster of fewer than
+// three racks, which cannot promise that, goes on in the last one that is up.
+func copiesPerRack(current *roster.Roster) int {
+	stores := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !n.InService() })
+	if roster.Racks(stores) >= Copies || roster.Racks(slices.DeleteFunc(stores, func(n *roster.Node) bool { return !TakesSlabs(n) })) > 1 {
+		return Copies - 1
+	}
+	return Copies
 }

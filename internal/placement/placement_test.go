@@ -97,3 +97,22 @@ func TestSlowAndDownStoresAreALastResortAndFullOnesNone(t *testing.T) {
 		expect("full", 0, 0)
 	})
 }
+
+func TestSlowRacksDoNotLeaveAllCopiesInOne(t *testing.T) {
+	play(t, []int{3, 3, 3}, func(p *Picker, nodes *roster.Roster) {
+		for _, n := range nodes.Nodes {
+			if n.Rack != "0" {
+				p.Avoid(n.Name)
+			}
+		}
+		if stores := p.Pick(Copies); stores != nil {
+			t.Errorf("picked %v", stores)
+		}
+		if stores := p.Pick(1, "0-0", "0-1"); stores != nil {
+			t.Errorf("picked %v for a repair", stores)
+		}
+		if stores := p.PickAny(entry.Code_CODE_COPIES); racksOf(nodes, stores) != Copies {
+			t.Errorf("the last resort is %v", stores)
+		}
+	})
+}

@@ -8,12 +8,9 @@ import (
 	"fernhill.example/quarry/internal/roster"
 )
 
-// perRack is how many of a slab's stores may stand in one rack. Stripes must
+// perRack is how many of a stripe's stores may stand in one rack. It must
 // outlive a whole rack, unless there is only one, whose loss nothing outlives.
 func perRack(code entry.Code, stores []*roster.Node) int {
-	if !code.Striped() {
-		return code.Width()
-	}
 	first := slices.IndexFunc(stores, (*roster.Node).InService)
 	if slices.ContainsFunc(stores, func(n *roster.Node) bool { return n.InService() && n.Rack != stores[first].Rack }) {
 		return code.Spare()

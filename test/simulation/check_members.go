@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/raftgroup"
 	"fernhill.example/quarry/internal/roster"
 )
@@ -47,4 +49,26 @@ func (c *cluster) reshaped() error {
 		}
 	}
 	return nil
+}
+
+// spread holds that the copies of each slab have come to lie in three racks, if there are three.
+func (c *cluster) spread() error {
+	return c.tell(func(ctx context.Context, g *node.Gateway) error {
+		current := g.Meta.Roster()
+		want := min(roster.Racks(current.Able(config.Store)), placement.Copies)
+		return g.Meta.EachShard(func(shard uint32) error {
+			return g.Inspector.EachPage(ctx, shard, func(slabs []*catalog.Slab) error {
+				for _, slab := range slabs {
+					racks := map[string]bool{}
+					for _, held := range slab.Copies {
+						racks[current.Node(held.Store).GetRack()] = true
+					}
+					if slab.Final() && !slab.Code.Striped() && len(racks) < want {
+						return fmt.Errorf("a slab lies in %d racks: %v", len(racks), slab)
+					}
+				}
+				return nil
+			})
+		})
+	})
 }

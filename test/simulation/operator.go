@@ -97,6 +97,11 @@ func (o *operator) add(like *machine) {
 	o.machines = append(o.machines, m)
 	m.start()
 	for list, _ := o.members(); !slices.ContainsFunc(list.Nodes, func(n members.Member) bool { return n.Name == name }); list, _ = o.members() {
+		if m.lost { // It will never join.
+			m.succeeded = true
+			o.add(like)
+			return
+		}
 		o.sleep(time.Second)
 	}
 }
