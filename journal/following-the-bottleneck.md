@@ -39,7 +39,7 @@ benchmark reads back its largest settled files, some gigabytes at once, and then
 to 7 cores, and the disk discarded 1.8 GB a second. Commit 3e58214 lets only two windows of long reads be fetched at a time
 while appends are heavy, and frees slabs more slowly. In one run of four minutes the first such peak was 173 ms, not 514;
 but the windows from 120 to 170 s were at 85 to 175 ms, worse than before. That is too little to go on, and it came after
-the fault runs, so it was taken out again. It is the place to go on from. The meta nodes also grow dearer as receipts pile
+the fault runs, so it was taken out again. [It was taken up again later](giving-way.md). The meta nodes also grow dearer as receipts pile
 up: 247 µs an append over the fifteen minutes, against 174 over the first.
 
 **What was left then,** and [what came of it](cheaper-commits.md). At 50,000 a second, in µs an append:

@@ -1,5 +1,34 @@
 # Scans, deletion and expiry give way to appends
 
+## The two-minute peak
+
+[The long run](following-the-bottleneck.md) had a p99 of 270 to 590 ms whenever the benchmark read back and deleted its
+largest files. Three things were changed:
+
+- **Scans made garbage,** a MiB for each MiB, and so collections. [They no longer do](large-data.md).
+- **Scans took the gateway's cores.** The first attempt (3e58214) let two windows be fetched at a time while writes were
+  heavy. That bounds no rate, since two windows from a fast store are gigabytes a second, and it needed a timeout for windows
+  stuck on a slow one. Now reads past their first MiB book turns on one clock, and each small write of the last second
+  spaces those turns by 50 ns more: no limit on an idle gateway, 600 MB/s at 35,000 writes a second, never under 260.
+  A rule that follows the writes' latency instead was not built: that latency has many causes, and reads would pay for all.
+- **Freeing overflowed.** A store queued 64 deleted copies, and freed any more, and all under 4 MiB, at once. It now queues
+  4 GiB, from 256 KiB up, and rests up to ten times as long as a step took, less as the queue fills or when the disk is full.
+  So a deletion of much more than 4 GiB a store still goes at the disk's full speed.
+
+One run each of `appends --rate 35000 --duration 118s --rotate 100s --quick`, on one quiet machine. The largest files are
+read at 100 s. Append p99 in ms:
+
+| | whole run | 100 to 110 s | each second from 98 s |
+|---|---|---|---|
+| 2c9e789 | 465 | 618 | 123, 232, 598, 705, 651, 414, 80, 61 |
+| 2ae28bd, with reads not yielding | 48 | 250 | 35, 134, 289, 26, 17, 25, 80, 46 |
+| 2ae28bd | 30 | 30 | 31, 67, 26, 23, 30, 26, 63, 25 |
+
+The first row also lacks the work on the append path, and its vCPUs waited 196 s for the host (the others' 2 and 3 s), so it
+overstates the gain. The other two differ in one constant. So being rid of the garbage was not
+enough. What is left is two seconds at about 65 ms. The last run's worst ten seconds, 83 ms, were at 30 s, when
+repacking begins; the run without yielding had 29 ms there, and that was not explained.
+
 ## The backlog that never emptied
 
 After long loads the benchmark twice waited 90 s in vain for an empty repack backlog. It happens at 4,000 appends a second

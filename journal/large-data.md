@@ -35,7 +35,8 @@ shares its buffer, and a handler that kept a field would see it change.
 
 Together, on the same busy machine: 7,399 files a minute, and 29 ms of store CPU a file. Compression then came into the same
 path. It takes 70 % of the repacker's CPU on log text and leaves the stores less to do (16 ms); the repacker has eight
-threads for it, not four.
+threads for it, not four. (For a while a wrapper of the disk, added for metrics, hid the dropping from the cache. The 16 ms
+and the next table's "after" were measured without it.)
 
 ## Small repacks, under the main job
 
