@@ -22,7 +22,10 @@ type Request struct {
 	Name, Destination string
 	// IdempotencyKey may be empty.
 	IdempotencyKey string
-	Conditions     *catalog.Conditions
+	// OneAttempt makes a refusal use up the key too. It is for a delete whose
+	// sender takes a missing file for success, and so must not delete a later one.
+	OneAttempt bool
+	Conditions *catalog.Conditions
 	// KeepDestination makes a rename fail if its destination exists.
 	KeepDestination bool
 	// DestinationConditions must hold for the file that a rename replaces, or for its absence.
@@ -76,7 +79,9 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		}
 		w.route = s.newRoute(w.route.target) // An upload's time is not the commit's.
 	}
-	w.key = s.hashKey(request)
+	if w.key = s.hashKey(request); request.OneAttempt {
+		w.attempt = 1
+	}
 	info, err := s.commit(ctx, &w)
 	return info, w.explain(err)
 }

@@ -18,7 +18,7 @@ const (
 // remove succeeds on a name that is free, unless an ETag was expected of it.
 func (x *exchange) remove(key string, conditions *catalog.Conditions) error {
 	request := x.request(catalog.Verb_VERB_DELETE)
-	request.Name, request.Conditions = x.bucket+"/"+key, conditions
+	request.Name, request.Conditions, request.OneAttempt = x.bucket+"/"+key, conditions, true
 	_, err := x.Files.Change(x.ctx, request)
 	if errors.Is(err, files.ErrNotFound) && conditions.Match == nil {
 		return nil

@@ -82,7 +82,7 @@ func (x *exchange) append() error {
 	b.attach(request, func() *entry.Label { return label })
 	info, err := x.Files.Change(x.ctx, request)
 	if errors.Is(err, files.ErrConditionFailed) {
-		return x.explainOffset()
+		return x.explainOffset(offset)
 	} else if err != nil {
 		return b.explain(err)
 	}
@@ -115,12 +115,14 @@ func (x *exchange) labelOfAppend(request *files.Request, offset int64) (*entry.L
 	return nil, nil
 }
 
-// explainOffset is explainCondition for an append.
-func (x *exchange) explainOffset() error {
+// explainOffset is explainCondition for an append. An object that has gone since
+// counts as missing only if that would have refused the append too.
+func (x *exchange) explainOffset(offset int64) error {
+	conditions := x.conditions("")
 	switch info, err := x.Files.Stat(x.ctx, x.name()); {
-	case errors.Is(err, files.ErrNotFound):
+	case errors.Is(err, files.ErrNotFound) && (offset > 0 || conditions.Match != nil):
 		return err
-	case err == nil && !x.conditions("").Hold(info):
+	case err == nil && !conditions.Hold(info):
 		return files.ErrConditionFailed
 	}
 	return badRequest("InvalidWriteOffset", "the offset is not the object's size")
