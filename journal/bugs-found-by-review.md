@@ -29,3 +29,26 @@ All by reading; none was measured.
 - A file whose fixed expiry is always less than 30 s away, because its owner keeps moving it, is never repacked.
 - A staging or upload slab cannot close while any shard is down, and so cannot be repaired until that is back.
 - A full cluster cannot repack, so a slab's space returns only once all its files are gone.
+
+## A second reading: pages, receipts, rules, parts, compression, stripes and keys
+
+Again by someone who had written none of it, from `entry` to `files`, looking hardest where the features meet. It found no
+lost byte, no wrong answer and no right that a key should not have. Both tests below were seen to fail without their fix.
+
+| what went wrong | fix | test |
+|---|---|---|
+| **Space was kept for ever.** A repacker's open slab lost all its chunks, and then got a small one. Only a loss that left something alive began a slab's watch, so one live byte kept all the dead ones. The first version had this too | Gaining bytes is judged as losing them is | `TestASlabThatDiedAndGotALittleMoreIsEmptied` |
+| Setting the rules of a bucket that was deleted meanwhile sent the root group 9,489 proposals in 20 s, and ended as 503 | It ends at once, as no such bucket | `TestRulesForABucketThatIsDeletedMeanwhileAreRefused` |
+
+The main suspect was wrong: completing an upload whose parts had been replaced, joined by a repack and compressed.
+`TestAnUploadBecomesItsChosenParts` was written to break that, and 3,000 histories did not. Nor is a pooled buffer used after
+its return: a call encodes its request before it can give up, and a late answer is decoded into nobody's window.
+
+Seen, and left:
+
+- Completing an upload is one commit. With 10,000 parts it took 0.24 s, and with 80,000 extents 0.55 s, on the store in memory
+  and a busy machine. Its shard waits meanwhile.
+- Each extent of a compressed chunk carries the chunk's table of blocks, up to about 500 bytes. So by estimate sixteen full windows
+  are 35 MB, not the few that the repacker expects. That takes sixteen files of 32 GiB, due in one shard at once.
+- A file that is left with one name belongs to that name's bucket, as [api.md](../docs/api.md#keys) says. So whoever once had
+  the right to link a log into another bucket has left that bucket's keys all that the log holds when its owner deletes it.

@@ -1,4 +1,4 @@
-# Five replaced tests, checked by someone who did not replace them
+# Replaced tests, checked by someone who did not replace them
 
 Each was asked two things: was the test at fault and not the system, and is the replacement as strict?
 
@@ -65,3 +65,25 @@ within seeds 1 to 3,000, and the seeds, the expressions and the checkers are unc
 The danger in a longer search is that it meets a failure which the planted bug did not cause. It has not: on 1b8aeb2 and two cores
 all 15 bugs are caught, by seed 319 at the latest, each among its first three failures, as the old test demanded; and the product
 without a planted bug passes every seed that caught one. Neither version of the test makes that last comparison itself.
+
+## Every change to an existing test from 2c9e789 to COMMIT
+
+Read by someone who made none of them. No limit, timeout or first seed of a fault test changed. Changes that only add a
+check or a helper, or follow a signature, are not listed.
+
+| change | verdict |
+|---|---|
+| `catalog/invariants_test.go` counts the repack queue from where scans begin | **Not quite as strict, and restored.** It caught a file queued before that point, but no longer a stray key there. Both fail now |
+| The same test sums live bytes from pages, and compresses some swaps | Stricter: garbage and saved bytes are checked too |
+| `slab/engine_test.go` closes idle files itself, as `Engine.Close` is gone | As strict: the same loop, and a file in use still counts as leaked |
+| `disk/claim_test.go` expects format 2 | Stricter: an older and a nameless format are refused too |
+| `config/roster_test.go` expects a second gateway's port one higher | As strict: the S3 door took the port between |
+| `test/faults` takes `-stores` | As strict: five unless told |
+| `lifecycle/cold_test.go` awaits the mending of rot before the killed store is back | Stricter |
+| The simulation gives a third of its seeds 6 to 12 stores | Each seed demands as much. The old shapes get two thirds of the runs, and every fault must still be exercised |
+| It loses a store for good only if stripes keep their width | As strict: always true with up to five stores. With exactly six or nine, that loss is never simulated |
+| Three quarters of its writes compress | As strict, but for a read that is off by a multiple of 64 bytes, in the quarter that repeats: that shows only if it meets one of 4 bytes in 64 |
+| Half of its contested repacks are of a cold file | As strict: the verdict is the same, and a contest must still be exercised |
+| It awaits rules and tiers before the end | Stricter: they share the one deadline of ten minutes |
+| A node may give up as removed; removed nodes are not checked | As strict: only once the operator of `TestReshaping` has asked for that |
+| The planted bug "a rack takes too many fragments" edits a new line | The same bug |
