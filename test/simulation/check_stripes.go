@@ -73,13 +73,14 @@ func (l *load) tiered() error {
 	return nil
 }
 
-// checkRacks holds that losing a rack would lose nothing, whenever a layout is seen.
-func (c *cluster) checkRacks(piece files.Piece) {
-	inRack, code := map[string]int{}, piece.Chunk.Code
+// checkRacks holds that losing a rack would lose nothing: of each piece whenever a
+// layout is seen, and of every slab in the end.
+func (c *cluster) checkRacks(code entry.Code, stores []string) {
+	inRack := map[string]int{}
 	for _, m := range c.machines {
-		if code.Striped() && slices.Contains(piece.Stores, m.Name) {
+		if code.Striped() && slices.Contains(stores, m.Name) {
 			if inRack[m.Rack]++; inRack[m.Rack] > code.Spare() {
-				c.world.Fail(fmt.Errorf("%s has too many fragments of %s on %v", m.Rack, code.Label(), piece.Stores))
+				c.world.Fail(fmt.Errorf("%s has too many fragments of %s on %v", m.Rack, code.Label(), stores))
 			}
 		}
 	}
@@ -87,13 +88,15 @@ func (c *cluster) checkRacks(piece files.Piece) {
 
 // verifyStripe checks what no store can: that each fragment is what the others say it should be.
 func (c *cluster) verifyStripe(ctx context.Context, stores store.Client, record *catalog.Slab) (err error) {
-	copies := make([][]byte, len(record.Copies))
+	copies, holders := make([][]byte, len(record.Copies)), make([]string, len(record.Copies))
 	for i, held := range record.Copies {
+		holders[i] = held.Store
 		request := &store.ReadRequest{Id: census.CopyID(record, held), Offsets: []int64{0}, Lengths: []int64{record.Length}}
 		if copies[i], err = stores.Read(ctx, held.Store, request); err != nil {
 			return err
 		}
 	}
+	c.checkRacks(record.Code, holders)
 	stripe := c.coder.Stripe(record.Code, record.Id)
 	for offset := int64(0); offset < record.Length; {
 		if gap := slices.IndexFunc(record.Gaps, func(g *catalog.Gap) bool { return g.Offset == offset }); gap >= 0 {

@@ -90,7 +90,7 @@ func (c *cluster) serve(ctx context.Context, g *node.Gateway, o *operation) (a a
 	case kindLayout:
 		_, err = g.Files.Layout(ctx, o.request.Name, func(info *catalog.Info, e *entry.Entry) { a.info, a.tier = info, e.Tier },
 			func(piece files.Piece) error {
-				c.checkRacks(piece)
+				c.checkRacks(piece.Chunk.Code, piece.Stores)
 				a.pieces = append(a.pieces, piece)
 				return nil
 			})
