@@ -42,6 +42,8 @@ type Client struct {
 
 	adopting sync.Mutex
 	roster   atomic.Pointer[roster.Roster]
+	// kept is the roster that the process would start with, as its Memory has it.
+	kept atomic.Pointer[roster.Roster]
 }
 
 type groupClient struct {

@@ -27,13 +27,11 @@ const (
 type Memory struct {
 	Client *Client
 	Dir    disk.Dir
-
-	kept *roster.Roster
 }
 
 // Recall gives the client the roster that was kept, if there is one. It comes before any Keep.
 func (m *Memory) Recall() error {
-	defer func() { m.kept = m.Client.Roster() }()
+	defer func() { m.Client.kept.Store(m.Client.Roster()) }()
 	info, err := m.Dir.Stat(memoryFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -60,13 +58,13 @@ func (m *Memory) Recall() error {
 
 // Keep writes the client's roster if a group has moved or a node has left since the last time.
 func (m *Memory) Keep() error {
-	current := m.Client.Roster()
-	if len(current.Removed) == len(m.kept.Removed) && slices.EqualFunc(current.Groups, m.kept.Groups, (*roster.Group).EqualVT) {
+	current, kept := m.Client.Roster(), m.Client.kept.Load()
+	if len(current.Removed) == len(kept.Removed) && slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
 		return nil
 	}
 	err := m.write(current)
 	if err == nil {
-		m.kept = current
+		m.Client.kept.Store(current)
 	}
 	return err
 }

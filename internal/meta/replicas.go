@@ -26,7 +26,7 @@ func (s *Server) followRoster(ctx context.Context) {
 		if int(status.Group) >= len(groups) {
 			continue
 		}
-		if g := groups[status.Group]; status.Leader == s.id && !settled(status, g) || !g.Involves(s.id) {
+		if g := groups[status.Group]; status.Leader == s.id && !settled(status, g) || !g.Involves(s.id) && s.remembersLeaving(status.Group) {
 			astray = append(astray, status)
 		}
 	}
@@ -41,7 +41,7 @@ func (s *Server) followRoster(ctx context.Context) {
 		return
 	}
 	for _, status := range astray {
-		if !current.Groups[status.Group].Involves(s.id) && s.host.DropUnchanged(status) {
+		if !current.Groups[status.Group].Involves(s.id) && s.remembersLeaving(status.Group) && s.host.DropUnchanged(status) {
 			s.logger.Info("dropped a replica", "group", status.Group)
 		}
 	}
@@ -52,6 +52,13 @@ func (s *Server) followRoster(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// remembersLeaving reports whether mayVote would say no even after a crash. Until then
+// the replica must stay: an empty one in its place would vote for any candidate.
+func (s *Server) remembersLeaving(group uint32) bool {
+	groups := s.client.kept.Load().GetGroups()
+	return int(group) < len(groups) && !groups[group].Involves(s.id)
 }
 
 func settled(status raftgroup.GroupStatus, g *roster.Group) bool {
