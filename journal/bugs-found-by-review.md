@@ -52,3 +52,14 @@ Seen, and left:
   are 35 MB, not the few that the repacker expects. That takes sixteen files of 32 GiB, due in one shard at once.
 - A file that is left with one name belongs to that name's bucket, as [api.md](../docs/api.md#keys) says. So whoever once had
   the right to link a log into another bucket has left that bucket's keys all that the log holds when its owner deletes it.
+
+### What more seeds found
+
+3,000 new seeds of `TestSeeds` passed on 6f54e0b. `TestReshaping` from seed 800001 on did not:
+
+- **A shard forgot acknowledged writes** (seed 800177 on 149068b). It moved from nodes 1, 2, 3 to 2, 3, 12 while 2 was paused.
+  Node 1 dropped its replica and died 0.25 s later, before its once-a-second note of the roster was written; node 3 lost its disk.
+  Back up, 1 believed itself a member with an empty disk. So all three of the old members agreed on 2, whose log ended at index 64.
+  A replica is now dropped only once the roster that the node would start with says that it has left. With that the seed meets
+  the same fault and passes, but its history shifts, so that is weak evidence; no scripted test holds it.
+- Seven of 1,000 on cc4f951 never ended a change of members. All seven pass there with the two fixes of 4889f7a alone.

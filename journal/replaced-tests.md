@@ -66,7 +66,7 @@ The danger in a longer search is that it meets a failure which the planted bug d
 all 15 bugs are caught, by seed 319 at the latest, each among its first three failures, as the old test demanded; and the product
 without a planted bug passes every seed that caught one. Neither version of the test makes that last comparison itself.
 
-## Every change to an existing test from 2c9e789 to COMMIT
+## Every change to an existing test from 2c9e789 to 3b82a22
 
 Read by someone who made none of them. No limit, timeout or first seed of a fault test changed. Changes that only add a
 check or a helper, or follow a signature, are not listed.
@@ -86,4 +86,9 @@ check or a helper, or follow a signature, are not listed.
 | Half of its contested repacks are of a cold file | As strict: the verdict is the same, and a contest must still be exercised |
 | It awaits rules and tiers before the end | Stricter: they share the one deadline of ten minutes |
 | A node may give up as removed; removed nodes are not checked | As strict: only once the operator of `TestReshaping` has asked for that |
+| It checks racks whenever a layout is seen, and no longer of every stripe at the end | **Not as strict, and restored.** A slab that no layout showed went unchecked. It does both now |
+| Its operator gives up waiting for a new store that was lost before it joined, and adds another | The test was at fault: no system could list that store. Seeds 800480 and 801037 failed so on 149068b |
+| `test/faults` also judges S3 requests, which name no file id or version | As strict: for a native request the model, the codes and the random draws are as before. Its two trials now run side by side |
 | The planted bug "a rack takes too many fragments" edits a new line | The same bug |
+
+With a third of the seeds in new shapes, all 21 planted bugs are still caught, within 200 seeds: sixteen on cc4f951, the other five on 149068b.
