@@ -24,12 +24,10 @@ func stopping(ctx context.Context) bool { return errors.Is(context.Cause(ctx), e
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	requests, cancelRequests := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancelRequests(errStopping)
-	server := &http.Server{
-		Handler: handler, MaxHeaderBytes: maxHeaderBytes, IdleTimeout: patient.ReaderStall, ReadHeaderTimeout: time.Minute,
-		BaseContext: func(net.Listener) context.Context { return requests },
-		ConnContext: patient.ConnContext,
-		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelWarn), // A handler's panic goes here.
-	}
+	server := patient.NewServer(handler)
+	server.MaxHeaderBytes = maxHeaderBytes
+	server.BaseContext = func(net.Listener) context.Context { return requests }
+	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelWarn) // A handler's panic goes here.
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {

@@ -2,6 +2,7 @@ package patient
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -10,16 +11,41 @@ import (
 
 type connKey struct{}
 
-// ConnContext is for the field of that name in a server on a patient listener.
-func ConnContext(ctx context.Context, c net.Conn) context.Context {
+// NewServer returns a server for a patient listener, which may be wrapped in TLS.
+func NewServer(handler http.Handler) *http.Server {
+	timed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c := connWithBody(r); c != nil {
+			c.awaitBody() // net/http itself reads what a handler leaves, such as the body of a refused request.
+		}
+		handler.ServeHTTP(w, r)
+	})
+	return &http.Server{Handler: timed, ConnContext: withConn, IdleTimeout: readerStall, ReadHeaderTimeout: time.Minute}
+}
+
+func withConn(ctx context.Context, c net.Conn) context.Context {
+	if secured, ok := c.(*tls.Conn); ok {
+		c = secured.NetConn()
+	}
 	return context.WithValue(ctx, connKey{}, c)
 }
+
+// connWithBody returns nil for a request that has no body.
+func connWithBody(r *http.Request) *conn {
+	if r.ContentLength == 0 {
+		return nil
+	}
+	c, _ := r.Context().Value(connKey{}).(*conn)
+	return c
+}
+
+// awaitBody gives the client its time for the next byte. It fails only on a closed connection, as the read then does.
+func (c *conn) awaitBody() { _ = c.SetReadDeadline(time.Now().Add(c.writerStall)) }
 
 // Body returns a request's body, which fails when its sender stands still. Once a body
 // of known length is in, its request is no longer cancelled if the client hangs up.
 func Body(r *http.Request) io.Reader {
-	c, ok := r.Context().Value(connKey{}).(*conn)
-	if !ok || r.ContentLength == 0 {
+	c := connWithBody(r)
+	if c == nil {
 		return r.Body
 	}
 	c.unwatched.Store(r.ContentLength > 0)
@@ -32,8 +58,7 @@ type body struct {
 }
 
 func (b *body) Read(buffer []byte) (int, error) {
-	// Both fail only on a closed connection, as the read then does.
-	_ = b.conn.SetReadDeadline(time.Now().Add(writerStall))
+	b.conn.awaitBody()
 	count, err := b.from.Read(buffer)
 	if err == io.EOF {
 		_ = b.conn.SetReadDeadline(time.Time{}) // Left in force, it would cancel the request later.

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// ReaderStall is how long a client may take no byte of an answer.
-	ReaderStall = 5 * time.Minute
+	// readerStall is how long a client may take no byte of an answer.
+	readerStall = 5 * time.Minute
 	// writerStall is how long it may send no byte of a body.
 	writerStall = 2 * time.Minute
 	// check is how often a blocked read or write looks at the time.
@@ -23,30 +23,36 @@ const (
 // Listen returns a listener of patient connections.
 func Listen(address string) (net.Listener, error) {
 	inner, err := net.Listen("tcp", address)
-	return listener{inner, check}, err
+	return listener{inner, check, writerStall}, err
 }
 
 type listener struct {
 	net.Listener
-	check time.Duration
+	check, writerStall time.Duration
 }
 
 func (l listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
+	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	// Should this fail, so does the first read.
-	_ = socket.SetDeadline(time.Now().Add(l.check))
-	return &conn{TCPConn: socket.(*net.TCPConn), check: l.check}, nil
+	_ = accepted.SetDeadline(time.Now().Add(l.check))
+	return &conn{socket: accepted.(socket), check: l.check, writerStall: l.writerStall}, nil
+}
+
+// socket is a TCP connection without ReadFrom and WriteTo, which would go around a conn's rules.
+type socket interface {
+	net.Conn
+	CloseWrite() error
 }
 
 // conn keeps its deadlines only to within a check. net/http moves them ten times a
 // request, and with real timers that is a twentieth of what an append costs a gateway.
 // The socket's own deadlines just ring now and then.
 type conn struct {
-	*net.TCPConn
-	check time.Duration
+	socket
+	check, writerStall time.Duration
 	// unwatched is set from the start of a body to the start of its answer.
 	unwatched atomic.Bool
 
@@ -58,7 +64,7 @@ func (c *conn) SetReadDeadline(deadline time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.readBy = deadline; c.readOverdue() {
-		return c.TCPConn.SetReadDeadline(deadline)
+		return c.socket.SetReadDeadline(deadline)
 	}
 	return nil
 }
@@ -69,7 +75,7 @@ func (c *conn) readOverdue() bool { return !c.readBy.IsZero() && time.Until(c.re
 func (c *conn) readOn() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.readOverdue() && c.TCPConn.SetReadDeadline(time.Now().Add(c.check)) == nil
+	return !c.readOverdue() && c.socket.SetReadDeadline(time.Now().Add(c.check)) == nil
 }
 
 func (c *conn) Read(buffer []byte) (int, error) {
@@ -79,7 +85,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 		return 0, nil
 	}
 	for {
-		count, err := c.TCPConn.Read(buffer)
+		count, err := c.socket.Read(buffer)
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !c.readOn() {
 			return count, err
 		}
@@ -93,16 +99,16 @@ func (*conn) SetWriteDeadline(time.Time) error { return nil }
 // a slow reader an hour.
 func (c *conn) Write(data []byte) (written int, err error) {
 	c.unwatched.Store(false)
-	for stalled := -c.check; stalled < ReaderStall; stalled += c.check {
+	for stalled := -c.check; stalled < readerStall; stalled += c.check {
 		var count int
-		count, err = c.TCPConn.Write(data[written:])
+		count, err = c.socket.Write(data[written:])
 		if written += count; !errors.Is(err, os.ErrDeadlineExceeded) {
 			break
 		}
 		if count > 0 {
 			stalled = -c.check
 		}
-		if err := c.TCPConn.SetWriteDeadline(time.Now().Add(c.check)); err != nil {
+		if err := c.socket.SetWriteDeadline(time.Now().Add(c.check)); err != nil {
 			return written, err
 		}
 	}

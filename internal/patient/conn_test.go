@@ -2,11 +2,14 @@ package patient
 
 import (
 	"bufio"
+	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"testing"
 	"time"
@@ -22,7 +25,7 @@ func listen(t *testing.T) (listener, net.Conn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = inner.Close(), client.Close() })
-	return listener{inner, time.Millisecond}, client
+	return listener{inner, time.Millisecond, writerStall}, client
 }
 
 func TestAReadEndsAtItsDeadlineAndAtNoCheckBefore(t *testing.T) {
@@ -47,7 +50,7 @@ func TestAReadEndsAtItsDeadlineAndAtNoCheckBefore(t *testing.T) {
 func TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies(t *testing.T) {
 	l, client := listen(t)
 	waiting, cancelled := make(chan struct{}), make(chan struct{})
-	server := &http.Server{ConnContext: ConnContext, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if body := Body(r); r.URL.Path == "/echo" {
 			_, _ = io.Copy(w, body)
 		} else if r.Method == http.MethodGet {
@@ -55,7 +58,7 @@ func TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies(t *testing.T) {
 			<-r.Context().Done()
 			close(cancelled)
 		}
-	})}
+	}))
 	go func() { _ = server.Serve(l) }()
 	defer server.Close()
 	answers := bufio.NewReader(client)
@@ -73,4 +76,50 @@ func TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies(t *testing.T) {
 	<-waiting
 	_ = client.Close()
 	<-cancelled
+}
+
+func TestAStalledBodyEndsItsConnection(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	for _, scheme := range []string{"http", "https"} {
+		for _, path := range []string{"/read", "/ignore"} {
+			t.Run(scheme+path, func(t *testing.T) {
+				l, client := listen(t)
+				l.writerStall = 20 * l.check
+				var public net.Listener = l
+				if scheme == "https" {
+					public = tls.NewListener(l, certified.TLS)
+					trust := certified.Client().Transport.(*http.Transport).TLSClientConfig
+					client = tls.Client(client, &tls.Config{RootCAs: trust.RootCAs, ServerName: "example.com"})
+				}
+				server := NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+					if r.URL.Path == "/read" {
+						_, _ = io.ReadAll(Body(r))
+					}
+				}))
+				go func() { _ = server.Serve(public) }()
+				defer server.Close()
+				_ = client.SetDeadline(time.Now().Add(10 * time.Second))
+				_, _ = fmt.Fprintf(client, "POST %s HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\nx", path)
+				if answer, err := io.ReadAll(client); err != nil || len(answer) == 0 {
+					t.Fatalf("got %q, %v", answer, err)
+				}
+			})
+		}
+	}
+}
+
+// net/http hands a copy into an answer to the connection's ReadFrom, if it has one.
+func TestACopyOutlastsTheChecks(t *testing.T) {
+	l, client := listen(t)
+	server, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	time.AfterFunc(50*l.check, func() { _, _ = io.Copy(io.Discard, client) })
+	const length = 32 << 20
+	if count, err := io.Copy(server, io.LimitReader(bytes.NewReader(make([]byte, length)), length)); err != nil {
+		t.Fatalf("after %d bytes: %v", count, err)
+	}
 }
