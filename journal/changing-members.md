@@ -80,6 +80,12 @@ replicas, during all the faults.
 | a replacement that was refused for ever, in 9 of about 900 | I had made the rule for racks stricter: no drain may crowd five replicas more than before. But a successor that has just joined improves "before", even in the same rack | the rule is the simple one again: three racks must be left |
 | a repack that took 2.3 s without a fault, in 1 of those | the gateway heard that a drain was called off before the shard did | a writer that is refused refreshes its roster, and tells the shard of it |
 | a drain that never ended, in 1 of those | a stripe had no place left, as another store was lost for good, but that one still counted | for a stripe on a draining store, a store that repair has given up on does not count |
+| **lost writes**, in 1 of 1,500 other seeds | the kept roster was written up to a second after a replica was dropped. A crash in between left an empty replica that voted, with one wiped disk, for a member that had slept through the move. I had taken "shortly after" for good enough | a replica is dropped only once the kept roster agrees |
+| an operator that waited for ever, in 2 of about 2,500 | the test's own: a fault destroyed a new store before it had joined | the operator adds another |
+
+**Still failing:** about one seed in 3,000 passes the limit of 120,000 steps in 30 s, which is meant to catch nodes that talk without end.
+Those that I looked at replace all meta nodes of a cluster with five replicas, under the heaviest load. In other seeds near the limit, most
+messages are Raft's, and fixed clusters reach 100,000 steps too. The limit is as it was.
 
 ## All three copies in one rack
 
