@@ -63,3 +63,14 @@ Seen, and left:
   A replica is now dropped only once the roster that the node would start with says that it has left. With that the seed meets
   the same fault and passes, but its history shifts, so that is weak evidence; no scripted test holds it.
 - Seven of 1,000 on cc4f951 never ended a change of members. All seven pass there with the two fixes of 4889f7a alone.
+
+Two more of 1,200 seeds failed on 3b82a22 with a first form of that fix, and are **not mended**:
+
+- 800634: an append succeeded on a file that should have expired 5 s before. One meta node of three had been cut off since before
+  the leader's restart, so the leader had never heard its clock, and another's was three minutes slow. The shard's time stood still.
+  That is the lateness which [guarantees.md](../docs/guarantees.md) allows, but the checker excuses only a short lag.
+- 800623: 120,135 steps within 30 s count as a storm, while all meta nodes of groups of five were being replaced one after another.
+  The log shows moves making progress. The first form of the fix asked for the roster a few times more at each drop, and the second does
+  not; whether that was the cause is not known.
+
+On b3d11fa, 500 further seeds of each test pass.
