@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/xml"
 	"io"
@@ -14,6 +15,8 @@ const (
 	namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
 	// maxDocumentBytes is room for 10,000 parts with their checksums.
 	maxDocumentBytes = 4 << 20
+	// markBytes is what a tag or an attribute may take once it is decoded, though it is sent in four bytes.
+	markBytes = 96
 )
 
 // readDocument decodes an XML body, and leaves the value as it is if there is none.
@@ -25,10 +28,9 @@ func (x *exchange) readDocument(value any) error {
 	if b.length > maxDocumentBytes {
 		return badRequest("MaxMessageLengthExceeded", "this request's body has at most %d bytes", maxDocumentBytes)
 	}
-	if !x.documents.TryAcquire(b.length) {
-		return files.ErrOverloaded
+	if err := x.reserve(b.length); err != nil {
+		return err
 	}
-	defer x.documents.Release(b.length)
 	text := make([]byte, b.length)
 	if _, err := io.ReadFull(b, text); err != nil {
 		return err
@@ -36,9 +38,24 @@ func (x *exchange) readDocument(value any) error {
 	if err := cmp.Or(b.verify(), x.caller.Check(x.ctx)); err != nil || len(text) == 0 {
 		return err
 	}
+	if err := x.reserve(markBytes * int64(bytes.Count(text, []byte("<"))+bytes.Count(text, []byte("=")))); err != nil {
+		return err
+	}
 	if err := xml.Unmarshal(text, value); err != nil {
 		return malformedXML("the body cannot be read: %v", err)
 	}
+	return nil
+}
+
+// reserve takes some of the documents' memory until the request ends.
+func (x *exchange) reserve(memory int64) error {
+	if x.reserved+memory > documentMemory {
+		return malformedXML("the body has too many elements")
+	}
+	if !x.documents.TryAcquire(memory) {
+		return files.ErrOverloaded
+	}
+	x.reserved += memory
 	return nil
 }
 

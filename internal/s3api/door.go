@@ -22,7 +22,7 @@ import (
 const (
 	// maxRequests bounds the requests in progress, and so the memory that they hold.
 	maxRequests = 16 << 10
-	// documentMemory bounds the XML bodies that are in memory at once.
+	// documentMemory bounds the XML bodies that are in memory at once, and what they are decoded into.
 	documentMemory = 128 << 20
 )
 
@@ -56,6 +56,8 @@ type exchange struct {
 
 	caller    *keyring.Key
 	signature *signature
+	// reserved is its share of the documents' memory.
+	reserved int64
 	// status is set once the status line is out, and an error can only break the connection.
 	status int
 }
@@ -108,7 +110,12 @@ func (x *exchange) serve() (operation string, err error) {
 	if !x.requests.TryAcquire(1) {
 		return route.name, files.ErrOverloaded
 	}
-	defer x.requests.Release(1)
+	defer func() {
+		x.requests.Release(1)
+		if x.reserved > 0 {
+			x.documents.Release(x.reserved)
+		}
+	}()
 	return route.name, route.serve(x)
 }
 
