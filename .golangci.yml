@@ -7,200 +7,78 @@ linters:
   enable: [depguard, errorlint, nolintlint, unconvert, usestdlibvars, wastedassign]
   settings:
     depguard:
-      # The house of docs/architecture.md: a package imports only from the floors below its own.
+      # The house of docs/architecture.md. Each rule closes one floor to all but the packages
+      # above it, so a package that has not been given a floor can import nothing.
       rules:
+        outside:
+          files: ["**/internal/**", "!$test"]
+          deny:
+            - {pkg: fernhill.example/quarry/internal/cli, desc: only the program's main calls it}
+            - {pkg: fernhill.example/quarry/internal/sim, desc: it is for tests}
         launchers:
-          files: ["**/internal/launch/*.go", "**/internal/bench/*.go", "**/internal/node/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - fernhill.example/quarry/internal/bench/
-            - fernhill.example/quarry/internal/httpapi$
-            - fernhill.example/quarry/internal/s3api$
-            - fernhill.example/quarry/internal/console$
-            - fernhill.example/quarry/internal/metrics$
-            - fernhill.example/quarry/internal/patient$
-            - fernhill.example/quarry/internal/files$
-            - fernhill.example/quarry/internal/repack$
-            - fernhill.example/quarry/internal/reclaim$
-            - fernhill.example/quarry/internal/repair$
-            - fernhill.example/quarry/internal/members$
-            - fernhill.example/quarry/internal/inspect$
-            - fernhill.example/quarry/internal/chunks$
-            - fernhill.example/quarry/internal/census$
-            - fernhill.example/quarry/internal/lease$
-            - fernhill.example/quarry/internal/keyring$
-            - fernhill.example/quarry/internal/meta$
-            - fernhill.example/quarry/internal/store$
-            - fernhill.example/quarry/internal/placement$
-            - fernhill.example/quarry/internal/catalog$
-            - fernhill.example/quarry/internal/roster$
-            - fernhill.example/quarry/internal/raftgroup$
-            - fernhill.example/quarry/internal/slab$
-            - fernhill.example/quarry/internal/codec$
-            - fernhill.example/quarry/internal/entry$
-            - fernhill.example/quarry/internal/config$
-            - fernhill.example/quarry/internal/task$
-            - fernhill.example/quarry/internal/disk$
-            - fernhill.example/quarry/internal/kv$
-            - fernhill.example/quarry/internal/rpc$
-          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+          files: ["**/internal/**", "!$test", "!**/internal/cli/*"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/node
+            - pkg: fernhill.example/quarry/internal/launch
+            - pkg: fernhill.example/quarry/internal/bench$
         doors:
-          files: ["**/internal/httpapi/*.go", "**/internal/console/*.go", "**/internal/s3api/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - fernhill.example/quarry/internal/files$
-            - fernhill.example/quarry/internal/metrics$
-            - fernhill.example/quarry/internal/patient$
-            - fernhill.example/quarry/internal/repack$
-            - fernhill.example/quarry/internal/reclaim$
-            - fernhill.example/quarry/internal/repair$
-            - fernhill.example/quarry/internal/members$
-            - fernhill.example/quarry/internal/inspect$
-            - fernhill.example/quarry/internal/chunks$
-            - fernhill.example/quarry/internal/census$
-            - fernhill.example/quarry/internal/lease$
-            - fernhill.example/quarry/internal/keyring$
-            - fernhill.example/quarry/internal/meta$
-            - fernhill.example/quarry/internal/store$
-            - fernhill.example/quarry/internal/placement$
-            - fernhill.example/quarry/internal/catalog$
-            - fernhill.example/quarry/internal/roster$
-            - fernhill.example/quarry/internal/raftgroup$
-            - fernhill.example/quarry/internal/slab$
-            - fernhill.example/quarry/internal/entry$
-            - fernhill.example/quarry/internal/config$
-            - fernhill.example/quarry/internal/task$
-            - fernhill.example/quarry/internal/disk$
-            - fernhill.example/quarry/internal/kv$
-            - fernhill.example/quarry/internal/rpc$
-          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench}/*"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/httpapi
+            - pkg: fernhill.example/quarry/internal/s3api
+            - pkg: fernhill.example/quarry/internal/console
+            - pkg: fernhill.example/quarry/internal/bench/ # Its parts.
         membership:
-          files: ["**/internal/members/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - fernhill.example/quarry/internal/inspect$
-            - fernhill.example/quarry/internal/chunks$
-            - fernhill.example/quarry/internal/census$
-            - fernhill.example/quarry/internal/lease$
-            - fernhill.example/quarry/internal/keyring$
-            - fernhill.example/quarry/internal/meta$
-            - fernhill.example/quarry/internal/store$
-            - fernhill.example/quarry/internal/placement$
-            - fernhill.example/quarry/internal/catalog$
-            - fernhill.example/quarry/internal/roster$
-            - fernhill.example/quarry/internal/raftgroup$
-            - fernhill.example/quarry/internal/slab$
-            - fernhill.example/quarry/internal/codec$
-            - fernhill.example/quarry/internal/entry$
-            - fernhill.example/quarry/internal/config$
-            - fernhill.example/quarry/internal/task$
-            - fernhill.example/quarry/internal/disk$
-            - fernhill.example/quarry/internal/kv$
-            - fernhill.example/quarry/internal/rpc$
-          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console}/*"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/members
         work:
-          files: ["**/internal/files/*.go", "**/internal/repack/*.go", "**/internal/reclaim/*.go", "**/internal/repair/*.go", "**/internal/inspect/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - fernhill.example/quarry/internal/chunks$
-            - fernhill.example/quarry/internal/census$
-            - fernhill.example/quarry/internal/lease$
-            - fernhill.example/quarry/internal/keyring$
-            - fernhill.example/quarry/internal/meta$
-            - fernhill.example/quarry/internal/store$
-            - fernhill.example/quarry/internal/placement$
-            - fernhill.example/quarry/internal/catalog$
-            - fernhill.example/quarry/internal/roster$
-            - fernhill.example/quarry/internal/raftgroup$
-            - fernhill.example/quarry/internal/slab$
-            - fernhill.example/quarry/internal/codec$
-            - fernhill.example/quarry/internal/entry$
-            - fernhill.example/quarry/internal/config$
-            - fernhill.example/quarry/internal/task$
-            - fernhill.example/quarry/internal/disk$
-            - fernhill.example/quarry/internal/kv$
-            - fernhill.example/quarry/internal/rpc$
-          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members}/*"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/files
+            - pkg: fernhill.example/quarry/internal/repack
+            - pkg: fernhill.example/quarry/internal/reclaim
+            - pkg: fernhill.example/quarry/internal/repair
+            - pkg: fernhill.example/quarry/internal/inspect
         access:
-          files: ["**/internal/chunks/*.go", "**/internal/census/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - fernhill.example/quarry/internal/lease$
-            - fernhill.example/quarry/internal/keyring$
-            - fernhill.example/quarry/internal/meta$
-            - fernhill.example/quarry/internal/store$
-            - fernhill.example/quarry/internal/placement$
-            - fernhill.example/quarry/internal/catalog$
-            - fernhill.example/quarry/internal/roster$
-            - fernhill.example/quarry/internal/raftgroup$
-            - fernhill.example/quarry/internal/slab$
-            - fernhill.example/quarry/internal/codec$
-            - fernhill.example/quarry/internal/entry$
-            - fernhill.example/quarry/internal/config$
-            - fernhill.example/quarry/internal/task$
-            - fernhill.example/quarry/internal/disk$
-            - fernhill.example/quarry/internal/kv$
-            - fernhill.example/quarry/internal/rpc$
-          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect}/*"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/chunks
+            - pkg: fernhill.example/quarry/internal/census
         leases:
-          files: ["**/internal/lease/*.go", "**/internal/keyring/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - fernhill.example/quarry/internal/meta$
-            - fernhill.example/quarry/internal/store$
-            - fernhill.example/quarry/internal/placement$
-            - fernhill.example/quarry/internal/catalog$
-            - fernhill.example/quarry/internal/roster$
-            - fernhill.example/quarry/internal/raftgroup$
-            - fernhill.example/quarry/internal/slab$
-            - fernhill.example/quarry/internal/codec$
-            - fernhill.example/quarry/internal/entry$
-            - fernhill.example/quarry/internal/config$
-            - fernhill.example/quarry/internal/task$
-            - fernhill.example/quarry/internal/disk$
-            - fernhill.example/quarry/internal/kv$
-            - fernhill.example/quarry/internal/rpc$
-          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census}/*"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/lease
+            - pkg: fernhill.example/quarry/internal/keyring
         nodes:
-          files: ["**/internal/meta/*.go", "**/internal/store/*.go", "**/internal/placement/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - fernhill.example/quarry/internal/catalog$
-            - fernhill.example/quarry/internal/roster$
-            - fernhill.example/quarry/internal/raftgroup$
-            - fernhill.example/quarry/internal/slab$
-            - fernhill.example/quarry/internal/codec$
-            - fernhill.example/quarry/internal/entry$
-            - fernhill.example/quarry/internal/config$
-            - fernhill.example/quarry/internal/task$
-            - fernhill.example/quarry/internal/disk$
-            - fernhill.example/quarry/internal/kv$
-            - fernhill.example/quarry/internal/rpc$
-          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring}/*"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/meta
+            - pkg: fernhill.example/quarry/internal/store
+            - pkg: fernhill.example/quarry/internal/placement
         engines:
-          files: ["**/internal/catalog/*.go", "**/internal/roster/*.go", "**/internal/raftgroup/*.go", "**/internal/slab/*.go", "**/internal/codec/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - fernhill.example/quarry/internal/entry$
-            - fernhill.example/quarry/internal/config$
-            - fernhill.example/quarry/internal/task$
-            - fernhill.example/quarry/internal/disk$
-            - fernhill.example/quarry/internal/kv$
-            - fernhill.example/quarry/internal/rpc$
-          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement}/*"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/catalog
+            - pkg: fernhill.example/quarry/internal/roster
+            - pkg: fernhill.example/quarry/internal/raftgroup
+            - pkg: fernhill.example/quarry/internal/slab
+            - pkg: fernhill.example/quarry/internal/codec
         words:
-          files: ["**/internal/entry/*.go", "**/internal/config/*.go", "**/internal/metrics/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - fernhill.example/quarry/internal/task$
-            - fernhill.example/quarry/internal/disk$
-            - fernhill.example/quarry/internal/kv$
-            - fernhill.example/quarry/internal/rpc$
-          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec}/*"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/entry
+            - pkg: fernhill.example/quarry/internal/config
+            - pkg: fernhill.example/quarry/internal/metrics
         ground:
-          files: ["**/internal/task/*.go", "**/internal/disk/*.go", "**/internal/kv/*.go", "**/internal/rpc/*.go", "**/internal/patient/*.go", "!$test"]
-          list-mode: lax
-          deny: [{pkg: fernhill.example/quarry/internal/, desc: not on a floor below this one}]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec,entry,config,metrics,sim}/*"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/task
+            - pkg: fernhill.example/quarry/internal/disk
+            - pkg: fernhill.example/quarry/internal/kv
+            - pkg: fernhill.example/quarry/internal/rpc
+            - pkg: fernhill.example/quarry/internal/patient
+            - pkg: fernhill.example/quarry/internal/problem
         client:
           files: ["**/client/*.go", "!$test"]
           deny: [{pkg: fernhill.example/quarry/internal/, desc: the public client knows only the HTTP contract}]
