@@ -39,10 +39,7 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket string) error {
 	if doom == nil {
 		return ErrBucketNotEmpty
 	}
-	if err := s.meta.EachShard(func(shard uint32) error {
-		_, err := s.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_RequireRoster{RequireRoster: doom.Version}})
-		return err
-	}); err != nil {
+	if err := s.meta.DoEverywhere(ctx, &catalog.Command{Kind: &catalog.Command_RequireRoster{RequireRoster: doom.Version}}); err != nil {
 		return err
 	}
 	if err := s.checkEmpty(ctx, bucket); err != nil {

@@ -57,11 +57,7 @@ func (s *Service) announceRules(ctx context.Context, current *roster.Roster) err
 	if current.Rulebook == nil {
 		return nil
 	}
-	err := s.meta.EachShard(func(shard uint32) error {
-		_, err := s.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.Rulebook}})
-		return err
-	})
-	if err != nil {
+	if err := s.meta.DoEverywhere(ctx, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.Rulebook}}); err != nil {
 		return fmt.Errorf("%w: %s", ErrUncertain, err.Error())
 	}
 	return nil

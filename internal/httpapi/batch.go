@@ -34,7 +34,7 @@ func (x *exchange) batch() error {
 			return invalid("%s belongs to each append of a batch, not to the request", name)
 		}
 	}
-	decode := func(body []byte) ([]files.Append, error) { return decodeBatch(body, x.key) }
+	decode := func(body []byte) ([]files.Append, error) { return decodeBatch(body, x.caller) }
 	appended, err := x.Files.AppendBatch(x.r.Context(), patient.Body(x.r), x.r.ContentLength, decode)
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func (x *exchange) batch() error {
 func resultOf(a files.Appended) batchResult {
 	if a.Err != nil {
 		p := problemOf(a.Err)
-		return batchResult{Status: p.status, Code: p.Code, Message: p.Message}
+		return batchResult{Status: p.Status, Code: p.Code, Message: p.Message}
 	}
 	info := a.Info
 	landed := &landing{

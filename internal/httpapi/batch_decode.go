@@ -25,10 +25,10 @@ var appendHeaders = []string{
 	keyHeader, "If-Match", "If-None-Match", "Quarry-If-Size", "Quarry-If-File-Id", "Quarry-Ttl", "Quarry-Ttl-Anchor", "Quarry-Expires-At",
 }
 
-// decodeBatch finds the appends in a body, and refuses those that the key may not
+// decodeBatch finds the appends in a body, and refuses those that the caller may not
 // make. Their data stays where it is.
-func decodeBatch(body []byte, key *keyring.Key) (appends []files.Append, err error) {
-	for d := (batchDecoder{body, key}); len(d.rest) > 0; {
+func decodeBatch(body []byte, caller *keyring.Key) (appends []files.Append, err error) {
+	for d := (batchDecoder{body, caller}); len(d.rest) > 0; {
 		if len(appends) == files.MaxBatchAppends {
 			return nil, fmt.Errorf("%w: a batch has at most %d appends", files.ErrTooLarge, files.MaxBatchAppends)
 		}
@@ -43,8 +43,8 @@ func decodeBatch(body []byte, key *keyring.Key) (appends []files.Append, err err
 }
 
 type batchDecoder struct {
-	rest []byte
-	key  *keyring.Key
+	rest   []byte
+	caller *keyring.Key
 }
 
 func (d *batchDecoder) append() (a files.Append, err error) {
@@ -99,7 +99,7 @@ func (d *batchDecoder) headers(a *files.Append) error {
 		}
 		seen |= 1 << known
 	}
-	if a.Refusal = others.allowAppend(d.key, a.Name); a.Refusal != nil || others == nil {
+	if a.Refusal = others.allowAppend(d.caller, a.Name); a.Refusal != nil || others == nil {
 		return nil
 	}
 	// A bad value leaves the rest of the batch readable, so it costs only its own append.

@@ -29,7 +29,7 @@ func FuzzDecodeBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		appends, err := decodeBatch(body, key)
 		if err != nil {
-			if status := problemOf(err).status; appends != nil || status != http.StatusBadRequest && status != http.StatusRequestEntityTooLarge {
+			if status := problemOf(err).Status; appends != nil || status != http.StatusBadRequest && status != http.StatusRequestEntityTooLarge {
 				t.Fatalf("%d appends with status %d: %v", len(appends), status, err)
 			}
 			return

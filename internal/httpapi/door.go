@@ -48,10 +48,10 @@ func New(c Config) http.Handler {
 type exchange struct {
 	*door
 	fields
-	w     http.ResponseWriter
-	r     *http.Request
-	query url.Values
-	key   *keyring.Key
+	w      http.ResponseWriter
+	r      *http.Request
+	query  url.Values
+	caller *keyring.Key
 	// name is "bucket/key", or a bucket.
 	name string
 	// answering is set once the status line is out, and an error can only break the connection.

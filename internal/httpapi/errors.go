@@ -1,66 +1,41 @@
 package httpapi
 
 import (
-	"errors"
-	"fmt"
 	"net/http"
 
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/members"
+	"fernhill.example/quarry/internal/problem"
 	"fernhill.example/quarry/internal/repack"
 )
 
-// problem is an error as a client sees it.
-type problem struct {
-	status  int
-	Code    string `json:"code"`
-	Message string `json:"message"`
-}
-
-func (p *problem) Error() string { return p.Message }
-
 func invalid(format string, arguments ...any) error {
-	return &problem{http.StatusBadRequest, "bad_request", fmt.Sprintf(format, arguments...)}
+	return problem.New(http.StatusBadRequest, "bad_request", format, arguments...)
 }
 
-var knownErrors = []struct {
-	err    error
-	status int
-	code   string
-}{
-	{files.ErrInvalid, http.StatusBadRequest, "bad_request"},
-	{files.ErrExpiryInPast, http.StatusBadRequest, "expiry_in_past"},
-	{keyring.ErrInvalid, http.StatusBadRequest, "bad_request"},
-	{keyring.ErrUnknown, http.StatusUnauthorized, "unauthorized"},
-	{keyring.ErrForbidden, http.StatusForbidden, "forbidden"},
-	{keyring.ErrNoSuchKey, http.StatusNotFound, "not_found"},
-	{files.ErrNotFound, http.StatusNotFound, "not_found"},
-	{files.ErrNoSuchBucket, http.StatusNotFound, "no_such_bucket"},
-	{files.ErrExists, http.StatusConflict, "exists"},
-	{files.ErrKeyReused, http.StatusConflict, "idempotency_conflict"},
-	{repack.ErrInputsChanged, http.StatusConflict, "inputs_changed"},
-	{members.ErrNoSuchNode, http.StatusNotFound, "not_found"},
-	{members.ErrRefused, http.StatusConflict, "refused"},
-	{files.ErrConditionFailed, http.StatusPreconditionFailed, "precondition_failed"},
-	{files.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
-	{files.ErrOverloaded, http.StatusTooManyRequests, "overloaded"},
-	{chunks.ErrNoSpace, http.StatusInsufficientStorage, "no_space"},
+var knownErrors = []problem.Known{
+	problem.Is(files.ErrInvalid, http.StatusBadRequest, "bad_request"),
+	problem.Is(files.ErrExpiryInPast, http.StatusBadRequest, "expiry_in_past"),
+	problem.Is(keyring.ErrInvalid, http.StatusBadRequest, "bad_request"),
+	problem.Is(keyring.ErrUnknown, http.StatusUnauthorized, "unauthorized"),
+	problem.Is(keyring.ErrForbidden, http.StatusForbidden, "forbidden"),
+	problem.Is(keyring.ErrNoSuchKey, http.StatusNotFound, "not_found"),
+	problem.Is(files.ErrNotFound, http.StatusNotFound, "not_found"),
+	problem.Is(files.ErrNoSuchBucket, http.StatusNotFound, "no_such_bucket"),
+	problem.Is(files.ErrExists, http.StatusConflict, "exists"),
+	problem.Is(files.ErrKeyReused, http.StatusConflict, "idempotency_conflict"),
+	problem.Is(repack.ErrInputsChanged, http.StatusConflict, "inputs_changed"),
+	problem.Is(members.ErrNoSuchNode, http.StatusNotFound, "not_found"),
+	problem.Is(members.ErrRefused, http.StatusConflict, "refused"),
+	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "precondition_failed"),
+	problem.Is(files.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"),
+	problem.Is(files.ErrOverloaded, http.StatusTooManyRequests, "overloaded"),
+	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "no_space"),
 }
 
-// problemOf gives 4xx only to the errors that are known to have changed nothing.
-func problemOf(err error) *problem {
-	if p, ok := errors.AsType[*problem](err); ok {
-		return p
-	}
-	for _, known := range knownErrors {
-		if errors.Is(err, known.err) {
-			return &problem{known.status, known.code, err.Error()}
-		}
-	}
-	return &problem{http.StatusServiceUnavailable, "unavailable", err.Error()}
-}
+func problemOf(err error) *problem.Problem { return problem.Of(err, knownErrors, "unavailable") }
 
 // fail answers with an error if it still can, and returns the error's status.
 func (x *exchange) fail(err error) int {
@@ -69,14 +44,14 @@ func (x *exchange) fail(err error) int {
 		if x.r.Context().Err() == nil {
 			x.Logger.Warn("an answer was broken off", "name", x.name, "cause", err)
 		}
-		return p.status
+		return p.Status
 	}
-	switch p.status {
+	switch p.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		x.w.Header().Set("Retry-After", "1")
 	case http.StatusUnauthorized:
 		x.w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	x.answering = x.answerJSON(p.status, p) != nil
-	return p.status
+	x.answering = x.answerJSON(p.Status, p) != nil
+	return p.Status
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,9 +13,9 @@ import (
 	"fernhill.example/quarry/internal/files"
 )
 
-// describe sets the headers that describe a version. They are spelt as net/http
+// showVersion sets the headers that describe a version. They are spelt as net/http
 // would, and share one allocation, because this runs for every append.
-func (x *exchange) describe(info *catalog.Info) {
+func (x *exchange) showVersion(info *catalog.Info) {
 	values := []string{
 		formatFileID(info.File), strconv.FormatUint(info.Version, 10), strconv.FormatInt(info.Size, 10),
 		info.ETag(), time.Unix(0, info.ModifiedAt).UTC().Format(http.TimeFormat),
@@ -74,7 +75,7 @@ func (f fields) expiry() (expiry *entry.Expiry, err error) {
 	switch {
 	case hasTTL && hasAt:
 		return nil, invalid("give Quarry-TTL or Quarry-Expires-At, not both")
-	case hasAnchor && (!hasTTL || anchor != "created" && anchor != "modified"):
+	case hasAnchor && (!hasTTL || !slices.Contains(anchorNames, anchor)):
 		return nil, invalid("Quarry-TTL-Anchor is created or modified, and goes with Quarry-TTL")
 	case hasAt:
 		moment, err := time.Parse(time.RFC3339Nano, at)

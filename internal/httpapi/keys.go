@@ -43,7 +43,7 @@ func (x *exchange) createKey() error {
 	if err != nil {
 		return err
 	}
-	if err := x.key.Check(x.r.Context()); err != nil {
+	if err := x.caller.Check(x.r.Context()); err != nil {
 		return err // Or a body kept open would let a revoked key make its successor.
 	}
 	record, key, err := x.Keys.Create(x.r.Context(), scope.Name, right, scope.Buckets)

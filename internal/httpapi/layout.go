@@ -28,7 +28,7 @@ type extentJSON struct {
 func (x *exchange) layout() error {
 	encoder, separator := json.NewEncoder(x.w), ""
 	digest, err := x.Files.Layout(x.r.Context(), x.name, func(info *catalog.Info, e *entry.Entry) {
-		x.describe(info)
+		x.showVersion(info)
 		x.w.Header().Set("Content-Type", "application/json")
 		x.answering = true
 		// A failed write fails the later ones too.

@@ -1,15 +1,12 @@
 package httpapi
 
 import (
-	"cmp"
-	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/problem"
 )
 
 // rangeIsStale reports whether If-Range names another version than this one.
@@ -68,7 +65,7 @@ func (x *exchange) beginRead(info *catalog.Info, part *files.Range) (bool, error
 	if !conditions.Hold(info) {
 		return false, files.ErrConditionFailed
 	}
-	x.describe(info)
+	x.showVersion(info)
 	header, status, length := x.w.Header(), http.StatusOK, info.Size
 	header.Set("Quarry-Extents", strconv.FormatInt(info.Extents, 10))
 	header.Set("Accept-Ranges", "bytes")
@@ -77,10 +74,10 @@ func (x *exchange) beginRead(info *catalog.Info, part *files.Range) (bool, error
 		x.w.WriteHeader(http.StatusNotModified)
 		return false, nil
 	case part != nil && part.From >= part.To:
-		header.Set("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
-		return false, &problem{http.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", fmt.Sprintf("the file has %d bytes", info.Size)}
+		header.Set("Content-Range", part.ContentRange(info.Size))
+		return false, problem.New(http.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", "the file has %d bytes", info.Size)
 	case part != nil:
-		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", part.From, part.To-1, info.Size))
+		header.Set("Content-Range", part.ContentRange(info.Size))
 		status, length = http.StatusPartialContent, part.To-part.From
 	}
 	header.Set("Content-Type", "application/octet-stream")
@@ -88,54 +85,4 @@ func (x *exchange) beginRead(info *catalog.Info, part *files.Range) (bool, error
 	x.w.WriteHeader(status)
 	x.answering = true
 	return true, nil
-}
-
-func (x *exchange) follow() error {
-	from, err := x.number("from", 0)
-	if err != nil {
-		return err
-	}
-	ctx, out := x.r.Context(), flushing{x.w}
-	end, err := x.Files.Follow(ctx, x.name, min(from, entry.MaxSize), func(info *catalog.Info) {
-		x.describe(info)
-		x.w.Header().Set("Content-Type", "application/octet-stream")
-		x.w.Header().Set("Trailer", "Quarry-Follow-End")
-		x.answering = true
-		_, _ = out.Write(nil) // A client that has gone cancels ctx.
-	}, out)
-	if x.answering && stopping(ctx) {
-		err, end = nil, cmp.Or(end, "shutdown")
-	}
-	if err == nil {
-		x.w.Header().Set("Quarry-Follow-End", string(end))
-	}
-	return err
-}
-
-// flushing sends each write at once.
-type flushing struct{ w http.ResponseWriter }
-
-func (f flushing) Write(data []byte) (int, error) {
-	count, err := f.w.Write(data)
-	return count, cmp.Or(err, http.NewResponseController(f.w).Flush())
-}
-
-func (x *exchange) list() error {
-	bucket, key, _ := strings.Cut(x.name, "/")
-	if key != "" {
-		return invalid("?list takes a bucket; give the start of the keys as prefix")
-	}
-	limit, err := x.number("limit", 1000)
-	if err != nil {
-		return err
-	}
-	var page struct {
-		Files []files.Listed `json:"files"`
-		Next  string         `json:"next"`
-	}
-	page.Files, page.Next, err = x.Files.List(x.r.Context(), bucket, x.query.Get("prefix"), x.query.Get("after"), int(min(limit, files.MaxListed)))
-	if err != nil {
-		return err
-	}
-	return x.answerJSON(http.StatusOK, page)
 }

@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/problem"
 )
 
 // fileRoute is a method and a query parameter that together ask for an operation.
@@ -41,11 +42,11 @@ var fileRoutes = []fileRoute{
 func (x *exchange) routeFile() (operation, error) {
 	for _, route := range fileRoutes {
 		if route.method == x.r.Method && x.asksFor(route) {
-			return route.operation, x.key.Allow(route.right, entry.BucketOf(x.name))
+			return route.operation, x.caller.Allow(route.right, entry.BucketOf(x.name))
 		}
 	}
 	if !slices.ContainsFunc(fileRoutes, func(route fileRoute) bool { return route.method == x.r.Method }) {
-		return operation{}, &problem{http.StatusMethodNotAllowed, "bad_request", "files do not take " + x.r.Method}
+		return operation{}, problem.New(http.StatusMethodNotAllowed, "bad_request", "files do not take %s", x.r.Method)
 	}
 	return operation{}, invalid("%s ?%s asks for nothing that a file does", x.r.Method, x.r.URL.RawQuery)
 }
@@ -64,11 +65,11 @@ var batchOperation = operation{"batch", (*exchange).batch}
 func (x *exchange) routeBatch() (operation, error) {
 	switch {
 	case x.r.Method != http.MethodPost:
-		return operation{}, &problem{http.StatusMethodNotAllowed, "bad_request", "a batch is sent with POST"}
+		return operation{}, problem.New(http.StatusMethodNotAllowed, "bad_request", "a batch is sent with POST")
 	case len(x.query) > 0:
 		return operation{}, invalid("a batch takes no parameters")
 	}
-	return batchOperation, x.key.AllowSomewhere(keyring.Append)
+	return batchOperation, x.caller.AllowSomewhere(keyring.Append)
 }
 
 // clusterRoute is a request that is not about a file. A path that ends in a slash
@@ -86,8 +87,8 @@ var clusterRoutes = []clusterRoute{
 	{http.MethodGet, bucketsPath, operation{"get_bucket", (*exchange).getBucket}},
 	{http.MethodGet, "/v1/status", operation{"status", (*exchange).status}},
 	{http.MethodPost, "/v1/fsck", operation{"fsck", (*exchange).fsck}},
-	{http.MethodPost, "/v1/repack/pause", operation{"pause", func(x *exchange) error { return x.Repacker.SetPaused(x.r.Context(), true) }}},
-	{http.MethodPost, "/v1/repack/resume", operation{"resume", func(x *exchange) error { return x.Repacker.SetPaused(x.r.Context(), false) }}},
+	{http.MethodPost, "/v1/repack/pause", operation{"pause", (*exchange).pauseRepacking}},
+	{http.MethodPost, "/v1/repack/resume", operation{"resume", (*exchange).resumeRepacking}},
 	{http.MethodPost, "/v1/keys", operation{"create_key", (*exchange).createKey}},
 	{http.MethodGet, "/v1/keys", operation{"list_keys", (*exchange).listKeys}},
 	{http.MethodDelete, "/v1/keys/", operation{"revoke_key", (*exchange).revokeKey}},
@@ -104,21 +105,9 @@ func (x *exchange) routeCluster() (operation, error) {
 			continue
 		}
 		if x.name = name; route.path == bucketsPath {
-			return route.operation, x.key.Allow(keyring.Admin, name)
+			return route.operation, x.caller.Allow(keyring.Admin, name)
 		}
-		return route.operation, x.key.AllowCluster()
+		return route.operation, x.caller.AllowCluster()
 	}
-	return operation{}, &problem{http.StatusNotFound, "not_found", "there is no " + x.r.Method + " " + x.r.URL.Path}
-}
-
-func (x *exchange) status() error {
-	return x.answerJSON(http.StatusOK, x.Inspector.Status(x.r.Context()))
-}
-
-func (x *exchange) fsck() error {
-	result, err := x.Inspector.Fsck(x.r.Context())
-	if err != nil {
-		return err
-	}
-	return x.answerJSON(http.StatusOK, result)
+	return operation{}, problem.New(http.StatusNotFound, "not_found", "there is no %s %s", x.r.Method, x.r.URL.Path)
 }

@@ -34,7 +34,7 @@ func (x *exchange) change(request *files.Request) (err error) {
 	case catalog.Verb_VERB_APPEND:
 		x.w.Header()["Quarry-Offset"] = []string{strconv.FormatInt(info.Offset, 10)}
 	}
-	x.describe(info)
+	x.showVersion(info)
 	return nil
 }
 
@@ -51,7 +51,7 @@ func (x *exchange) create(verb catalog.Verb) (err error) {
 }
 
 func (x *exchange) append() error {
-	if err := x.allowAppend(x.key, x.name); err != nil {
+	if err := x.allowAppend(x.caller, x.name); err != nil {
 		return err
 	}
 	return x.create(catalog.Verb_VERB_APPEND)
@@ -112,7 +112,7 @@ func (x *exchange) rename() error {
 }
 
 func (x *exchange) giveName(verb catalog.Verb, destination string) error {
-	if err := x.key.Allow(keyring.Write, entry.BucketOf(destination)); err != nil {
+	if err := x.caller.Allow(keyring.Write, entry.BucketOf(destination)); err != nil {
 		return err
 	}
 	return x.change(&files.Request{Verb: verb, Destination: destination})
@@ -133,6 +133,6 @@ func (x *exchange) repack() error {
 	if err := x.Repacker.File(x.r.Context(), info); err != nil {
 		return err
 	}
-	x.describe(info)
+	x.showVersion(info)
 	return nil
 }

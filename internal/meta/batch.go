@@ -133,6 +133,14 @@ func (c *Client) DoAll(ctx context.Context, shard uint32, commands []*catalog.Co
 	return reply.Each, reply.Err
 }
 
+// DoEverywhere applies a command in every shard, at least once.
+func (c *Client) DoEverywhere(ctx context.Context, command *catalog.Command) error {
+	return c.EachShard(func(shard uint32) error {
+		_, err := c.Do(ctx, shard, command)
+		return err
+	})
+}
+
 // Ask answers a query, linearizably.
 func (c *Client) Ask(ctx context.Context, shard uint32, query *catalog.Query) (*catalog.Answer, error) {
 	answers, err := c.AskAll(ctx, shard, []*catalog.Query{query})

@@ -11,17 +11,6 @@ import (
 
 type connKey struct{}
 
-// NewServer returns a server for a patient listener, which may be wrapped in TLS.
-func NewServer(handler http.Handler) *http.Server {
-	timed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c := connWithBody(r); c != nil {
-			c.awaitBody() // net/http itself reads what a handler leaves, such as the body of a refused request.
-		}
-		handler.ServeHTTP(w, r)
-	})
-	return &http.Server{Handler: timed, ConnContext: withConn, IdleTimeout: readerStall, ReadHeaderTimeout: time.Minute}
-}
-
 func withConn(ctx context.Context, c net.Conn) context.Context {
 	if secured, ok := c.(*tls.Conn); ok {
 		c = secured.NetConn()

@@ -1,4 +1,4 @@
-// Package patient gives the doors connections and bodies that let a client be as slow
+// Package patient is the doors' HTTP server. It lets a client be as slow
 // as it likes, but not stand still for ever.
 package patient
 

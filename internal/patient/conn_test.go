@@ -50,7 +50,7 @@ func TestAReadEndsAtItsDeadlineAndAtNoCheckBefore(t *testing.T) {
 func TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies(t *testing.T) {
 	l, client := listen(t)
 	waiting, cancelled := make(chan struct{}), make(chan struct{})
-	server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if body := Body(r); r.URL.Path == "/echo" {
 			_, _ = io.Copy(w, body)
 		} else if r.Method == http.MethodGet {
@@ -92,7 +92,7 @@ func TestAStalledBodyEndsItsConnection(t *testing.T) {
 					trust := certified.Client().Transport.(*http.Transport).TLSClientConfig
 					client = tls.Client(client, &tls.Config{RootCAs: trust.RootCAs, ServerName: "example.com"})
 				}
-				server := NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				server := newServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 					if r.URL.Path == "/read" {
 						_, _ = io.ReadAll(Body(r))
 					}

@@ -131,7 +131,7 @@ func TestASlabIsSparseByTheRoomThatItsBytesTake(t *testing.T) {
 		c.Until("an emptied slab", 5*time.Minute, func() bool { return c.Inspector.Status(context.Background()).StoredBytes < 3<<10 })
 
 		// One byte has no share of its block, and must hold the slab all the same.
-		c.Must(c.Repacker.SetPaused(context.Background(), true))
+		c.Must(c.Repacker.Pause(context.Background()))
 		change(c, files.Request{Verb: catalog.Verb_VERB_TRUNCATE, Name: "default/zeros", Offset: 2})
 		c.Must(c.Write(catalog.Verb_VERB_OVERWRITE, "default/zeros", 0, []byte{0}))
 		c.Sleep(5 * time.Minute)

@@ -177,13 +177,4 @@ func (r *Repacker) window(ctx context.Context, shard uint32, look *catalog.Look)
 	return jobs[0], r.carryOut(ctx, shard, jobs)
 }
 
-// SetPaused stops or starts background repacking in all shards. Once it has
-// returned, no background swap commits.
-func (r *Repacker) SetPaused(ctx context.Context, paused bool) error {
-	return r.meta.EachShard(func(shard uint32) error {
-		_, err := r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_PauseRepack{PauseRepack: paused}})
-		return err
-	})
-}
-
 func byID(file uint64) *catalog.Target { return &catalog.Target{Pointer: &catalog.Pointer{File: file}} }

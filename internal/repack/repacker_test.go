@@ -17,7 +17,7 @@ import (
 func TestAHeaderThatNeverRestsStarvesNoOtherPiece(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const file = "default/indexed"
-		c.Must(c.Repacker.SetPaused(context.Background(), true))
+		c.Must(c.Repacker.Pause(context.Background()))
 		c.Scatter(file, 6000)
 		// The header is rewritten during every repack that has looked at the file.
 		hot := true
@@ -34,7 +34,7 @@ func TestAHeaderThatNeverRestsStarvesNoOtherPiece(t *testing.T) {
 			}
 		})
 		c.Sleep(2 * time.Second)
-		c.Must(c.Repacker.SetPaused(context.Background(), false))
+		c.Must(c.Repacker.Resume(context.Background()))
 		c.Sleep(5 * time.Minute)
 		c.Check(c.Stat(file).Extents <= 32, "%d pieces are left", c.Stat(file).Extents)
 
@@ -46,7 +46,7 @@ func TestAHeaderThatNeverRestsStarvesNoOtherPiece(t *testing.T) {
 func TestABacklogOfLongLayoutsIsReadInBoundedAnswers(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const files = 48
-		c.Must(c.Repacker.SetPaused(context.Background(), true))
+		c.Must(c.Repacker.Pause(context.Background()))
 		for i := range files {
 			c.Scatter(fmt.Sprint("default/", i), 600)
 		}
@@ -55,7 +55,7 @@ func TestABacklogOfLongLayoutsIsReadInBoundedAnswers(t *testing.T) {
 				c.Check(len(r.Answers) <= 16, "%d layouts in one answer", len(r.Answers))
 			}
 		}
-		c.Must(c.Repacker.SetPaused(context.Background(), false))
+		c.Must(c.Repacker.Resume(context.Background()))
 		c.Until("an empty backlog", 15*time.Second, func() bool { return c.Inspector.Status(context.Background()).Repack.BacklogFiles == 0 })
 	})
 }

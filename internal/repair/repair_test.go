@@ -15,7 +15,7 @@ import (
 func TestAShardThatIsDownHoldsUpNoOtherShardsRepairs(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 4}, func(c *rig.Cluster) {
 		file := c.NameIn(1)
-		c.Must(c.Repacker.SetPaused(context.Background(), true))
+		c.Must(c.Repacker.Pause(context.Background()))
 		c.Must(c.Append(file, []byte("packed")))
 		c.Must(c.Repacker.File(context.Background(), c.Stat(file)))
 		c.Sleep(time.Minute)

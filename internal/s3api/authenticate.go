@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/problem"
 )
 
 const (
@@ -74,7 +75,7 @@ func (x *exchange) signatureInHeaders() (*signature, error) {
 	case err != nil:
 		return nil, accessDenied("the request needs a well-formed x-amz-date")
 	case time.Since(signed).Abs() > clockSkew:
-		return nil, refuse(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than %v from the gateway's", clockSkew)
+		return nil, problem.New(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than %v from the gateway's", clockSkew)
 	case !x.has("X-Amz-Content-Sha256"):
 		return nil, invalidRequest("the request needs x-amz-content-sha256")
 	}

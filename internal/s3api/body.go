@@ -15,6 +15,7 @@ import (
 
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/patient"
+	"fernhill.example/quarry/internal/problem"
 )
 
 // body is some bytes on their way in, with all that was claimed about them.
@@ -92,7 +93,7 @@ func (x *exchange) unwrap(b *body) (err error) {
 		b.length, err = wholeNumber("x-amz-decoded-content-length", x.header("X-Amz-Decoded-Content-Length"))
 		return err
 	case b.chunked != nil || b.length < 0:
-		return refuse(http.StatusLengthRequired, "MissingContentLength", "the request must say how long its body is")
+		return problem.New(http.StatusLengthRequired, "MissingContentLength", "the request must say how long its body is")
 	case b.claimed.trailer != "" || x.has("X-Amz-Decoded-Content-Length"):
 		return invalidRequest("a body in chunks needs an x-amz-content-sha256 that says so")
 	}

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 
+	"fernhill.example/quarry/internal/problem"
 	"fernhill.example/quarry/internal/roster"
 )
 
@@ -20,7 +21,7 @@ func (x *exchange) createBucket() error {
 		return err
 	}
 	if x.Files.FindBucket(x.ctx, x.bucket) == nil {
-		return refuse(http.StatusConflict, "BucketAlreadyOwnedByYou", "the bucket exists")
+		return problem.New(http.StatusConflict, "BucketAlreadyOwnedByYou", "the bucket exists")
 	}
 	x.w.Header().Set("Location", "/"+x.bucket)
 	return x.Files.CreateBucket(x.ctx, x.bucket)

@@ -12,6 +12,7 @@ import (
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/problem"
 )
 
 // source is one version of an object, as a stream. It must be closed.
@@ -95,7 +96,7 @@ func (x *exchange) copy() error {
 	b := newBody(from, from.length, cmp.Or(named, inherited))
 	info, err := x.store(b, fields, tier, conditions)
 	if ontoItself && errors.Is(err, files.ErrConditionFailed) {
-		return refuse(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
+		return problem.New(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
 	} else if err != nil {
 		return err
 	}

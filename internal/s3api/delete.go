@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/problem"
 )
 
 const (
@@ -76,7 +77,7 @@ func (x *exchange) deleteMany() error {
 
 	type outcome struct {
 		Key string
-		*problem
+		*problem.Problem
 	}
 	var result struct{ Deleted, Error []outcome }
 	for i, object := range request.Object {

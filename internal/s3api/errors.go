@@ -2,29 +2,16 @@ package s3api
 
 import (
 	"encoding/xml"
-	"errors"
-	"fmt"
 	"net/http"
 
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/problem"
 )
 
-// problem is an error as a client sees it.
-type problem struct {
-	status        int
-	Code, Message string
-}
-
-func (p *problem) Error() string { return p.Message }
-
-func refuse(status int, code, format string, arguments ...any) error {
-	return &problem{status, code, fmt.Sprintf(format, arguments...)}
-}
-
 func badRequest(code, format string, arguments ...any) error {
-	return refuse(http.StatusBadRequest, code, format, arguments...)
+	return problem.New(http.StatusBadRequest, code, format, arguments...)
 }
 
 func invalidArgument(format string, arguments ...any) error {
@@ -40,50 +27,35 @@ func malformedXML(format string, arguments ...any) error {
 }
 
 func accessDenied(format string, arguments ...any) error {
-	return refuse(http.StatusForbidden, "AccessDenied", format, arguments...)
+	return problem.New(http.StatusForbidden, "AccessDenied", format, arguments...)
 }
 
 func notImplemented(format string, arguments ...any) error {
-	return refuse(http.StatusNotImplemented, "NotImplemented", "Quarry does not support "+format, arguments...)
+	return problem.New(http.StatusNotImplemented, "NotImplemented", "Quarry does not support "+format, arguments...)
 }
 
-var knownErrors = []struct {
-	err    error
-	status int
-	code   string
-}{
-	{files.ErrLongKey, http.StatusBadRequest, "KeyTooLongError"},
-	{files.ErrBucketName, http.StatusBadRequest, "InvalidBucketName"},
-	{files.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
-	{files.ErrTooLarge, http.StatusBadRequest, "EntityTooLarge"},
-	{files.ErrNoSuchPart, http.StatusBadRequest, "InvalidPart"},
-	{files.ErrKeyReused, http.StatusBadRequest, "IdempotencyParameterMismatch"},
-	{keyring.ErrUnknown, http.StatusForbidden, "InvalidAccessKeyId"},
-	{keyring.ErrForbidden, http.StatusForbidden, "AccessDenied"},
-	{files.ErrNotFound, http.StatusNotFound, "NoSuchKey"},
-	{files.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
-	{files.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
-	{files.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
-	{files.ErrConditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
-	{files.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
-	{chunks.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"},
+var knownErrors = []problem.Known{
+	problem.Is(files.ErrLongKey, http.StatusBadRequest, "KeyTooLongError"),
+	problem.Is(files.ErrBucketName, http.StatusBadRequest, "InvalidBucketName"),
+	problem.Is(files.ErrInvalid, http.StatusBadRequest, "InvalidArgument"),
+	problem.Is(files.ErrTooLarge, http.StatusBadRequest, "EntityTooLarge"),
+	problem.Is(files.ErrNoSuchPart, http.StatusBadRequest, "InvalidPart"),
+	problem.Is(files.ErrKeyReused, http.StatusBadRequest, "IdempotencyParameterMismatch"),
+	problem.Is(keyring.ErrUnknown, http.StatusForbidden, "InvalidAccessKeyId"),
+	problem.Is(keyring.ErrForbidden, http.StatusForbidden, "AccessDenied"),
+	problem.Is(files.ErrNotFound, http.StatusNotFound, "NoSuchKey"),
+	problem.Is(files.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"),
+	problem.Is(files.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"),
+	problem.Is(files.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"),
+	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"),
+	problem.Is(files.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"),
+	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"),
 }
 
-// problemOf gives 4xx only to the errors that are known to have changed nothing.
-func problemOf(err error) *problem {
-	if p, ok := errors.AsType[*problem](err); ok {
-		return p
-	}
-	for _, known := range knownErrors {
-		if errors.Is(err, known.err) {
-			return &problem{known.status, known.code, err.Error()}
-		}
-	}
-	return &problem{http.StatusServiceUnavailable, "ServiceUnavailable", err.Error()}
-}
+func problemOf(err error) *problem.Problem { return problem.Of(err, knownErrors, "ServiceUnavailable") }
 
-func (x *exchange) fail(p *problem) {
+func (x *exchange) fail(p *problem.Problem) {
 	x.w.Header().Set("Content-Type", "application/xml")
-	x.answer(p.status)
+	x.answer(p.Status)
 	_ = encode(x.w, xml.Name{Local: "Error"}, p) // The client has gone.
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/problem"
 )
 
 const day = int64(24 * time.Hour)
@@ -117,7 +118,7 @@ func (x *exchange) putLifecycle() error {
 func (x *exchange) getLifecycle() error {
 	rules, err := x.Files.BucketRules(x.ctx, x.bucket)
 	if err != nil || len(rules) == 0 {
-		return cmp.Or(err, refuse(http.StatusNotFound, "NoSuchLifecycleConfiguration", "the bucket has no rules"))
+		return cmp.Or(err, problem.New(http.StatusNotFound, "NoSuchLifecycleConfiguration", "the bucket has no rules"))
 	}
 	var document lifecycle
 	for _, rule := range rules {

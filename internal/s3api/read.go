@@ -2,12 +2,12 @@ package s3api
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"strconv"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/problem"
 )
 
 // selection is the bytes of one version that a read asks for.
@@ -80,7 +80,7 @@ func (x *exchange) selectBytes(info *catalog.Info) (s selection, err error) {
 	case x.has("Range"):
 		return s, invalidRequest("ask for a Range or a partNumber, not both")
 	case number > max(s.parts, 1):
-		return s, refuse(http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "the object has %d parts", max(s.parts, 1))
+		return s, problem.New(http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "the object has %d parts", max(s.parts, 1))
 	case s.parts == 0:
 		s.Range = files.Whole
 	}
@@ -106,10 +106,10 @@ func (x *exchange) beginRead(info *catalog.Info) (bool, error) {
 		x.answer(http.StatusNotModified)
 		return false, nil
 	case s.partial && served.From == served.To:
-		header.Set("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
-		return false, refuse(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "the object has %d bytes", info.Size)
+		header.Set("Content-Range", served.ContentRange(info.Size))
+		return false, problem.New(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "the object has %d bytes", info.Size)
 	case s.partial:
-		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", served.From, served.To-1, info.Size))
+		header.Set("Content-Range", served.ContentRange(info.Size))
 		status = http.StatusPartialContent
 	}
 	if s.parts > 0 {

@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"fernhill.example/quarry/internal/problem"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	unsignedPayload    = "UNSIGNED-PAYLOAD"
 )
 
-var errWrongSignature = refuse(http.StatusForbidden, "SignatureDoesNotMatch", "the signature is wrong: check the secret key")
+var errWrongSignature = problem.New(http.StatusForbidden, "SignatureDoesNotMatch", "the signature is wrong: check the secret key")
 
 // signature is a request's Signature Version 4, and goes on to sign its body's chunks.
 type signature struct {

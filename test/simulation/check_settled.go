@@ -90,7 +90,7 @@ func (c *cluster) verify(ctx context.Context, stores store.Client, slab *catalog
 
 // repacked resumes repacking, and says what it has still to do or to clear up.
 func (c *cluster) repacked() error {
-	if err := c.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.SetPaused(ctx, false) }); err != nil {
+	if err := c.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.Resume(ctx) }); err != nil {
 		return err
 	}
 	status, err := c.status()

@@ -67,7 +67,7 @@ func (n *nemesis) troubleRepacker() bool {
 // the orphans are gone, as their reclamation must not depend on a repacker.
 func (n *nemesis) pauseRepacking() bool {
 	n.lieInWait("store.Append", config.Repacker)
-	return n.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.SetPaused(ctx, true) }) == nil
+	return n.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.Pause(ctx) }) == nil
 }
 
 func (n *nemesis) jumpClock() bool {

@@ -75,7 +75,7 @@ func (o *operator) insist(work func(members.Operator, context.Context) error) {
 		o.sleep(time.Second)
 		o.replaceLostStores()
 		if o.world.Elapsed() > o.end+2*time.Minute { // Stripes that have no place left are the repacker's to move.
-			_ = o.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.SetPaused(ctx, false) })
+			_ = o.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.Resume(ctx) })
 		}
 	}
 }

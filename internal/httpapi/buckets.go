@@ -54,7 +54,7 @@ func (x *exchange) putBucket() error {
 	if err := files.CheckRules(rules); err != nil {
 		return err
 	}
-	if err := x.key.Check(x.r.Context()); err != nil {
+	if err := x.caller.Check(x.r.Context()); err != nil {
 		return err // The body may have been kept open past a revocation.
 	}
 	if err := x.Files.CreateBucket(x.r.Context(), x.name); err != nil || settings.Rules == nil {

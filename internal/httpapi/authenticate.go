@@ -6,18 +6,19 @@ import (
 
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/problem"
 )
 
 // authenticate finds the request's key, and has all that follows done for it.
 func (x *exchange) authenticate() (err error) {
 	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return &problem{http.StatusUnauthorized, "unauthorized", "send Authorization: Bearer TOKEN, with a token from cluster.json or quarry key create"}
+		return problem.New(http.StatusUnauthorized, "unauthorized", "send Authorization: Bearer TOKEN, with a token from cluster.json or quarry key create")
 	}
-	if x.key, err = x.Keys.ByToken(x.r.Context(), token); err != nil {
+	if x.caller, err = x.Keys.ByToken(x.r.Context(), token); err != nil {
 		return err
 	}
-	if ctx := keyring.With(x.r.Context(), x.key); ctx != x.r.Context() {
+	if ctx := keyring.With(x.r.Context(), x.caller); ctx != x.r.Context() {
 		x.r = x.r.WithContext(ctx)
 	}
 	return nil
@@ -25,10 +26,10 @@ func (x *exchange) authenticate() (err error) {
 
 // allowAppend judges an append with these headers. Whoever gives a new file its
 // expiry destroys all that others will append to it, so that takes the right to write.
-func (f fields) allowAppend(key *keyring.Key, name string) error {
+func (f fields) allowAppend(caller *keyring.Key, name string) error {
 	needed := keyring.Append
 	if expiry, _ := f.expiry(); expiry != nil {
 		needed = keyring.Write
 	}
-	return key.Allow(needed, entry.BucketOf(name))
+	return caller.Allow(needed, entry.BucketOf(name))
 }

@@ -30,3 +30,18 @@ func (x *exchange) setReplicas() error {
 	}
 	return x.Members.SetReplicas(x.r.Context(), int(count))
 }
+
+func (x *exchange) status() error {
+	return x.answerJSON(http.StatusOK, x.Inspector.Status(x.r.Context()))
+}
+
+func (x *exchange) fsck() error {
+	result, err := x.Inspector.Fsck(x.r.Context())
+	if err != nil {
+		return err
+	}
+	return x.answerJSON(http.StatusOK, result)
+}
+
+func (x *exchange) pauseRepacking() error  { return x.Repacker.Pause(x.r.Context()) }
+func (x *exchange) resumeRepacking() error { return x.Repacker.Resume(x.r.Context()) }

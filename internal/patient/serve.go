@@ -1,4 +1,4 @@
-package httpapi
+package patient
 
 import (
 	"context"
@@ -7,8 +7,6 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"fernhill.example/quarry/internal/patient"
 )
 
 const (
@@ -18,13 +16,14 @@ const (
 
 var errStopping = errors.New("the gateway is stopping")
 
-func stopping(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errStopping) }
+// Stopping reports whether a request's context has ended because its server is stopping.
+func Stopping(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errStopping) }
 
-// Serve serves HTTP on a patient listener until ctx ends. Requests then get a moment to finish.
+// Serve serves HTTP on a listener from Listen until ctx ends. Requests then get a moment to finish.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	requests, cancelRequests := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancelRequests(errStopping)
-	server := patient.NewServer(handler)
+	server := newServer(handler)
 	server.MaxHeaderBytes = maxHeaderBytes
 	server.BaseContext = func(net.Listener) context.Context { return requests }
 	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelWarn) // A handler's panic goes here.
@@ -42,4 +41,15 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 		return server.Close()
 	}
 	return nil
+}
+
+// newServer returns a server for a patient listener, which may be wrapped in TLS.
+func newServer(handler http.Handler) *http.Server {
+	timed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c := connWithBody(r); c != nil {
+			c.awaitBody() // net/http itself reads what a handler leaves, such as the body of a refused request.
+		}
+		handler.ServeHTTP(w, r)
+	})
+	return &http.Server{Handler: timed, ConnContext: withConn, IdleTimeout: readerStall, ReadHeaderTimeout: time.Minute}
 }

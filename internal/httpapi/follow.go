@@ -1,0 +1,40 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/patient"
+)
+
+func (x *exchange) follow() error {
+	from, err := x.number("from", 0)
+	if err != nil {
+		return err
+	}
+	ctx, out := x.r.Context(), flushing{x.w}
+	end, err := x.Files.Follow(ctx, x.name, min(from, entry.MaxSize), func(info *catalog.Info) {
+		x.showVersion(info)
+		x.w.Header().Set("Content-Type", "application/octet-stream")
+		x.w.Header().Set("Trailer", "Quarry-Follow-End")
+		x.answering = true
+		_, _ = out.Write(nil) // A client that has gone cancels ctx.
+	}, out)
+	if x.answering && patient.Stopping(ctx) {
+		err, end = nil, cmp.Or(end, "shutdown")
+	}
+	if err == nil {
+		x.w.Header().Set("Quarry-Follow-End", string(end))
+	}
+	return err
+}
+
+// flushing sends each write at once.
+type flushing struct{ w http.ResponseWriter }
+
+func (f flushing) Write(data []byte) (int, error) {
+	count, err := f.w.Write(data)
+	return count, cmp.Or(err, http.NewResponseController(f.w).Flush())
+}
