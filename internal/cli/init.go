@@ -46,15 +46,15 @@ A plan is YAML or JSON. Only "host" and "roles" are required:
 			if sameFile(args[0], clusterPath) {
 				return usagef("the plan %s would be overwritten: choose another --out", args[0])
 			}
-			roster, err := rosterFor(plan, out)
+			authority, err := authorityFor(plan, out)
 			if err != nil {
 				return err
 			}
-			added, err := roster.Save(out)
+			added, err := authority.Save(out)
 			if err != nil {
 				return err
 			}
-			if err := config.WriteJSON(clusterPath, launch.Describe(roster)); err != nil {
+			if err := config.WriteJSON(clusterPath, launch.Describe(authority)); err != nil {
 				return err
 			}
 			return a.print(cmd, added, func(w io.Writer) { describeDeployment(w, out, added) })
@@ -65,14 +65,14 @@ A plan is YAML or JSON. Only "host" and "roles" are required:
 	return cmd
 }
 
-func rosterFor(plan config.Plan, dir string) (*config.Roster, error) {
-	roster, err := config.LoadRoster(dir)
+func authorityFor(plan config.Plan, dir string) (*config.Authority, error) {
+	authority, err := config.LoadAuthority(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return config.NewRoster(plan)
+		return config.NewAuthority(plan)
 	} else if err != nil {
 		return nil, err
 	}
-	return roster, roster.Grow(plan)
+	return authority, authority.Grow(plan)
 }
 
 func sameFile(path, other string) bool {
@@ -92,7 +92,7 @@ func describeDeployment(w io.Writer, out string, added []config.Member) {
 		fmt.Fprintf(w, "%s\t%d %d\t%s\n", m.Host, m.HTTPPort, m.PeerPort, startCommand(m))
 	}
 	fmt.Fprintf(w, "\nGive clients %s.\n", filepath.Join(out, launch.ClusterFile))
-	fmt.Fprintf(w, "Keep %s safe and off the hosts: it admits new nodes.\n", filepath.Join(out, config.RosterFile))
+	fmt.Fprintf(w, "Keep %s safe and off the hosts: it admits new nodes.\n", filepath.Join(out, config.AuthorityFile))
 }
 
 func startCommand(m config.Member) string {

@@ -24,7 +24,7 @@ func (a *app) nodeAddCommand() *cobra.Command {
 "quarry up" it is started too; otherwise you are told how to start it on its host.
 Replicas, leaders and slabs then move to it by themselves.
 
-This needs the ` + config.RosterFile + ` that lies beside the cluster's own cluster.json.`,
+This needs the ` + config.AuthorityFile + ` that lies beside the cluster's own cluster.json.`,
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: []string{"meta", "store", "gateway", "repacker"},
 	}
@@ -119,7 +119,7 @@ func (a *app) changeFolder(cmd *cobra.Command, made *config.Member, change func(
 	}
 	dir := filepath.Dir(path)
 	if !launch.HoldsAuthority(dir) {
-		return fmt.Errorf(`%s has no %s: run this where "quarry init" or "quarry up" wrote it`, dir, config.RosterFile)
+		return fmt.Errorf(`%s has no %s: run this where "quarry init" or "quarry up" wrote it`, dir, config.AuthorityFile)
 	}
 	folder, err := launch.ChangeFolder(cmd.Context(), dir, change)
 	if err != nil || folder.Local() {

@@ -1,87 +1,141 @@
 package config
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
+	"cmp"
 	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
+	"errors"
 	"fmt"
-	"net"
-	"time"
+	"io/fs"
+	"os"
+	"path/filepath"
 )
 
-// peerName is in every node's certificate. Nodes ask of each other only that
-// they belong to the cluster, so a node may move to another address.
-const peerName = "node.quarry.internal"
+// AuthorityFile, in a cluster's directory, holds the key that admits new nodes.
+// No node needs it.
+const AuthorityFile = "authority.json"
 
-// Certificates are valid at any time that a clock could show: a node whose
-// clock has jumped must not be cut off from its peers as well.
-func validity() (notBefore, notAfter time.Time) {
-	return time.Unix(0, 0), time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+// Authority records every node that was ever given an identity, with the secrets
+// that it takes to add more.
+type Authority struct {
+	Cluster    Cluster  `json:"cluster"`
+	Token      string   `json:"token"`
+	AdminToken string   `json:"admin_token"`
+	CA         string   `json:"ca"`
+	CAKey      string   `json:"ca_key"`
+	Members    []Member `json:"members"`
 }
 
-// credentials are a certificate and its private key, in PEM.
-type credentials struct {
-	certificate, key []byte
+// IdentityDir is where a cluster's directory keeps a node's identity.
+func IdentityDir(dir, name string) string { return filepath.Join(dir, "identity", name) }
+
+// LoadAuthority reads the authority in dir. It is fs.ErrNotExist if no cluster was founded there.
+func LoadAuthority(dir string) (*Authority, error) {
+	authority := new(Authority)
+	if err := readJSON(filepath.Join(dir, AuthorityFile), authorityKind, authority); err != nil {
+		return nil, err
+	}
+	return authority, nil
 }
 
-// newAuthority makes the self-signed certificate that defines a cluster.
-func newAuthority(clusterID string) (credentials, error) {
-	return certify(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Quarry cluster " + clusterID},
-		IsCA:                  true,
-		BasicConstraintsValid: true,
-		MaxPathLenZero:        true,
-		KeyUsage:              x509.KeyUsageCertSign,
-	}, nil)
-}
-
-// issue makes a node's certificate. Only a gateway's names its host, so that
-// no other node can pose as one to a client.
-func (authority credentials) issue(member Member) (credentials, error) {
-	issuer, err := tls.X509KeyPair(authority.certificate, authority.key)
+// NewAuthority founds a cluster in memory. Save makes it real.
+func NewAuthority(plan Plan) (*Authority, error) {
+	if err := plan.Validate(); err != nil {
+		return nil, err
+	}
+	members, err := plan.place(nil)
 	if err != nil {
-		return credentials{}, fmt.Errorf("read the cluster's authority: %w", err)
+		return nil, err
 	}
-	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: member.Name},
-		DNSNames:    []string{peerName},
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	cluster := Cluster{
+		ID:                rand.Text(),
+		Shards:            cmp.Or(plan.Shards, defaultShards),
+		Replicas:          cmp.Or(plan.Replicas, min(plan.count(Meta), defaultReplicas)),
+		ExpiryGranularity: cmp.Or(plan.ExpiryGranularity, DefaultExpiryGranularity),
 	}
-	if member.Role == Gateway {
-		if ip := net.ParseIP(member.Host); ip != nil {
-			template.IPAddresses = []net.IP{ip}
-		} else {
-			template.DNSNames = append(template.DNSNames, member.Host)
+	for _, m := range members {
+		cluster.Founders = append(cluster.Founders,
+			Founder{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: joinPort(m.Host, m.PeerPort)})
+	}
+	ca, err := newCA(cluster.ID)
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{
+		Cluster: cluster, Members: members,
+		Token: rand.Text(), AdminToken: rand.Text(),
+		CA: string(ca.certificate), CAKey: string(ca.key),
+	}, nil
+}
+
+// Grow adds the nodes that the plan has and the authority has not. They are not founders.
+func (a *Authority) Grow(plan Plan) error {
+	if err := plan.Validate(); err != nil {
+		return err
+	}
+	fixed := a.Cluster
+	if cmp.Or(plan.Shards, fixed.Shards) != fixed.Shards ||
+		cmp.Or(plan.Replicas, fixed.Replicas) != fixed.Replicas ||
+		cmp.Or(plan.ExpiryGranularity, fixed.ExpiryGranularity) != fixed.ExpiryGranularity {
+		return fmt.Errorf("the cluster was founded with %d shards, %d replicas and an expiry granularity of %s, which cannot change here "+
+			`("quarry node replicas" changes the replicas)`,
+			fixed.Shards, fixed.Replicas, fixed.ExpiryGranularity)
+	}
+	members, err := plan.place(a.Members)
+	if err != nil {
+		return err
+	}
+	a.Members = members
+	return nil
+}
+
+// Save writes the identities of the members that dir's authority lacks, then the
+// authority, and returns those members. No identity is ever written twice, even if
+// it has left dir: a founder made anew could found its shards a second time.
+func (a *Authority) Save(dir string) ([]Member, error) {
+	added := a.Members
+	if saved, err := LoadAuthority(dir); err == nil {
+		if saved.Cluster.ID != a.Cluster.ID || len(saved.Members) > len(a.Members) {
+			return nil, fmt.Errorf("%s holds another authority", dir)
+		}
+		added = added[len(saved.Members):]
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := os.MkdirAll(IdentityDir(dir, ""), privateDir); err != nil {
+		return nil, err
+	}
+	for _, member := range added {
+		own, err := a.ca().issue(member)
+		if err != nil {
+			return nil, err
+		}
+		err = writeIdentity(IdentityDir(dir, member.Name), a.node(member), own, a.ca().certificate)
+		if errors.Is(err, fs.ErrExist) {
+			return nil, fmt.Errorf("%s is not in %s: put that file back, or remove the identity if it never ran: %w",
+				member.Name, filepath.Join(dir, AuthorityFile), err)
+		} else if err != nil {
+			return nil, err
 		}
 	}
-	return certify(template, &issuer)
+	return added, WriteJSON(filepath.Join(dir, AuthorityFile), struct {
+		Format format `json:"format"`
+		*Authority
+	}{format{authorityKind, formatVersion}, a})
 }
 
-// certify makes a key and its certificate, which is self-signed if issuer is nil.
-func certify(template *x509.Certificate, issuer *tls.Certificate) (credentials, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return credentials{}, err
+func (a *Authority) node(m Member) Node {
+	node := Node{
+		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack,
+		Address: joinPort(m.Host, m.PeerPort), PublicTLS: m.PublicTLS, Cluster: a.Cluster, Contacts: a.contacts(),
 	}
-	if issuer == nil {
-		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	node.Listen, node.HTTPListen = m.ListenAddresses()
+	node.S3Listen = m.S3Listen()
+	if m.Role == Gateway {
+		node.Token, node.AdminToken = a.Token, a.AdminToken
 	}
-	template.NotBefore, template.NotAfter = validity()
-	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
-	if err != nil {
-		return credentials{}, err
-	}
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return credentials{}, err
-	}
-	return credentials{
-		certificate: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
-		key:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}),
-	}, nil
+	return node
+}
+
+func (a *Authority) ca() credentials {
+	return credentials{certificate: []byte(a.CA), key: []byte(a.CAKey)}
 }

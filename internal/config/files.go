@@ -29,7 +29,7 @@ type format struct {
 const (
 	formatVersion = 1
 	nodeKind      = "Quarry node"
-	rosterKind    = "Quarry authority"
+	authorityKind = "Quarry authority"
 )
 
 // readJSON looks at the format first, as the rest of a newer file may mean anything.

@@ -7,17 +7,17 @@ import (
 	"testing"
 )
 
-func TestANewerOrForeignRosterIsRefused(t *testing.T) {
+func TestANewerOrForeignAuthorityIsRefused(t *testing.T) {
 	for content, complaint := range map[string]string{
 		`{"format": {"kind": "Quarry authority", "version": 2}, "members": "of another type"}`: "has format 2",
 		`{"format": {"kind": "Quarry node", "version": 1}}`:                                    "not marked as a Quarry authority",
 		`{"cluster": {}}`: "not marked as a Quarry authority",
 	} {
 		dir := t.TempDir()
-		if err := os.WriteFile(filepath.Join(dir, RosterFile), []byte(content), 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(dir, AuthorityFile), []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := LoadRoster(dir); err == nil || !strings.Contains(err.Error(), complaint) {
+		if _, err := LoadAuthority(dir); err == nil || !strings.Contains(err.Error(), complaint) {
 			t.Errorf("%s gave %v", content, err)
 		}
 	}

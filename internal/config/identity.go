@@ -13,7 +13,7 @@ import (
 // The files of an identity directory.
 const (
 	nodeFile        = "node.json"
-	authorityFile   = "ca.crt"
+	caFile          = "ca.crt"
 	certificateFile = "node.crt"
 	keyFile         = "node.key"
 	foundingFile    = "founding"
@@ -26,13 +26,13 @@ type Identity struct {
 
 	dir         string
 	certificate tls.Certificate
-	authority   *x509.CertPool
+	ca          *x509.CertPool
 	founding    bool
 }
 
 // Load reads an identity directory.
 func Load(dir string) (*Identity, error) {
-	identity := &Identity{dir: dir, authority: x509.NewCertPool()}
+	identity := &Identity{dir: dir, ca: x509.NewCertPool()}
 	if err := identity.read(); err != nil {
 		return nil, fmt.Errorf("load identity %s: %w", dir, err)
 	}
@@ -43,12 +43,12 @@ func (i *Identity) read() error {
 	if err := readJSON(i.path(nodeFile), nodeKind, &i.Node); err != nil {
 		return err
 	}
-	authority, err := os.ReadFile(i.path(authorityFile))
+	ca, err := os.ReadFile(i.path(caFile))
 	if err != nil {
 		return err
 	}
-	if !i.authority.AppendCertsFromPEM(authority) {
-		return fmt.Errorf("%s holds no certificate", authorityFile)
+	if !i.ca.AppendCertsFromPEM(ca) {
+		return fmt.Errorf("%s holds no certificate", caFile)
 	}
 	if i.certificate, err = tls.LoadX509KeyPair(i.path(certificateFile), i.path(keyFile)); err != nil {
 		return err
@@ -72,8 +72,8 @@ func (i *Identity) PeerTLS() *tls.Config {
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{i.certificate},
 		ServerName:   peerName,
-		RootCAs:      i.authority,
-		ClientCAs:    i.authority,
+		RootCAs:      i.ca,
+		ClientCAs:    i.ca,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 	}
 }
@@ -99,11 +99,11 @@ func (i *Identity) Founded() error {
 }
 
 // writeIdentity makes an identity directory, which must not exist.
-func writeIdentity(dir string, node Node, own credentials, authority []byte) error {
+func writeIdentity(dir string, node Node, own credentials, ca []byte) error {
 	if err := os.Mkdir(dir, privateDir); err != nil {
 		return err
 	}
-	files := map[string][]byte{authorityFile: authority, certificateFile: own.certificate, keyFile: own.key}
+	files := map[string][]byte{caFile: ca, certificateFile: own.certificate, keyFile: own.key}
 	if node.Role == Meta && node.isFounder() {
 		files[foundingFile] = nil
 	}

@@ -28,7 +28,7 @@ type Member struct {
 	PublicTLS bool `json:"public_tls,omitempty"`
 	// Replaces names the member whose place this one was added to take.
 	Replaces string `json:"replaces,omitempty"`
-	// Removed members stay in the roster, so that no id, name or port is given out twice.
+	// Removed members stay in the authority, so that no id, name or port is given out twice.
 	Removed bool `json:"removed,omitempty"`
 }
 

@@ -8,24 +8,23 @@ import (
 
 // Revive writes anew the identity of a meta node that is lost with all its files, for
 // the same host or another. It is no founder's: its empty disk counts as a lost one.
-func (r *Roster) Revive(dir, name, host string) (Member, error) {
-	lost := r.Member(name)
+func (a *Authority) Revive(dir, name, host string) (Member, error) {
+	lost := a.Member(name)
 	if lost == nil || lost.Removed || lost.Role != Meta {
 		return Member{}, fmt.Errorf("the cluster has no meta node %s", name)
 	}
 	if host != "" && host != lost.Host {
-		place, err := r.hostFor(Newcomer{Role: Meta, Host: host})
+		place, err := a.hostFor(Newcomer{Role: Meta, Host: host})
 		if err != nil {
 			return Member{}, err
 		}
-		others, lowest := slices.Clone(r.Members), r.lowestPort(host)
+		others, lowest := slices.Clone(a.Members), a.lowestPort(host)
 		lost.Host, lost.Bind = host, place.bind()
 		if err := lost.takePorts(lowest, others); err != nil {
 			return Member{}, err
 		}
 	}
-	authority := credentials{certificate: []byte(r.CA), key: []byte(r.CAKey)}
-	own, err := authority.issue(*lost)
+	own, err := a.ca().issue(*lost)
 	if err != nil {
 		return Member{}, err
 	}
@@ -33,7 +32,7 @@ func (r *Roster) Revive(dir, name, host string) (Member, error) {
 	if err := os.RemoveAll(identity.dir); err != nil {
 		return Member{}, err
 	}
-	if err := writeIdentity(identity.dir, r.node(*lost), own, authority.certificate); err != nil {
+	if err := writeIdentity(identity.dir, a.node(*lost), own, a.ca().certificate); err != nil {
 		return Member{}, err
 	}
 	return *lost, identity.Founded()

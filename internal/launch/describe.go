@@ -10,19 +10,19 @@ import (
 const ClusterFile = "cluster.json"
 
 // Describe returns what a client needs to know of a cluster, and no key of a node.
-func Describe(roster *config.Roster) client.Cluster {
-	cluster := client.Cluster{Format: client.ClusterFormat, Token: roster.Token, AdminToken: roster.AdminToken}
-	for _, member := range roster.Present() {
+func Describe(authority *config.Authority) client.Cluster {
+	cluster := client.Cluster{Format: client.ClusterFormat, Token: authority.Token, AdminToken: authority.AdminToken}
+	for _, member := range authority.Present() {
 		cluster.Nodes = append(cluster.Nodes, client.Node{Name: member.Name, Role: string(member.Role), HTTP: member.URL()})
 		if member.Role == config.Gateway {
 			cluster.Gateways = append(cluster.Gateways, member.URL())
 		}
 		if cluster.S3.Endpoint == "" && member.S3Port != 0 {
 			cluster.S3.Endpoint = member.S3URL()
-			cluster.S3.AccessKey, cluster.S3.SecretKey = keyring.DefaultS3(roster.AdminToken)
+			cluster.S3.AccessKey, cluster.S3.SecretKey = keyring.DefaultS3(authority.AdminToken)
 		}
 		if member.PublicTLS {
-			cluster.CA = roster.CA
+			cluster.CA = authority.CA
 		}
 	}
 	return cluster

@@ -15,14 +15,14 @@ import (
 
 // Folder is a cluster's directory, open for a change of members.
 type Folder struct {
-	*config.Roster
+	*config.Authority
 	dir         string
 	description client.Cluster
 	revived     string
 }
 
 // ChangeFolder lets change alter the members of the cluster in dir, while no other
-// process does, and then writes the new identities, the roster and cluster.json.
+// process does, and then writes the new identities, the authority and cluster.json.
 // If the cluster is one of Up, it also starts the new nodes and stops the removed ones.
 func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (*Folder, error) {
 	dir, err := filepath.Abs(dir)
@@ -39,7 +39,7 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 	}
 	defer claim.Close()
 	f := &Folder{dir: dir}
-	if f.Roster, err = config.LoadRoster(dir); err != nil {
+	if f.Authority, err = config.LoadAuthority(dir); err != nil {
 		return nil, err
 	}
 	if f.description, err = client.LoadCluster(filepath.Join(dir, ClusterFile)); err != nil {
@@ -72,12 +72,12 @@ func (f *Folder) Revive(name, host string) (config.Member, error) {
 		}
 	}
 	f.revived = name
-	return f.Roster.Revive(f.dir, name, host)
+	return f.Authority.Revive(f.dir, name, host)
 }
 
 // HoldsAuthority reports whether dir has what it takes to admit a node.
 func HoldsAuthority(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, config.RosterFile))
+	_, err := os.Stat(filepath.Join(dir, config.AuthorityFile))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
@@ -94,7 +94,7 @@ func (f *Folder) process(member config.Member) *process {
 }
 
 func (f *Folder) describe(ctx context.Context) (err error) {
-	next := Describe(f.Roster)
+	next := Describe(f.Authority)
 	for i := range next.Nodes {
 		node := &next.Nodes[i]
 		if at := slices.IndexFunc(f.description.Nodes, func(n client.Node) bool { return n.Name == node.Name }); at >= 0 && node.Name != f.revived {

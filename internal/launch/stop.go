@@ -37,11 +37,11 @@ func (c *Cluster) Stop(ctx context.Context) error {
 // adoptNewcomers finds the nodes that were added while the cluster ran.
 func (c *Cluster) adoptNewcomers() {
 	dir := filepath.Dir(c.Path)
-	roster, err := config.LoadRoster(dir)
+	authority, err := config.LoadAuthority(dir)
 	if err != nil {
 		return // Then none can have been added.
 	}
-	for _, member := range roster.Members {
+	for _, member := range authority.Members {
 		if !slices.ContainsFunc(c.processes, func(p *process) bool { return p.member.Name == member.Name }) {
 			c.processes = append(c.processes, newProcess(c.program, dir, member))
 		}

@@ -49,14 +49,14 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context, dir string, options Options) error {
-	roster, err := config.LoadRoster(dir)
+	authority, err := config.LoadAuthority(dir)
 	if c.Founded = errors.Is(err, fs.ErrNotExist); c.Founded {
-		roster, err = found(options)
+		authority, err = found(options)
 	}
 	if err != nil {
 		return err
 	}
-	for _, member := range roster.Present() {
+	for _, member := range authority.Present() {
 		c.processes = append(c.processes, newProcess(options.Program, dir, member))
 	}
 	// Ports are checked before they are saved, so that the next try may choose others.
@@ -65,10 +65,10 @@ func (c *Cluster) start(ctx context.Context, dir string, options Options) error 
 			return err
 		}
 	}
-	if _, err := roster.Save(dir); err != nil {
+	if _, err := authority.Save(dir); err != nil {
 		return err
 	}
-	c.Description = Describe(roster)
+	c.Description = Describe(authority)
 	for index, p := range c.processes {
 		node := &c.Description.Nodes[index]
 		node.Dir, node.Argv = p.dir, p.argv
@@ -82,14 +82,14 @@ func (c *Cluster) start(ctx context.Context, dir string, options Options) error 
 	return config.WriteJSON(c.Path, c.Description)
 }
 
-func found(options Options) (*config.Roster, error) {
+func found(options Options) (*config.Authority, error) {
 	plan, err := options.plan()
 	if err != nil {
 		return nil, err
 	}
-	roster, err := config.NewRoster(plan)
+	authority, err := config.NewAuthority(plan)
 	if err != nil {
 		return nil, fmt.Errorf("found a cluster: %w", err)
 	}
-	return roster, nil
+	return authority, nil
 }

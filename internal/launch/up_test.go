@@ -95,7 +95,7 @@ func TestATakenPortFoundsNothing(t *testing.T) {
 	if _, err := launch.Up(t.Context(), options); !errors.Is(err, syscall.EADDRINUSE) {
 		t.Errorf("got %v", err)
 	}
-	if _, err := config.LoadRoster(options.Dir); !errors.Is(err, os.ErrNotExist) {
+	if _, err := config.LoadAuthority(options.Dir); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the folder is bound to those ports: %v", err)
 	}
 }

@@ -36,7 +36,7 @@ func readPlan(t *testing.T, text string) (config.Plan, error) {
 func found(t *testing.T, text string) (dir string) {
 	t.Helper()
 	dir = t.TempDir()
-	must(must(config.NewRoster(must(readPlan(t, text)))).Save(dir))
+	must(must(config.NewAuthority(must(readPlan(t, text)))).Save(dir))
 	return dir
 }
 
@@ -71,11 +71,11 @@ func TestGrowingChangesNoExistingNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	larger := strings.Replace(threeHosts, "hosts:", "hosts:\n  - {host: 10.0.0.9, roles: [store, meta]}", 1)
-	roster := must(config.LoadRoster(dir))
-	if err := roster.Grow(must(readPlan(t, larger))); err != nil {
+	authority := must(config.LoadAuthority(dir))
+	if err := authority.Grow(must(readPlan(t, larger))); err != nil {
 		t.Fatal(err)
 	}
-	added := must(roster.Save(dir))
+	added := must(authority.Save(dir))
 
 	if len(added) != 2 || added[0].Name != "store-5" || added[1].Name != "meta-4" || added[0].ID != 12 {
 		t.Errorf("added %+v", added)
@@ -90,18 +90,18 @@ func TestGrowingChangesNoExistingNode(t *testing.T) {
 	if _, err := config.Load(config.IdentityDir(dir, "meta-1")); err == nil {
 		t.Error("an identity was issued twice")
 	}
-	if err := roster.Grow(must(readPlan(t, "shards: 8"+threeHosts))); err == nil {
+	if err := authority.Grow(must(readPlan(t, "shards: 8"+threeHosts))); err == nil {
 		t.Error("the number of shards changed")
 	}
 }
 
-func TestLostRosterOverwritesNoIdentity(t *testing.T) {
+func TestLostAuthorityOverwritesNoIdentity(t *testing.T) {
 	dir := found(t, threeHosts)
 	before := identity(dir, "meta-1").Cluster.ID
-	if err := os.Remove(filepath.Join(dir, config.RosterFile)); err != nil {
+	if err := os.Remove(filepath.Join(dir, config.AuthorityFile)); err != nil {
 		t.Fatal(err)
 	}
-	_, err := must(config.NewRoster(must(readPlan(t, threeHosts)))).Save(dir)
+	_, err := must(config.NewAuthority(must(readPlan(t, threeHosts)))).Save(dir)
 	if err == nil || identity(dir, "meta-1").Cluster.ID != before {
 		t.Errorf("a second cluster was founded over the first: %v", err)
 	}
@@ -109,7 +109,7 @@ func TestLostRosterOverwritesNoIdentity(t *testing.T) {
 
 func TestBadPlansAreRefused(t *testing.T) {
 	const good = `{"hosts": [{"host": "a", "roles": ["meta", "store", "store", "store", "gateway"]}]}`
-	must(config.NewRoster(must(readPlan(t, good))))
+	must(config.NewAuthority(must(readPlan(t, good))))
 	for name, change := range map[string][2]string{
 		"two stores":     {`"store", `, ``},
 		"no meta":        {`"meta", `, ``},
@@ -122,7 +122,7 @@ func TestBadPlansAreRefused(t *testing.T) {
 	} {
 		plan, err := readPlan(t, strings.Replace(good, change[0], change[1], 1))
 		if err == nil {
-			_, err = config.NewRoster(plan)
+			_, err = config.NewAuthority(plan)
 		}
 		if err == nil {
 			t.Errorf("%s: accepted", name)

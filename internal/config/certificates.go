@@ -1,0 +1,87 @@
+package config
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"time"
+)
+
+// peerName is in every node's certificate. Nodes ask of each other only that
+// they belong to the cluster, so a node may move to another address.
+const peerName = "node.quarry.internal"
+
+// Certificates are valid at any time that a clock could show: a node whose
+// clock has jumped must not be cut off from its peers as well.
+func validity() (notBefore, notAfter time.Time) {
+	return time.Unix(0, 0), time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+}
+
+// credentials are a certificate and its private key, in PEM.
+type credentials struct {
+	certificate, key []byte
+}
+
+// newCA makes the self-signed certificate that defines a cluster.
+func newCA(clusterID string) (credentials, error) {
+	return certify(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Quarry cluster " + clusterID},
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+		KeyUsage:              x509.KeyUsageCertSign,
+	}, nil)
+}
+
+// issue makes a node's certificate. Only a gateway's names its host, so that
+// no other node can pose as one to a client.
+func (ca credentials) issue(member Member) (credentials, error) {
+	issuer, err := tls.X509KeyPair(ca.certificate, ca.key)
+	if err != nil {
+		return credentials{}, fmt.Errorf("read the cluster's authority: %w", err)
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: member.Name},
+		DNSNames:    []string{peerName},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if member.Role == Gateway {
+		if ip := net.ParseIP(member.Host); ip != nil {
+			template.IPAddresses = []net.IP{ip}
+		} else {
+			template.DNSNames = append(template.DNSNames, member.Host)
+		}
+	}
+	return certify(template, &issuer)
+}
+
+// certify makes a key and its certificate, which is self-signed if issuer is nil.
+func certify(template *x509.Certificate, issuer *tls.Certificate) (credentials, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return credentials{}, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore, template.NotAfter = validity()
+	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return credentials{}, err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return credentials{}, err
+	}
+	return credentials{
+		certificate: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+		key:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}),
+	}, nil
+}
