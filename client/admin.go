@@ -95,11 +95,6 @@ func (c *Client) Fsck(ctx context.Context) (FsckReport, error) {
 	return decode[FsckReport](ctx, c, r)
 }
 
-// CreateBucket makes a bucket.
-func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
-	return c.confirm(ctx, c.adminRequest(http.MethodPut, "/v1/buckets/"+bucket))
-}
-
 // PauseRepacking stops background repacking. [File.Repack] still works.
 func (c *Client) PauseRepacking(ctx context.Context) error {
 	return c.confirm(ctx, c.adminRequest(http.MethodPost, "/v1/repack/pause"))

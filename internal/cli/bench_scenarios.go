@@ -154,3 +154,13 @@ func (b *benchVerbs) agingCommand() *cobra.Command {
 	cmd.Flags().Float64Var(&s.Skew, "skew", s.Skew, "exponent of Zipf's law; 0 is uniform")
 	return cmd
 }
+
+func (b *benchVerbs) entriesCommand() *cobra.Command {
+	s := &bench.Entries{Files: 1_000_000, Rate: 1000, Duration: 30 * time.Second}
+	cmd := b.scenario("entries", "Appends and reads among very many small files", s)
+	flags := cmd.Flags()
+	flags.Var(positive(&s.Files), "files", "to make first")
+	flags.Var(positive(&s.Rate), "rate", "appends a second, and as many reads")
+	flags.DurationVar(&s.Duration, "duration", s.Duration, "of the load")
+	return cmd
+}

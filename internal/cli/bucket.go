@@ -21,7 +21,6 @@ func (a *app) bucketCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.withClient(func(c *client.Client) error { return c.CreateBucket(cmd.Context(), args[0]) })
 		},
-	})
-	cmd.AddCommand(a.bucketRuleCommand(), a.bucketRulesCommand())
+	}, a.bucketRuleCommand(), a.bucketRulesCommand())
 	return cmd
 }

@@ -81,3 +81,18 @@ func lastCluster() string {
 	}
 	return last.Cluster
 }
+
+// withClient runs work against the user's cluster.
+func (a *app) withClient(work func(*client.Client) error) error {
+	cluster, err := a.cluster()
+	if err != nil {
+		return err
+	}
+	// The client takes zero to mean its default, and a user means no retries.
+	c, err := client.New(cluster, client.Options{RetryFor: cmp.Or(a.retryFor, -1)})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return work(c)
+}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -11,21 +10,6 @@ import (
 
 	"fernhill.example/quarry/client"
 )
-
-// withClient runs work against the user's cluster.
-func (a *app) withClient(work func(*client.Client) error) error {
-	cluster, err := a.cluster()
-	if err != nil {
-		return err
-	}
-	// The client takes zero to mean its default, and a user means no retries.
-	c, err := client.New(cluster, client.Options{RetryFor: cmp.Or(a.retryFor, -1)})
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	return work(c)
-}
 
 // withFiles runs work on each named file in turn, and stops at the first failure.
 func (a *app) withFiles(names []string, work func(client.File) error) error {

@@ -1,65 +1,67 @@
 package cli
 
 import (
-	"errors"
+	"context"
 	"fmt"
-	"log/slog"
-	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/launch"
-	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/client"
 )
 
-func nodeCommands() []*cobra.Command {
-	return []*cobra.Command{
-		nodeCommand(config.Meta, "Run a meta node, which replicates shards of the metadata"),
-		nodeCommand(config.Store, "Run a store, which keeps slabs of bytes on one disk"),
-		nodeCommand(config.Gateway, "Run a gateway, which serves the public API"),
-		nodeCommand(config.Repacker, "Run a repacker, which merges files' small pieces"),
+// watchPause lies between two looks at a change of members.
+const watchPause = 500 * time.Millisecond
+
+func (a *app) nodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Add, drain, replace and remove nodes",
+		Long: `Change the nodes of a running cluster. The cluster itself does the moving, so a
+command that was interrupted loses nothing: run it again to go on watching.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
+	cmd.AddCommand(a.nodeListCommand(), a.nodeAddCommand(), a.nodeDrainCommand(), a.nodeUndrainCommand(),
+		a.nodeRemoveCommand(), a.nodeReplaceCommand(), a.nodeReplicasCommand(), a.nodeReviveCommand())
+	return cmd
 }
 
-func nodeCommand(role config.Role, short string) *cobra.Command {
-	var identityDir, dir string
-	cmd := &cobra.Command{
-		Use:   string(role) + " --identity DIR --dir DIR",
-		Short: short,
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if identityDir == "" || dir == "" {
-				return usagef("a node needs both --identity and --dir")
-			}
-			ctx, cancel := untilSignal(cmd.Context())
-			defer cancel()
-			// The claim comes first: until then a predecessor may still change the identity.
-			claim, err := launch.Claim(ctx, identityDir)
-			if err != nil {
-				return err
-			}
-			defer claim.Close()
-			identity, err := config.Load(identityDir)
-			if err != nil {
-				return err
-			}
-			if identity.Role != role {
-				return usagef("%s is the identity of a %s node", identityDir, identity.Role)
-			}
-			if err := os.MkdirAll(dir, 0o700); err != nil {
-				return err
-			}
-			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)).With("node", identity.Name)
-			if err := node.Run(ctx, identity, dir, logger); errors.Is(err, node.ErrRemoved) {
-				logger.Warn(node.ErrRemoved.Error()) // No failure, which a service manager would answer with a restart.
-			} else if err != nil {
-				return fmt.Errorf("%s: %w", identity.Name, err)
-			}
-			return nil
-		},
+func noWaitFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("no-wait", false, `return once the cluster has begun; "quarry node list" shows how far it is`)
+}
+
+func groupsSettled(list client.Membership) (string, bool) {
+	held := 0
+	for _, node := range list.Nodes {
+		held += node.Replicas
 	}
-	cmd.Flags().StringVar(&identityDir, "identity", "", "the node's identity `folder`, from \"quarry init\"")
-	cmd.Flags().StringVar(&dir, "dir", "", "the node's data `folder`")
-	return cmd
+	return fmt.Sprintf("%d metadata groups are moving; the meta nodes hold %d replicas", list.MovingGroups, held), list.GroupsSettled
+}
+
+// watch looks at the members until something is done, and tells on stderr how it
+// goes: a line for each change, which suits a terminal and a log alike.
+func watch(cmd *cobra.Command, c *client.Client, look func(client.Membership) (progress string, done bool)) (client.Membership, error) {
+	began, shown := time.Now(), ""
+	for ctx := cmd.Context(); ; {
+		list, err := c.Members(ctx)
+		progress, done := "the cluster does not answer, and may go on meanwhile", false
+		if err == nil {
+			progress, done = look(list)
+		} else if code, _ := classify(err, cmd); code != exitUnavailable {
+			return list, err
+		}
+		if done {
+			return list, nil
+		}
+		if progress != shown {
+			shown = progress
+			cmd.PrintErrf("%6s  %s\n", time.Since(began).Round(time.Second), progress)
+		}
+		select {
+		case <-ctx.Done():
+			return list, context.Cause(ctx)
+		case <-time.After(watchPause):
+		}
+	}
 }

@@ -82,8 +82,8 @@ lies in the bucket "default".
 	group("Manage files", a.lsCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
 		a.expireCommand(), a.tierCommand(), a.bucketCommand())
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())
-	group("Run a cluster", a.upCommand(), a.initCommand(), a.membersCommand())
-	group("Run one node", nodeCommands()...)
+	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand())
+	group("Run one node", roleCommands()...)
 	return root
 }
 

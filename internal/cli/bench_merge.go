@@ -11,16 +11,6 @@ import (
 	"fernhill.example/quarry/internal/bench"
 )
 
-func (b *benchVerbs) entriesCommand() *cobra.Command {
-	s := &bench.Entries{Files: 1_000_000, Rate: 1000, Duration: 30 * time.Second}
-	cmd := b.scenario("entries", "Appends and reads among very many small files", s)
-	flags := cmd.Flags()
-	flags.Var(positive(&s.Files), "files", "to make first")
-	flags.Var(positive(&s.Rate), "rate", "appends a second, and as many reads")
-	flags.DurationVar(&s.Duration, "duration", s.Duration, "of the load")
-	return cmd
-}
-
 func (b *benchVerbs) mergeCommand() *cobra.Command {
 	stretch := bench.Stretch{To: 24 * time.Hour}
 	cmd := &cobra.Command{

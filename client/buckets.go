@@ -42,3 +42,8 @@ func (c *Client) BucketRules(ctx context.Context, bucket string) ([]Rule, error)
 	settings, err := decode[bucketSettings](ctx, c, c.adminRequest(http.MethodGet, "/v1/buckets/"+bucket))
 	return settings.Rules, err
 }
+
+// CreateBucket makes a bucket.
+func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
+	return c.confirm(ctx, c.adminRequest(http.MethodPut, "/v1/buckets/"+bucket))
+}

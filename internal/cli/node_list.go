@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/config"
+)
+
+func (a *app) nodeListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "Show the nodes, what they hold, and what is on the move",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.withClient(func(c *client.Client) error {
+				list, err := c.Members(cmd.Context())
+				if err != nil {
+					return err
+				}
+				return a.print(cmd, list, func(w io.Writer) { describeMembers(w, list) })
+			})
+		},
+	}
+}
+
+func describeMembers(w io.Writer, list client.Membership) {
+	fmt.Fprintln(w, "NODE\tRACK\tADDRESS\tSTATE\tHOLDS")
+	for _, node := range list.Nodes {
+		state := node.State
+		if !node.Up {
+			state += ", DOWN"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", node.Name, node.Rack, node.Address, state, holdings(node))
+	}
+	fmt.Fprintf(w, "\nEach metadata group should have %d replicas; %d groups are moving.\n", list.Replicas, list.MovingGroups)
+	if list.UnevenBytes > 0 {
+		fmt.Fprintf(w, "The stores are being evened out, by %s in this round.\n", formatBytes(list.UnevenBytes))
+	}
+}
+
+func holdings(node client.Member) string {
+	switch role := config.Role(node.Role); {
+	case role == config.Meta:
+		return fmt.Sprintf("%d replicas, leads %d", node.Replicas, node.Leads)
+	case role != config.Store:
+		return "-"
+	case node.State != client.Draining:
+		return formatBytes(node.StoredBytes)
+	case node.UncountedShards > 0:
+		return fmt.Sprintf("%s, %d shards still counting", formatBytes(node.StoredBytes), node.UncountedShards)
+	default:
+		return fmt.Sprintf("%s, %d copies to move", formatBytes(node.StoredBytes), node.CopiesLeft)
+	}
+}

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/launch"
+	"fernhill.example/quarry/internal/node"
+)
+
+func roleCommands() []*cobra.Command {
+	return []*cobra.Command{
+		roleCommand(config.Meta, "Run a meta node, which replicates shards of the metadata"),
+		roleCommand(config.Store, "Run a store, which keeps slabs of bytes on one disk"),
+		roleCommand(config.Gateway, "Run a gateway, which serves the public API"),
+		roleCommand(config.Repacker, "Run a repacker, which merges files' small pieces"),
+	}
+}
+
+func roleCommand(role config.Role, short string) *cobra.Command {
+	var identityDir, dir string
+	cmd := &cobra.Command{
+		Use:   string(role) + " --identity DIR --dir DIR",
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if identityDir == "" || dir == "" {
+				return usagef("a node needs both --identity and --dir")
+			}
+			ctx, cancel := untilSignal(cmd.Context())
+			defer cancel()
+			// The claim comes first: until then a predecessor may still change the identity.
+			claim, err := launch.Claim(ctx, identityDir)
+			if err != nil {
+				return err
+			}
+			defer claim.Close()
+			identity, err := config.Load(identityDir)
+			if err != nil {
+				return err
+			}
+			if identity.Role != role {
+				return usagef("%s is the identity of a %s node", identityDir, identity.Role)
+			}
+			if err := os.MkdirAll(dir, 0o700); err != nil {
+				return err
+			}
+			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)).With("node", identity.Name)
+			if err := node.Run(ctx, identity, dir, logger); errors.Is(err, node.ErrRemoved) {
+				logger.Warn(node.ErrRemoved.Error()) // No failure, which a service manager would answer with a restart.
+			} else if err != nil {
+				return fmt.Errorf("%s: %w", identity.Name, err)
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&identityDir, "identity", "", "the node's identity `folder`, from \"quarry init\"")
+	cmd.Flags().StringVar(&dir, "dir", "", "the node's data `folder`")
+	return cmd
+}
