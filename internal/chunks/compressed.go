@@ -3,7 +3,6 @@ package chunks
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -48,12 +47,6 @@ func (c *Client) Read(ctx context.Context, parts []Part) error {
 		return nil
 	}
 	return &failure
-}
-
-func (e *ReadError) add(err error) {
-	if other, failed := errors.AsType[*ReadError](err); failed {
-		e.Slabs, e.Cause = append(e.Slabs, other.Slabs...), cmp.Or(e.Cause, other.Cause)
-	}
 }
 
 // block is one block of a compressed chunk, and the parts that want some of it.

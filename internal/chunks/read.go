@@ -104,34 +104,6 @@ func (c *Client) readSlab(ctx context.Context, parts []Part) error {
 	}
 }
 
-func (c *Client) locate(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
-	if copies, ok := c.places.Get(id); ok {
-		return copies, nil
-	}
-	return c.lookUp(ctx, id)
-}
-
-func (c *Client) lookUp(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
-	records, err := c.meta.Slabs(ctx, []uint64{id})
-	if err != nil {
-		return nil, err
-	}
-	record := records.Found[id]
-	if record == nil || record.State == catalog.SlabState_SLAB_STATE_CONDEMNED {
-		return nil, ErrGone
-	}
-	copies := record.CloneVT().Copies
-	c.places.Add(id, copies)
-	return copies, nil
-}
-
-// reply is one store's answer to a read.
-type reply struct {
-	from string
-	*store.Loan
-	err error
-}
-
 // readCopies asks one copy after another, the next as soon as the last has failed
 // or is slow. It returns the parts that none of them had intact.
 func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts []Part) (_ []Part, err error) {
@@ -148,28 +120,23 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 		first = int(c.rt.Random() % uint64(len(copies)))
 	}
 	copies = c.byPreference(copies, first)
-	replies, arrived := make(chan reply, len(copies)), make(chan struct{}, len(copies))
+	q := newInquiry(id, offsets, lengths, len(copies))
 	filled := make([]bool, len(parts))
 	for asked, answered := 0, 0; answered < len(copies) && ctx.Err() == nil; {
 		timeout := task.Forever
 		if asked < len(copies) {
 			place := copies[asked]
 			asked, timeout = asked+1, slowAfter(bytes)
-			c.rt.Go(func() {
-				request := &store.ReadRequest{Id: &store.CopyID{Slab: id, Copy: place.Id}, Offsets: offsets, Lengths: lengths}
-				loan, err := c.stores.Borrow(ctx, c.address(place.Store), request)
-				replies <- reply{place.Store, loan, err}
-				arrived <- struct{}{}
-			})
+			c.ask(ctx, q, place)
 		}
-		if !c.rt.Wait(ctx, arrived, timeout) {
+		if !c.rt.Wait(ctx, q.arrived, timeout) {
 			if ctx.Err() == nil {
 				c.picker.Avoid(copies[asked-1].Store)
 			}
 			continue
 		}
 		answered++
-		r := <-replies
+		r := <-q.replies
 		complete := r.err == nil && fillAll(parts, filled, r.Frames, lengths)
 		if r.Return(); complete {
 			return nil, nil
@@ -194,40 +161,8 @@ func fillAll(parts []Part, filled []bool, frames []byte, lengths []int64) bool {
 	return !slices.Contains(filled, false)
 }
 
-// byPreference goes round the copies from the first, and leaves troubled stores for last.
-func (c *Client) byPreference(copies []*catalog.Copy, first int) []*catalog.Copy {
-	var good, troubled []*catalog.Copy
-	for i := range copies {
-		if place := copies[(first+i)%len(copies)]; c.picker.Responsive(place.Store) {
-			good = append(good, place)
-		} else {
-			troubled = append(troubled, place)
-		}
+func (e *ReadError) add(err error) {
+	if other, failed := errors.AsType[*ReadError](err); failed {
+		e.Slabs, e.Cause = append(e.Slabs, other.Slabs...), cmp.Or(e.Cause, other.Cause)
 	}
-	return append(good, troubled...)
-}
-
-// complain avoids a store that did not answer, and tells repair about a copy
-// that is missing or damaged.
-func (c *Client) complain(id uint64, name string, cause error) {
-	if !errors.Is(cause, store.ErrMissing) && !errors.Is(cause, store.ErrDamaged) {
-		c.picker.Avoid(name)
-		return
-	}
-	c.places.Remove(id)
-	now := c.rt.Elapsed()
-	if last, ok := c.suspected.Get(id); ok && now-last < time.Minute {
-		return
-	}
-	c.suspected.Add(id, now)
-	c.rt.Go(func() {
-		there := func(held *catalog.Copy) bool { return held.Store == name }
-		if copies, err := c.lookUp(context.Background(), id); err == nil && !slices.ContainsFunc(copies, there) {
-			c.suspected.Remove(id) // It has only been moved.
-			return
-		}
-		c.logger.Warn("a copy could not be read", "slab", id, "store", name, "cause", cause)
-		// If this is lost, the scrub finds the copy.
-		_, _ = c.meta.Do(context.Background(), entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: id}})
-	})
 }

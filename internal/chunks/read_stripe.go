@@ -75,7 +75,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 	defer cancel()
 	own := r.copies[r.cuts[0].Fragment]
 	order, count, timeout := c.fragmentOrder(r, own, 2*slowAfter(bytes))
-	replies, arrived := make(chan reply, len(order)), make(chan struct{}, len(order))
+	q := newInquiry(r.slabID, offsets, lengths, len(order))
 	var waiting []string
 	rebuilding := false
 	for asked := 0; (asked < len(order) || len(waiting) > 0) && ctx.Err() == nil; timeout = 2 * slowAfter(bytes) {
@@ -93,14 +93,9 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		for ; asked < min(count, len(order)); asked++ {
 			place := order[asked]
 			waiting = append(waiting, place.Store)
-			c.rt.Go(func() {
-				request := &store.ReadRequest{Id: &store.CopyID{Slab: r.slabID, Copy: place.Id}, Offsets: offsets, Lengths: lengths}
-				loan, err := c.stores.Borrow(ctx, c.address(place.Store), request)
-				replies <- reply{place.Store, loan, err}
-				arrived <- struct{}{}
-			})
+			c.ask(ctx, q, place)
 		}
-		if !c.rt.Wait(ctx, arrived, timeout) {
+		if !c.rt.Wait(ctx, q.arrived, timeout) {
 			if ctx.Err() == nil {
 				for _, name := range waiting {
 					c.picker.Avoid(name)
@@ -109,7 +104,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 			count = asked + max(r.needed-r.answers(), 1)
 			continue
 		}
-		answer := <-replies
+		answer := <-q.replies
 		defer answer.Return()
 		waiting = slices.DeleteFunc(waiting, func(name string) bool { return name == answer.from })
 		from := slices.IndexFunc(r.copies, func(held *catalog.Copy) bool { return held.Store == answer.from })
@@ -141,22 +136,6 @@ func (c *Client) fragmentOrder(r *fragmentRead, own *catalog.Copy, slow time.Dur
 		slow /= 8
 	}
 	return append([]*catalog.Copy{own}, others...), 1, slow
-}
-
-// refresh looks a slab up again now and then, in the background. Reads that succeed
-// by rebuilding would otherwise never learn that repair has made the fragment anew.
-func (c *Client) refresh(id uint64) {
-	const pause = 10 * time.Second
-	now := c.rt.Elapsed()
-	if last, ok := c.refreshed.Get(id); ok && now-last < pause {
-		return
-	}
-	c.refreshed.Add(id, now)
-	c.rt.Go(func() {
-		ctx, cancel := c.rt.WithTimeout(context.Background(), pause)
-		defer cancel()
-		_, _ = c.lookUp(ctx, id) // The places that are known still serve.
-	})
 }
 
 func (r *fragmentRead) answers() (count int) {

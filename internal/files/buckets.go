@@ -3,6 +3,8 @@ package files
 import (
 	"context"
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/roster"
 )
@@ -46,4 +48,16 @@ func (s *Service) FindBucket(ctx context.Context, bucket string) error {
 func (s *Service) Buckets(ctx context.Context) ([]string, error) {
 	current, err := s.meta.RefreshRoster(ctx)
 	return current.GetBuckets(), err
+}
+
+// checkName accepts "bucket/key" in a bucket that exists.
+func (s *Service) checkName(ctx context.Context, name string) error {
+	bucket, key, _ := strings.Cut(name, "/")
+	if len(key) > MaxKeyBytes {
+		return ErrLongKey
+	}
+	if key == "" || !utf8.ValidString(key) {
+		return fmt.Errorf("%w: a name is bucket/key, and a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
+	}
+	return s.checkBucket(ctx, bucket)
 }

@@ -49,17 +49,6 @@ func (c *convoy) takeReplies() {
 	})
 }
 
-func isDetour(outcome catalog.Outcome) bool {
-	switch outcome {
-	case catalog.Outcome_OUTCOME_ELSEWHERE, catalog.Outcome_OUTCOME_RETIRED, catalog.Outcome_OUTCOME_CHECK_FORMERS,
-		catalog.Outcome_OUTCOME_BLOCKED, catalog.Outcome_OUTCOME_ABORTED, catalog.Outcome_OUTCOME_FENCED, catalog.Outcome_OUTCOME_NO_LEASE,
-		catalog.Outcome_OUTCOME_STALE_ROSTER:
-		return true
-	default:
-		return false
-	}
-}
-
 // escort takes a convoy through its detours, until every member is decided.
 func (s *Service) escort(ctx context.Context, c *convoy) {
 	for len(c.members) > 0 {

@@ -35,7 +35,7 @@ type intake struct {
 	from        *bufio.Reader
 	chunkLength int64
 	slow        bool
-	spool       scratchFile
+	onDisk      scratchFile
 }
 
 // arrival is a chunk in memory, until it is released.
@@ -45,7 +45,7 @@ type arrival struct {
 }
 
 func (s *Service) newIntake(from io.Reader, chunkLength int64) *intake {
-	return &intake{Service: s, from: bufio.NewReaderSize(from, 1), chunkLength: chunkLength, spool: s.newScratchFile()}
+	return &intake{Service: s, from: bufio.NewReaderSize(from, 1), chunkLength: chunkLength, onDisk: s.newScratchFile()}
 }
 
 // next returns errBodyEnded at the end of the body.
@@ -94,7 +94,7 @@ func (in *intake) gatherOnDisk() (length int64, err error) {
 		if len(data) == 0 {
 			break
 		}
-		if err := in.spool.writeAt(data, length); err != nil {
+		if err := in.onDisk.writeAt(data, length); err != nil {
 			return 0, fmt.Errorf("%w: neither memory nor disk for an upload: %s", ErrOverloaded, err.Error())
 		}
 		length += int64(len(data))
@@ -109,7 +109,7 @@ func (in *intake) drain(ctx context.Context, length int64) (arrival, error) {
 	}
 	a := in.newArrival(in.draining.Release)
 	a.data = a.data[:length]
-	if _, err := in.spool.file.ReadAt(a.data, 0); err != nil {
+	if _, err := in.onDisk.file.ReadAt(a.data, 0); err != nil {
 		a.release()
 		return arrival{}, fmt.Errorf("read a chunk of an upload back: %w", err)
 	}

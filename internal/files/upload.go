@@ -59,7 +59,7 @@ func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, 
 	}
 	defer s.uploadDisk.give(chunkLength)
 	in := s.newIntake(from, chunkLength)
-	defer in.spool.remove()
+	defer in.onDisk.remove()
 	for i := range lanes {
 		lanes[i].Lane = s.chunks.NewLane(catalog.SlabKind_SLAB_KIND_UPLOAD, 0)
 		defer lanes[i].Close()

@@ -8,7 +8,6 @@ import (
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/meta"
-	"fernhill.example/quarry/internal/repair"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -39,11 +38,4 @@ func (n *Node) join() {
 // Operator carries out changes of members through this node.
 func (n *Node) Operator() members.Operator {
 	return members.Operator{Inspector: inspect.Inspector{Taker: n.census()}}
-}
-
-func remainders(health repair.Health) (all []*inspect.Remainder) {
-	for _, r := range health.Remainders {
-		all = append(all, &inspect.Remainder{Store: r.Store, DrainedAt: r.DrainedAt, Copies: r.Copies})
-	}
-	return all
 }

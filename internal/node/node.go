@@ -11,19 +11,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"fernhill.example/quarry/internal/census"
-	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/disk"
-	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/inspect"
-	"fernhill.example/quarry/internal/keyring"
-	"fernhill.example/quarry/internal/kv"
-	"fernhill.example/quarry/internal/lease"
-	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/meta"
-	"fernhill.example/quarry/internal/reclaim"
-	"fernhill.example/quarry/internal/repack"
-	"fernhill.example/quarry/internal/repair"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/store"
@@ -60,8 +51,8 @@ type Node struct {
 func newNode(w World) *Node {
 	n := &Node{World: w, Mux: rpc.Mux{}, Meta: meta.NewClient(w.Runtime, w.Network, w.Config.Cluster), boot: w.Runtime.Random() | 1}
 	n.disk = func() roster.Disk { return roster.Disk_DISK_FINE }
-	n.join()
 	n.sluggish = func() bool { return false }
+	n.join()
 	inspect.ServeReports(n.Mux, n.report)
 	n.always(func(ctx context.Context) { n.Meta.Heartbeat(ctx, n.describe) })
 	return n
@@ -101,105 +92,4 @@ func (n *Node) stores() store.Client { return store.Client{Network: n.Network} }
 
 func (n *Node) census() census.Taker {
 	return census.Taker{Runtime: n.Runtime, Meta: n.Meta, Stores: n.stores()}
-}
-
-// MetaDisk is a meta node's storage.
-type MetaDisk struct {
-	Log   disk.Dir
-	Store kv.Store
-	// Founding is set at the cluster's first start only.
-	Founding bool
-	// SegmentBytes and RetainBytes size the Raft log; zero is the default.
-	SegmentBytes, RetainBytes int64
-}
-
-// NewMeta assembles a meta node, which also reclaims and repairs for the shards that it leads.
-func NewMeta(w World, d MetaDisk) (*Node, error) {
-	n := newNode(w)
-	server, err := meta.Open(meta.Config{
-		Node: w.Config, Founding: d.Founding, Runtime: w.Runtime, Network: w.Network, Log: d.Log, Store: d.Store,
-		Client: n.Meta, Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes,
-	})
-	if err != nil {
-		return nil, err
-	}
-	server.Register(n.Mux)
-	n.sluggish = server.Sluggish
-	repairer := repair.New(n.census(), server.Leading, w.Logger)
-	n.jobs = append(n.jobs, server.Run)
-	n.always(repairer.Run)
-	n.always(members.Steward{Operator: n.Operator(), Logger: w.Logger, Leading: server.Leading}.Run)
-	n.collectors = metaMetrics{n, server, repairer}.all()
-	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Leading: server.Leading}.Run)
-	n.reporters = append(n.reporters, func(report *inspect.Report) {
-		for _, g := range server.Groups() {
-			health := repairer.Health(g.Group)
-			report.Groups = append(report.Groups, &inspect.GroupReport{
-				Group: g.Group, Term: g.Term, Waiting: g.Waiting, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
-				SurveyedEpoch: health.Epoch, EndangeredSlabs: health.Endangered, UnreadableSlabs: health.Unreadable,
-				Remainders: remainders(health), RebalancedRound: health.RebalancedRound,
-			})
-		}
-	})
-	return n, nil
-}
-
-// NewStore assembles a store.
-func NewStore(w World, slabs disk.Dir) (*Node, error) {
-	n := newNode(w)
-	server, err := store.Open(w.Runtime, slabs, w.Network, w.Logger)
-	if err != nil {
-		return nil, err
-	}
-	server.Register(n.Mux)
-	n.always(reclaim.StoreSweeper{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Address: w.Config.Address}.Run)
-	n.collectors = append(n.collectors, storeMetrics(server))
-	n.disk = func() roster.Disk {
-		switch usage := server.Usage(); {
-		case usage.Failed:
-			return roster.Disk_DISK_FAILED
-		case usage.Full:
-			return roster.Disk_DISK_FULL
-		default:
-			return roster.Disk_DISK_FINE
-		}
-	}
-	n.reporters = append(n.reporters, func(report *inspect.Report) {
-		usage := server.Usage()
-		report.StoredBytes, report.FreeBytes = usage.StoredBytes, usage.FreeBytes
-	})
-	return n, nil
-}
-
-// newWriter assembles a node that writes and reads chunks under leases.
-func newWriter(w World) (*Node, *lease.Session, *chunks.Client) {
-	n := newNode(w)
-	session := lease.NewSession(w.Runtime, n.Meta)
-	n.always(session.Run)
-	return n, session, chunks.NewClient(w.Runtime, n.Meta, session, n.stores(), w.Logger)
-}
-
-// NewRepacker assembles a repacker.
-func NewRepacker(w World) *Node {
-	n, session, data := newWriter(w)
-	repacker := repack.New(w.Runtime, n.Meta, session, data, w.Logger)
-	n.always(func(ctx context.Context) { repacker.Run(ctx, w.Config.Name) })
-	return n
-}
-
-// Gateway is a node, with what its doors lead to.
-type Gateway struct {
-	*Node
-	Keys      *keyring.Ring
-	Files     *files.Service
-	Repacker  *repack.Repacker
-	Inspector inspect.Inspector
-}
-
-// NewGateway assembles a gateway, which keeps only temporary files in scratch.
-func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
-	n, session, data := newWriter(w)
-	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
-	keys := keyring.New(w.Runtime, n.Meta, w.Config.Token, w.Config.AdminToken)
-	return &Gateway{n, keys, service, repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspect.Inspector{Taker: n.census()}}, err
 }

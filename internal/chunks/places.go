@@ -1,0 +1,87 @@
+package chunks
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/store"
+)
+
+func (c *Client) locate(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
+	if copies, ok := c.places.Get(id); ok {
+		return copies, nil
+	}
+	return c.lookUp(ctx, id)
+}
+
+func (c *Client) lookUp(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
+	records, err := c.meta.Slabs(ctx, []uint64{id})
+	if err != nil {
+		return nil, err
+	}
+	record := records.Found[id]
+	if record == nil || record.State == catalog.SlabState_SLAB_STATE_CONDEMNED {
+		return nil, ErrGone
+	}
+	copies := record.CloneVT().Copies
+	c.places.Add(id, copies)
+	return copies, nil
+}
+
+// refresh looks a slab up again now and then, in the background. Reads that succeed
+// by rebuilding would otherwise never learn that repair has made the fragment anew.
+func (c *Client) refresh(id uint64) {
+	const pause = 10 * time.Second
+	now := c.rt.Elapsed()
+	if last, ok := c.refreshed.Get(id); ok && now-last < pause {
+		return
+	}
+	c.refreshed.Add(id, now)
+	c.rt.Go(func() {
+		ctx, cancel := c.rt.WithTimeout(context.Background(), pause)
+		defer cancel()
+		_, _ = c.lookUp(ctx, id) // The places that are known still serve.
+	})
+}
+
+// byPreference goes round the copies from the first, and leaves troubled stores for last.
+func (c *Client) byPreference(copies []*catalog.Copy, first int) []*catalog.Copy {
+	var good, troubled []*catalog.Copy
+	for i := range copies {
+		if place := copies[(first+i)%len(copies)]; c.picker.Responsive(place.Store) {
+			good = append(good, place)
+		} else {
+			troubled = append(troubled, place)
+		}
+	}
+	return append(good, troubled...)
+}
+
+// complain avoids a store that did not answer, and tells repair about a copy
+// that is missing or damaged.
+func (c *Client) complain(id uint64, name string, cause error) {
+	if !errors.Is(cause, store.ErrMissing) && !errors.Is(cause, store.ErrDamaged) {
+		c.picker.Avoid(name)
+		return
+	}
+	c.places.Remove(id)
+	now := c.rt.Elapsed()
+	if last, ok := c.suspected.Get(id); ok && now-last < time.Minute {
+		return
+	}
+	c.suspected.Add(id, now)
+	c.rt.Go(func() {
+		there := func(held *catalog.Copy) bool { return held.Store == name }
+		if copies, err := c.lookUp(context.Background(), id); err == nil && !slices.ContainsFunc(copies, there) {
+			c.suspected.Remove(id) // It has only been moved.
+			return
+		}
+		c.logger.Warn("a copy could not be read", "slab", id, "store", name, "cause", cause)
+		// If this is lost, the scrub finds the copy.
+		_, _ = c.meta.Do(context.Background(), entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: id}})
+	})
+}

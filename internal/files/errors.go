@@ -1,0 +1,64 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
+)
+
+// After each of these errors nothing has changed. After any other, a write may
+// or may not have happened.
+var (
+	ErrInvalid         = errors.New("bad request")
+	ErrNotFound        = errors.New("no such file")
+	ErrNoSuchBucket    = errors.New("no such bucket")
+	ErrNoSuchUpload    = errors.New("no such upload: it was completed or aborted, or has expired")
+	ErrNoSuchPart      = errors.New("the upload has no such part")
+	ErrBucketNotEmpty  = errors.New("the bucket is not empty")
+	ErrExists          = errors.New("the name is taken")
+	ErrConditionFailed = errors.New("a condition of the request does not hold")
+	ErrKeyReused       = errors.New("the idempotency key was used before with another body")
+	ErrExpiryInPast    = errors.New("the file would be gone at once")
+	ErrTooLarge        = errors.New("too large")
+	ErrOverloaded      = errors.New("the cluster is overloaded")
+)
+
+var errOtherBucket = fmt.Errorf("%w: the name is a link to a file of another bucket, which only a key for all buckets may use", keyring.ErrForbidden)
+
+// Two kinds of ErrInvalid.
+var (
+	ErrLongKey    = fmt.Errorf("%w: a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
+	ErrBucketName = fmt.Errorf("%w", ErrInvalid)
+)
+
+// ErrUncertain is a refusal that proves nothing, because an earlier attempt at the
+// same write got no answer.
+var ErrUncertain = errors.New("the write may or may not have happened")
+
+func refusal(outcome catalog.Outcome) error {
+	switch outcome {
+	case catalog.Outcome_OUTCOME_NOT_FOUND:
+		return ErrNotFound
+	case catalog.Outcome_OUTCOME_CONDITION_FAILED:
+		return ErrConditionFailed
+	case catalog.Outcome_OUTCOME_NO_SUCH_PART:
+		return ErrNoSuchPart
+	case catalog.Outcome_OUTCOME_EXISTS:
+		return ErrExists
+	case catalog.Outcome_OUTCOME_KEY_REUSED:
+		return ErrKeyReused
+	case catalog.Outcome_OUTCOME_EXPIRY_IN_PAST:
+		return ErrExpiryInPast
+	case catalog.Outcome_OUTCOME_OTHER_BUCKET:
+		return errOtherBucket
+	case catalog.Outcome_OUTCOME_TOO_LARGE:
+		return fmt.Errorf("%w: a file has at most %d bytes", ErrTooLarge, entry.MaxSize)
+	case catalog.Outcome_OUTCOME_TOO_MANY_LINKS:
+		return fmt.Errorf("%w: a file has at most %d names", ErrInvalid, entry.MaxLinks)
+	default:
+		return fmt.Errorf("a shard answered %v", outcome)
+	}
+}

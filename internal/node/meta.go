@@ -1,0 +1,59 @@
+package node
+
+import (
+	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/members"
+	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/reclaim"
+	"fernhill.example/quarry/internal/repair"
+)
+
+// MetaDisk is a meta node's storage.
+type MetaDisk struct {
+	Log   disk.Dir
+	Store kv.Store
+	// Founding is set at the cluster's first start only.
+	Founding bool
+	// SegmentBytes and RetainBytes size the Raft log; zero is the default.
+	SegmentBytes, RetainBytes int64
+}
+
+// NewMeta assembles a meta node, which also reclaims and repairs for the shards that it leads.
+func NewMeta(w World, d MetaDisk) (*Node, error) {
+	n := newNode(w)
+	server, err := meta.Open(meta.Config{
+		Node: w.Config, Founding: d.Founding, Runtime: w.Runtime, Network: w.Network, Log: d.Log, Store: d.Store,
+		Client: n.Meta, Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	server.Register(n.Mux)
+	n.sluggish = server.Sluggish
+	repairer := repair.New(n.census(), server.Leading, w.Logger)
+	n.jobs = append(n.jobs, server.Run)
+	n.always(repairer.Run)
+	n.always(members.Steward{Operator: n.Operator(), Logger: w.Logger, Leading: server.Leading}.Run)
+	n.collectors = metaMetrics{n, server, repairer}.all()
+	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Leading: server.Leading}.Run)
+	n.reporters = append(n.reporters, func(report *inspect.Report) {
+		for _, g := range server.Groups() {
+			health := repairer.Health(g.Group)
+			report.Groups = append(report.Groups, &inspect.GroupReport{
+				Group: g.Group, Term: g.Term, Waiting: g.Waiting, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
+				SurveyedEpoch: health.Epoch, EndangeredSlabs: health.Endangered, UnreadableSlabs: health.Unreadable,
+				Remainders: remainders(health), RebalancedRound: health.RebalancedRound,
+			})
+		}
+	})
+	return n, nil
+}
+
+func remainders(health repair.Health) (all []*inspect.Remainder) {
+	for _, r := range health.Remainders {
+		all = append(all, &inspect.Remainder{Store: r.Store, DrainedAt: r.DrainedAt, Copies: r.Copies})
+	}
+	return all
+}

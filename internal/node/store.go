@@ -1,0 +1,36 @@
+package node
+
+import (
+	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/reclaim"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/store"
+)
+
+// NewStore assembles a store.
+func NewStore(w World, slabs disk.Dir) (*Node, error) {
+	n := newNode(w)
+	server, err := store.Open(w.Runtime, slabs, w.Network, w.Logger)
+	if err != nil {
+		return nil, err
+	}
+	server.Register(n.Mux)
+	n.always(reclaim.StoreSweeper{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Address: w.Config.Address}.Run)
+	n.collectors = append(n.collectors, storeMetrics(server))
+	n.disk = func() roster.Disk {
+		switch usage := server.Usage(); {
+		case usage.Failed:
+			return roster.Disk_DISK_FAILED
+		case usage.Full:
+			return roster.Disk_DISK_FULL
+		default:
+			return roster.Disk_DISK_FINE
+		}
+	}
+	n.reporters = append(n.reporters, func(report *inspect.Report) {
+		usage := server.Usage()
+		report.StoredBytes, report.FreeBytes = usage.StoredBytes, usage.FreeBytes
+	})
+	return n, nil
+}

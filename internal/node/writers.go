@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/lease"
+	"fernhill.example/quarry/internal/repack"
+)
+
+// newWriter assembles a node that writes and reads chunks under leases.
+func newWriter(w World) (*Node, *lease.Session, *chunks.Client) {
+	n := newNode(w)
+	session := lease.NewSession(w.Runtime, n.Meta)
+	n.always(session.Run)
+	return n, session, chunks.NewClient(w.Runtime, n.Meta, session, n.stores(), w.Logger)
+}
+
+// NewRepacker assembles a repacker.
+func NewRepacker(w World) *Node {
+	n, session, data := newWriter(w)
+	repacker := repack.New(w.Runtime, n.Meta, session, data, w.Logger)
+	n.always(func(ctx context.Context) { repacker.Run(ctx, w.Config.Name) })
+	return n
+}
+
+// Gateway is a node, with what its doors lead to.
+type Gateway struct {
+	*Node
+	Keys      *keyring.Ring
+	Files     *files.Service
+	Repacker  *repack.Repacker
+	Inspector inspect.Inspector
+}
+
+// NewGateway assembles a gateway, which keeps only temporary files in scratch.
+func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
+	n, session, data := newWriter(w)
+	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
+	keys := keyring.New(w.Runtime, n.Meta, w.Config.Token, w.Config.AdminToken)
+	return &Gateway{n, keys, service, repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspect.Inspector{Taker: n.census()}}, err
+}
