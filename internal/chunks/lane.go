@@ -117,7 +117,7 @@ func (l *Lane) worn(slab *openSlab) bool {
 	troubled := func(c *catalog.Copy) bool { return !picker.Responsive(c.Store) }
 	return slab.length*int64(l.code.Needed()) >= fullSlabBytes || l.client.session.Outdated(slab.record.Serial) ||
 		l.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= fullSlabChunks ||
-		slices.ContainsFunc(slab.record.Copies, troubled) && picker.PickFor(l.code, l.code.Width()) != nil
+		slices.ContainsFunc(slab.record.Copies, troubled) && picker.Pick(l.code, l.code.Width()) != nil
 }
 
 func (l *Lane) enter(slab *openSlab) {
@@ -182,7 +182,7 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 		if fullRefusals >= mostFullRefusals && len(flights) == 0 {
 			return nil, ErrNoSpace
 		}
-		stores := c.picker.PickFor(l.code, l.code.Width())
+		stores := c.picker.Pick(l.code, l.code.Width())
 		if stores == nil && l.code.Striped() && l.code > placement.ColdCode(c.meta.Roster()) {
 			return nil, fmt.Errorf("%w for %s", ErrUnavailable, l.code.Label()) // A narrower code need not wait.
 		}

@@ -15,7 +15,7 @@ const FormatVersion = 2
 
 const (
 	formatName     = "FORMAT"
-	draftName      = formatName + ".new"
+	draftName      = formatName + draftSuffix
 	maxFormatBytes = 64 << 10
 )
 
@@ -46,6 +46,7 @@ func Claim(dir Dir, kind, clusterID, nodeName string) error {
 		if err := writeFormat(dir, wanted); err != nil {
 			return fmt.Errorf("write %s: %w", formatName, err)
 		}
+		return nil
 	case err != nil:
 		return fmt.Errorf("read %s: %w", formatName, err)
 	case found.Version > FormatVersion:
@@ -58,7 +59,7 @@ func Claim(dir Dir, kind, clusterID, nodeName string) error {
 		return fmt.Errorf("%w: it holds %v, and this is %v; give this node its own directory or an empty one",
 			ErrForeign, found, wanted)
 	}
-	// Even a file that was found may be one whose writer died before this step.
+	// The file's writer may have died before this step.
 	return dir.Sync()
 }
 
@@ -85,22 +86,10 @@ func readFormat(dir Dir) (found format, err error) {
 	return found, errors.Join(err, file.Close())
 }
 
-// writeFormat goes by way of a draft, so that a crash leaves the whole file or none.
 func writeFormat(dir Dir, wanted format) error {
 	text, err := json.Marshal(wanted)
 	if err != nil {
 		return err
 	}
-	if err := dir.Remove(draftName); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	file, err := dir.Create(draftName)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(append(text, '\n'), 0)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return dir.Rename(draftName, formatName)
+	return Replace(dir, formatName, append(text, '\n'))
 }

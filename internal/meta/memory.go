@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -17,7 +16,6 @@ import (
 
 const (
 	memoryFile    = "roster"
-	memoryDraft   = "roster.new"
 	checksumBytes = 8
 )
 
@@ -32,19 +30,10 @@ type Memory struct {
 // Recall gives the client the roster that was kept, if there is one. It comes before any Keep.
 func (m *Memory) Recall() error {
 	defer func() { m.Client.kept.Store(m.Client.Roster()) }()
-	info, err := m.Dir.Stat(memoryFile)
+	content, err := disk.ReadFile(m.Dir, memoryFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
-		return err
-	}
-	file, err := m.Dir.Open(memoryFile)
-	if err != nil {
-		return err
-	}
-	content := make([]byte, info.SizeBytes)
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, info.SizeBytes), content)
-	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	kept := &roster.Roster{}
@@ -62,28 +51,10 @@ func (m *Memory) Keep() error {
 	if len(current.Removed) == len(kept.Removed) && slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
 		return nil
 	}
-	err := m.write(current)
+	encoded := rpc.Marshal(current)
+	err := disk.Replace(m.Dir, memoryFile, append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(encoded)), encoded...))
 	if err == nil {
 		m.Client.kept.Store(current)
 	}
 	return err
-}
-
-func (m *Memory) write(r *roster.Roster) error {
-	if err := m.Dir.Remove(memoryDraft); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	file, err := m.Dir.Create(memoryDraft)
-	if err != nil {
-		return err
-	}
-	encoded := rpc.Marshal(r)
-	_, err = file.WriteAt(append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(encoded)), encoded...), 0)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := m.Dir.Rename(memoryDraft, memoryFile); err != nil {
-		return err
-	}
-	return m.Dir.Sync()
 }

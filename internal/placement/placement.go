@@ -1,4 +1,5 @@
-// Package placement chooses the stores for a slab's copies.
+// Package placement chooses the stores for a slab's copies, and plans where the
+// groups' replicas and the stores' bytes should move.
 //
 // The stores stand in a few fixed rings, in which neighbours are in different
 // racks, and a slab goes to neighbours in one ring. So a cluster of n stores uses
@@ -78,18 +79,13 @@ func (p *Picker) responsive(n *roster.Node) bool {
 	return n.Serving() && p.rt.Elapsed() >= p.avoided[n.Name].until
 }
 
-// Pick returns count responsive stores with room, to stand beside the kept ones;
-// or nil if there are not that many.
-func (p *Picker) Pick(count int, kept ...string) []string {
-	return p.PickFor(entry.Code_CODE_COPIES, count, kept...)
-}
-
-// PickFor is Pick for a slab of any code.
-func (p *Picker) PickFor(code entry.Code, count int, kept ...string) []string {
+// Pick returns count responsive stores with room, to stand beside the kept ones
+// in a slab of that code; or nil if there are not that many.
+func (p *Picker) Pick(code entry.Code, count int, kept ...string) []string {
 	return p.pick(code, count, kept, func(n *roster.Node) bool { return p.responsive(n) && n.TakesCopies() })
 }
 
-// PickWilling is PickFor for one store, among those that are willing. It returns "" if there is none.
+// PickWilling is Pick for one store, among those that are willing. It returns "" if there is none.
 func (p *Picker) PickWilling(code entry.Code, kept []string, willing func(store string) bool) string {
 	if stores := p.pick(code, 1, kept, func(n *roster.Node) bool { return p.responsive(n) && n.TakesCopies() && willing(n.Name) }); stores != nil {
 		return stores[0]

@@ -48,7 +48,7 @@ func TestFourHundredStoresShareTheLoadInFewCopySets(t *testing.T) {
 			const slabs = 20_000
 			sets, load, busiest := map[[Copies]string]bool{}, map[string]int{}, 0
 			for range slabs {
-				stores := slices.Compact(slices.Sorted(slices.Values(p.Pick(Copies))))
+				stores := slices.Compact(slices.Sorted(slices.Values(p.Pick(entry.Code_CODE_COPIES, Copies))))
 				if len(stores) != Copies || racksOf(nodes, stores) != min(len(racks), Copies) {
 					t.Errorf("%v: picked %v", racks, stores)
 					return
@@ -69,7 +69,7 @@ func TestFourHundredStoresShareTheLoadInFewCopySets(t *testing.T) {
 func TestAReplacementGoesToTheRackThatLacksACopy(t *testing.T) {
 	play(t, []int{5, 5, 5}, func(p *Picker, nodes *roster.Roster) {
 		for range 100 {
-			if kept := p.Pick(Copies)[:2]; racksOf(nodes, append(p.Pick(1, kept...), kept...)) != Copies {
+			if kept := p.Pick(entry.Code_CODE_COPIES, Copies)[:2]; racksOf(nodes, append(p.Pick(entry.Code_CODE_COPIES, 1, kept...), kept...)) != Copies {
 				t.Errorf("a copy was put in the rack of one of %v", kept)
 			}
 		}
@@ -79,7 +79,7 @@ func TestAReplacementGoesToTheRackThatLacksACopy(t *testing.T) {
 func TestSlowAndDownStoresAreALastResortAndFullOnesNone(t *testing.T) {
 	play(t, []int{1, 1, 1}, func(p *Picker, nodes *roster.Roster) {
 		expect := func(when string, picked, pickedAtLast int) {
-			if got, atLast := len(p.Pick(Copies)), len(p.PickAny(entry.Code_CODE_COPIES)); got != picked || atLast != pickedAtLast {
+			if got, atLast := len(p.Pick(entry.Code_CODE_COPIES, Copies)), len(p.PickAny(entry.Code_CODE_COPIES)); got != picked || atLast != pickedAtLast {
 				t.Errorf("%s: Pick gave %d, and PickAny %d", when, got, atLast)
 			}
 		}
@@ -105,10 +105,10 @@ func TestSlowRacksDoNotLeaveAllCopiesInOne(t *testing.T) {
 				p.Avoid(n.Name)
 			}
 		}
-		if stores := p.Pick(Copies); stores != nil {
+		if stores := p.Pick(entry.Code_CODE_COPIES, Copies); stores != nil {
 			t.Errorf("picked %v", stores)
 		}
-		if stores := p.Pick(1, "0-0", "0-1"); stores != nil {
+		if stores := p.Pick(entry.Code_CODE_COPIES, 1, "0-0", "0-1"); stores != nil {
 			t.Errorf("picked %v for a repair", stores)
 		}
 		if stores := p.PickAny(entry.Code_CODE_COPIES); racksOf(nodes, stores) != Copies {

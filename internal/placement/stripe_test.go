@@ -21,9 +21,9 @@ func TestStripesAreAsWideAsOutlivesARack(t *testing.T) {
 					t.Errorf("racks of %v: %s, want %s", racks, code.Label(), want)
 				}
 				for i := 0; i < 100 && code.Striped(); i++ {
-					stores := p.PickFor(code, code.Width())
+					stores := p.Pick(code, code.Width())
 					if len(stores) == code.Width() { // Then one is replaced, as by repair.
-						stores = append(stores[1:], p.PickFor(code, 1, stores[1:]...)...)
+						stores = append(stores[1:], p.Pick(code, 1, stores[1:]...)...)
 					}
 					inRack := make([]int, len(racks))
 					for _, name := range stores {
@@ -49,9 +49,9 @@ func rackNames(nodes *roster.Roster) (names []string) {
 func TestNoFragmentIsRepairedIntoAFullRack(t *testing.T) {
 	play(t, []int{4, 4, 3}, func(p *Picker, nodes *roster.Roster) {
 		code := ColdCode(nodes)
-		kept := slices.DeleteFunc(p.PickFor(code, code.Width()), func(name string) bool { return name == "2-0" })
+		kept := slices.DeleteFunc(p.Pick(code, code.Width()), func(name string) bool { return name == "2-0" })
 		nodes.Node("2-0").Down = true
-		if stores := p.PickFor(code, 1, kept...); stores != nil {
+		if stores := p.Pick(code, 1, kept...); stores != nil {
 			t.Errorf("%v would be the fourth in its rack", stores)
 		}
 		if narrower := ColdCode(nodes); narrower.Label() != "4+2" {

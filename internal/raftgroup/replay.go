@@ -3,9 +3,7 @@ package raftgroup
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 
 	"fernhill.example/quarry/internal/disk"
 )
@@ -25,26 +23,12 @@ func readLog(dir disk.Dir) (map[uint32]*replicaLog, uint64, error) {
 	if newest == 0 {
 		return nil, 0, nil
 	}
-	data, err := readFile(dir, segmentName(newest))
+	data, err := disk.ReadFile(dir, segmentName(newest))
 	if err != nil {
 		return nil, 0, fmt.Errorf("read the Raft log: %w", err)
 	}
 	logs, err := replay(segmentName(newest), data)
 	return logs, newest, err
-}
-
-func readFile(dir disk.Dir, name string) ([]byte, error) {
-	info, err := dir.Stat(name)
-	if err != nil {
-		return nil, err
-	}
-	file, err := dir.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, info.SizeBytes)
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, info.SizeBytes), data)
-	return data, errors.Join(err, file.Close())
 }
 
 // replay reads a segment. A frame is written only after the one before it is

@@ -95,7 +95,7 @@ func (r *Repairer) target(slab *catalog.Slab, old *catalog.Copy) string {
 	if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).TakesCopies() {
 		return old.Store
 	}
-	if stores := r.picker.PickFor(slab.Code, 1, keptBeside(slab, old)...); stores != nil {
+	if stores := r.picker.Pick(slab.Code, 1, keptBeside(slab, old)...); stores != nil {
 		return stores[0]
 	}
 	return ""

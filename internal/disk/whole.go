@@ -1,0 +1,46 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+)
+
+// draftSuffix marks a file that Replace has not finished.
+const draftSuffix = ".new"
+
+// ReadFile returns all of a file.
+func ReadFile(dir Dir, name string) ([]byte, error) {
+	info, err := dir.Stat(name)
+	if err != nil {
+		return nil, err
+	}
+	file, err := dir.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, info.SizeBytes)
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, info.SizeBytes), content)
+	return content, errors.Join(err, file.Close())
+}
+
+// Replace durably gives a file a new content. It goes by way of a draft, so that a
+// crash leaves all of the old or all of the new.
+func Replace(dir Dir, name string, content []byte) error {
+	draft := name + draftSuffix
+	if err := dir.Remove(draft); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := dir.Create(draft)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := dir.Rename(draft, name); err != nil {
+		return err
+	}
+	return dir.Sync()
+}
