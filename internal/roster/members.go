@@ -39,6 +39,20 @@ func (r *Roster) Reflects(account *Node) bool {
 	return asRecorded(account, known).EqualVT(known)
 }
 
+// record takes in a node's account of itself, which may be its first.
+func (r *Roster) record(account *Node) bool {
+	switch i, known := r.find(account.GetName()); {
+	case known && r.Nodes[i].Id == account.GetId():
+		r.Nodes = slices.Clone(r.Nodes)
+		r.Nodes[i] = asRecorded(account, r.Nodes[i])
+	case !known && account.GetId() != 0 && r.NodeByID(account.Id) == nil && !r.WasRemoved(account.Name):
+		r.Nodes = slices.Insert(slices.Clone(r.Nodes), i, account)
+	default:
+		return false
+	}
+	return true
+}
+
 // asRecorded adds to a node's account of itself what only the operator may say.
 func asRecorded(account, known *Node) *Node {
 	if account.DrainedAt != known.DrainedAt {
@@ -51,15 +65,6 @@ func asRecorded(account, known *Node) *Node {
 // Able returns the nodes of a role that are in service and up.
 func (r *Roster) Able(role config.Role) []*Node {
 	return slices.DeleteFunc(r.WithRole(role), func(n *Node) bool { return !n.InService() || !n.Serving() })
-}
-
-// Racks counts the racks that the nodes stand in.
-func Racks(nodes []*Node) int {
-	racks := map[string]bool{}
-	for _, n := range nodes {
-		racks[n.Rack] = true
-	}
-	return len(racks)
 }
 
 // CheckDrain says why the other nodes could not keep the redundancy that the
@@ -95,36 +100,6 @@ func (r *Roster) CheckReplicas(count int) error {
 		return fmt.Errorf("%w: %d replicas need as many meta nodes, and %d are up and in service: add some first", ErrRefused, count, able)
 	}
 	return nil
-}
-
-// changeMembers carries out, on a roster that is not shared yet, the commands
-// about who holds what. It reports whether that changed anything.
-func (r *Roster) changeMembers(command *Command) bool {
-	switch c := command.GetKind().(type) {
-	case *Command_Drain:
-		return r.CheckDrain(c.Drain) == nil && r.Node(c.Drain).InService() && r.setDrainedAt(c.Drain, r.Version)
-	case *Command_Undrain:
-		return r.Node(c.Undrain).Draining() && r.setDrainedAt(c.Undrain, 0)
-	case *Command_Remove:
-		return r.remove(c.Remove)
-	case *Command_Replicas:
-		r.Replicas = c.Replicas
-		return r.CheckReplicas(int(c.Replicas)) == nil
-	case *Command_Moves:
-		moved := false
-		for _, m := range c.Moves.GetMoves() {
-			moved = r.move(m) || moved
-		}
-		return moved
-	case *Command_Progress:
-		return r.progress(c.Progress)
-	case *Command_Rebalance:
-		follows := c.Rebalance.GetRound() == r.Rebalance.GetRound()+1
-		r.Rebalance = c.Rebalance
-		return follows
-	default:
-		return false
-	}
 }
 
 func (r *Roster) setDrainedAt(name string, version uint64) bool {

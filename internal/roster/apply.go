@@ -1,0 +1,61 @@
+package roster
+
+// Apply returns the roster after a command. A command that cannot be carried
+// out, such as a node claiming another's name, changes nothing.
+func (r *Roster) Apply(command *Command) *Roster {
+	next := &Roster{
+		Version: r.Version + 1, Nodes: r.Nodes, Removed: r.Removed, DrainsChangedAt: r.DrainsChangedAt,
+		Groups: r.Groups, Replicas: r.Replicas, Rebalance: r.Rebalance,
+		Buckets: r.Buckets, Dooms: r.Dooms, Rulebook: r.Rulebook, Keys: r.Keys, Revocations: r.Revocations,
+	}
+	if !next.change(command) {
+		return r
+	}
+	return next
+}
+
+// change carries out a command on a roster that is not shared yet, though its lists
+// are. If it reports false, the roster is thrown away.
+func (r *Roster) change(command *Command) bool {
+	switch c := command.GetKind().(type) {
+	case *Command_Node:
+		return r.record(c.Node)
+	case *Command_Drain:
+		return r.CheckDrain(c.Drain) == nil && r.Node(c.Drain).InService() && r.setDrainedAt(c.Drain, r.Version)
+	case *Command_Undrain:
+		return r.Node(c.Undrain).Draining() && r.setDrainedAt(c.Undrain, 0)
+	case *Command_Remove:
+		return r.remove(c.Remove)
+	case *Command_Replicas:
+		r.Replicas = c.Replicas
+		return r.CheckReplicas(int(c.Replicas)) == nil
+	case *Command_Moves:
+		moved := false
+		for _, m := range c.Moves.GetMoves() {
+			moved = r.move(m) || moved
+		}
+		return moved
+	case *Command_Progress:
+		return r.progress(c.Progress)
+	case *Command_Rebalance:
+		follows := c.Rebalance.GetRound() == r.Rebalance.GetRound()+1
+		r.Rebalance = c.Rebalance
+		return follows
+	case *Command_Bucket:
+		return r.addBucket(c.Bucket)
+	case *Command_SetRules:
+		return r.setRules(c.SetRules)
+	case *Command_DoomBucket:
+		return r.doom(c.DoomBucket)
+	case *Command_SpareBucket:
+		return r.spare(c.SpareBucket)
+	case *Command_DeleteBucket:
+		return r.deleteBucket(c.DeleteBucket)
+	case *Command_AddKey:
+		return r.addKey(c.AddKey)
+	case *Command_RevokeKey:
+		return r.revokeKey(c.RevokeKey)
+	default:
+		return false
+	}
+}
