@@ -31,7 +31,7 @@ func (v *View) chores(page *Page) *Answer {
 		chores.Notices = append(chores.Notices, decode[Notice](key, value))
 		return len(chores.Notices) < chorePage
 	})
-	v.r.Scan(txnSpace.key(), txnSpace.end(), func(key, value []byte) bool {
+	v.r.Scan(transactionSpace.key(), transactionSpace.end(), func(key, value []byte) bool {
 		if t := decode[Transaction](key, value); t.stalled(v.now) {
 			chores.StalledTransactions = append(chores.StalledTransactions, t.Id)
 		}

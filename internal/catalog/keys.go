@@ -7,20 +7,19 @@ import "encoding/binary"
 type space byte
 
 const (
-	summarySpace space = 'A' //                        → Summary
-	bindingSpace space = 'n' // name                   → Binding
-	entrySpace   space = 'e' // file                   → Entry
-	pageSpace    space = 'x' // file, layout, end      → ExtentPage
-	receiptSpace space = 'i' // period, log index      → a page of Receipts
-	txnSpace     space = 't' // transaction            → Transaction
-	leaseSpace   space = 'l' // holder                 → Lease
-	holdSpace    space = 'h' // slab                   → Hold
-	tenantSpace  space = 'k' // slab, offset           → Tenant
-	slabSpace    space = 's' // slab                   → Slab
-	partSpace    space = 'p' // file, number           → Part
-	barredSpace  space = 'w' //                        → BarredStores
-
-	rulebookSpace space = 'B' //                       → Rulebook
+	summarySpace     space = 'A' //                        → Summary
+	bindingSpace     space = 'n' // name                   → Binding
+	entrySpace       space = 'e' // file                   → Entry
+	pageSpace        space = 'x' // file, layout, end      → ExtentPage
+	receiptSpace     space = 'i' // period, log index      → a page of Receipts
+	transactionSpace space = 't' // transaction            → Transaction
+	leaseSpace       space = 'l' // holder                 → Lease
+	holdSpace        space = 'h' // slab                   → Hold
+	tenantSpace      space = 'k' // slab, offset           → Tenant
+	slabSpace        space = 's' // slab                   → Slab
+	partSpace        space = 'p' // file, number           → Part
+	barredSpace      space = 'w' //                        → BarredStores
+	rulebookSpace    space = 'B' //                       → Rulebook
 
 	// The queues, which spare every background job a scan of all files.
 	repackQueue  space = 'R' // due, file              → round

@@ -119,3 +119,9 @@ func (s *Shard) sweepLayout(file, layout uint64, limit int) (swept int) {
 	}
 	return swept
 }
+
+func (s *Shard) punch(e *entry.Entry, from, to int64) {
+	if from < to {
+		s.splice(e, s.window(e, from, to), nil)
+	}
+}

@@ -26,12 +26,6 @@ func (s *Shard) putPart(e *entry.Entry, c *Change) {
 	s.write(e, part.Offset, c)
 }
 
-func (s *Shard) punch(e *entry.Entry, from, to int64) {
-	if from < to {
-		s.splice(e, s.window(e, from, to), nil)
-	}
-}
-
 func (s *Shard) forgetParts(e *entry.Entry) {
 	for _, key := range firstKeys(s.r, partSpace.key(e.Id), partSpace.key(e.Id+1), MaxParts+1) {
 		s.w.Delete(key)

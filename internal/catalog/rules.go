@@ -57,7 +57,7 @@ func (s *Shard) walkPrefix(key []byte) {
 	prefix, after := string(key[len(prefixQueue.key()):]), ""
 	s.r.Get(key, func(value []byte) { after = string(value) })
 	s.bindings.flush(s.w) // Or the scan would miss the names of the last few commands.
-	keys := firstKeys(s.r, bindingKey(max(prefix, after+"\x00")), bindingKey(prefix+"\xff"), sweepLimit)
+	keys := firstKeys(s.r, bindingKey(max(prefix, after+"\x00")), bindingKey(prefix+pastAll), sweepLimit)
 	for _, key := range keys {
 		after = string(key[len(bindingKey("")):])
 		s.announceName(after)
@@ -106,11 +106,11 @@ func (s *state) reconsiderable(limit int) [][]byte {
 
 func (s *state) rulesDue(now int64) bool {
 	return len(s.dueKeys(coolingQueue, now, 1)) > 0 || len(s.reconsiderable(1)) > 0 ||
-		len(firstKeys(s.r, prefixQueue.key(), prefixQueue.end(), 1)) > 0
+		len(s.queued(prefixQueue, 1)) > 0
 }
 
 func (s *Shard) sweepRules() {
-	for _, key := range firstKeys(s.r, prefixQueue.key(), prefixQueue.end(), 1) {
+	for _, key := range s.queued(prefixQueue, 1) {
 		s.walkPrefix(key)
 	}
 	for _, key := range s.reconsiderable(sweepLimit) {

@@ -52,7 +52,7 @@ func (s *Shard) offerCode(code entry.Code) {
 
 // awaitedCode returns the narrowest code that a file waits for, or else copies.
 func (s *state) awaitedCode() entry.Code {
-	for _, key := range firstKeys(s.r, codeQueue.key(), codeQueue.end(), 1) {
+	for _, key := range s.queued(codeQueue, 1) {
 		return entry.Code(number(key, 0))
 	}
 	return entry.Code_CODE_COPIES

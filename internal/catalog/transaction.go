@@ -25,7 +25,7 @@ func (s *Shard) begin(c *Change, e *entry.Entry, link *entry.Link) *Result {
 		KeepsSource: c.Verb == Verb_VERB_LINK, Conditions: c.Conditions, BeganAt: s.summary.Now,
 		Key: c.Key, Fingerprint: c.Fingerprint,
 	}
-	save(s.w, txnSpace.key(t.Id), t)
+	save(s.w, transactionSpace.key(t.Id), t)
 	return &Result{Transaction: t}
 }
 
@@ -56,7 +56,7 @@ func (s *Shard) freeze(c *Freeze) *Result {
 }
 
 func (s *Shard) decide(c *Decide) *Result {
-	key := txnSpace.key(c.Transaction)
+	key := transactionSpace.key(c.Transaction)
 	t := load[Transaction](s.r, key)
 	if t == nil {
 		return ended(Outcome_OUTCOME_ABORTED)
@@ -124,7 +124,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 }
 
 func (s *Shard) resolve(c *Resolve) *Result {
-	key := txnSpace.key(c.Transaction)
+	key := transactionSpace.key(c.Transaction)
 	switch t := load[Transaction](s.r, key); {
 	case t.GetCommitted():
 		return &Result{Transaction: t}
@@ -172,8 +172,8 @@ func (s *Shard) unlock(c *Unlock) {
 // forgetTransaction also unbinds a link that ended before its name was bound, as
 // the notice of that end came too early.
 func (s *Shard) forgetTransaction(id uint64) {
-	t := load[Transaction](s.r, txnSpace.key(id))
-	s.w.Delete(txnSpace.key(id))
+	t := load[Transaction](s.r, transactionSpace.key(id))
+	s.w.Delete(transactionSpace.key(id))
 	if !t.GetCommitted() {
 		return
 	}

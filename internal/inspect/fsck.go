@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
@@ -132,42 +133,48 @@ func (c *check) tally(ctx context.Context, slabs []*catalog.Slab, lacking func(s
 			continue
 		}
 		delete(c.extents, slab.Id)
-		orphan := false
-		for _, info := range present {
-			// In a slab in use, only a repack's uncommitted output is an orphan.
-			var aborted int64
-			if slab.Kind == catalog.SlabKind_SLAB_KIND_PACK && slab.State == catalog.SlabState_SLAB_STATE_SEALED {
-				aborted = info.SizeBytes - slab.Length
-			} else if slab.Kind == catalog.SlabKind_SLAB_KIND_PACK {
-				aborted = info.SizeBytes - held.StoredBytes
-			}
-			switch {
-			case held.LiveBytes == 0 && held.Pinned:
-				c.result.PinnedBytes += info.SizeBytes
-			case held.LiveBytes == 0:
-				orphan = c.countOrphan(info, info.SizeBytes)
-			case slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING:
-				// No hold remembers refused writes, or the bytes of a shard that has let go.
-				framing := held.StoredBytes - held.WrittenBytes
-				c.result.DeadBytes += info.SizeBytes - held.LiveBytes - framing
-			case aborted > 0:
-				orphan = c.countOrphan(info, aborted)
-				fallthrough
-			default:
-				c.result.DeadBytes += slab.Code.Share(held.DeadBytes)
-			}
-		}
-		if orphan {
-			c.result.OrphanChunks++
-		}
+		c.countWaste(slab, held, present)
 	}
 	return nil
 }
 
-func (c *check) countOrphan(info *store.CopyInfo, bytes int64) bool {
+// countWaste counts the bytes of a slab's copies that no file needs.
+func (c *check) countWaste(slab *catalog.Slab, held census.Holding, present []*store.CopyInfo) {
+	orphan := false
+	for _, info := range present {
+		// In a slab in use, only a repack's uncommitted output is an orphan.
+		var aborted int64
+		if slab.Kind == catalog.SlabKind_SLAB_KIND_PACK && slab.State == catalog.SlabState_SLAB_STATE_SEALED {
+			aborted = info.SizeBytes - slab.Length
+		} else if slab.Kind == catalog.SlabKind_SLAB_KIND_PACK {
+			aborted = info.SizeBytes - held.StoredBytes
+		}
+		switch {
+		case held.LiveBytes == 0 && held.Pinned:
+			c.result.PinnedBytes += info.SizeBytes
+		case held.LiveBytes == 0:
+			c.countOrphan(info, info.SizeBytes)
+			orphan = true
+		case slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING:
+			// No hold remembers refused writes, or the bytes of a shard that has let go.
+			framing := held.StoredBytes - held.WrittenBytes
+			c.result.DeadBytes += info.SizeBytes - held.LiveBytes - framing
+		case aborted > 0:
+			c.countOrphan(info, aborted)
+			orphan = true
+			fallthrough
+		default:
+			c.result.DeadBytes += slab.Code.Share(held.DeadBytes)
+		}
+	}
+	if orphan {
+		c.result.OrphanChunks++
+	}
+}
+
+func (c *check) countOrphan(info *store.CopyInfo, bytes int64) {
 	c.result.OrphanBytes += bytes
 	c.result.OldestOrphanSeconds = max(c.result.OldestOrphanSeconds, c.Runtime.Now().Unix()-info.ModifiedUnix)
-	return true
 }
 
 // findStrays counts a store's copies that no record lists.

@@ -22,7 +22,7 @@ const justWait = "Nothing, unless this lasts: then read the meta nodes' logs."
 func (o observation) problems() []Problem {
 	problems := append([]Problem{}, o.shardProblems()...)
 	problems = append(problems, o.slabProblems()...)
-	leaders := o.leaders()
+	leaders := Leaders(o.reports)
 	for i, node := range o.roster.Nodes {
 		report := o.reports[i]
 		behind := 0
@@ -68,7 +68,7 @@ func down(node *roster.Node) Problem {
 func (o observation) shardProblems() []Problem {
 	var stopped []uint32
 	var why string
-	leaders := o.leaders()
+	leaders := Leaders(o.reports)
 	for group := range uint32(len(o.roster.Groups)) {
 		if leaders[group] == nil || leaders[group].Waiting != "" || group != roster.RootGroup && o.summaries[group-1] == nil {
 			stopped = append(stopped, group)
@@ -101,7 +101,7 @@ func (o observation) slabProblems() (problems []Problem) {
 			}
 		}
 	}
-	for group, leader := range o.leaders() {
+	for group, leader := range Leaders(o.reports) {
 		survey := leader
 		if survey.SurveyedEpoch != epoch && current[group] != nil {
 			survey = current[group] // The last leader's.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -22,5 +23,20 @@ func (in Inspector) Reports(ctx context.Context, nodes []*roster.Node) []*Report
 
 // Leaders returns each group's report from its newest leader.
 func Leaders(reports []*Report) map[uint32]*GroupReport {
-	return observation{reports: reports}.leaders()
+	leaders := map[uint32]*GroupReport{}
+	for _, report := range reports {
+		for _, group := range report.GetGroups() {
+			if group.Leads && group.Term > leaders[group.Group].GetTerm() {
+				leaders[group.Group] = group
+			}
+		}
+	}
+	return leaders
+}
+
+var reportRoute = rpc.Route{Name: "node.report"}
+
+// ServeReports adds the handler by which a node accounts for itself.
+func ServeReports(mux rpc.Mux, report func() *Report) {
+	rpc.Handle(mux, reportRoute, func(context.Context, *ReportRequest) (*Report, error) { return report(), nil })
 }

@@ -11,7 +11,6 @@ import (
 	"fernhill.example/quarry/internal/census"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/roster"
-	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -20,13 +19,6 @@ const (
 	statusTimeout = 2 * time.Second
 	secondLook    = 250 * time.Millisecond
 )
-
-var reportRoute = rpc.Route{Name: "node.report"}
-
-// ServeReports adds the handler by which a node accounts for itself.
-func ServeReports(mux rpc.Mux, report func() *Report) {
-	rpc.Handle(mux, reportRoute, func(context.Context, *ReportRequest) (*Report, error) { return report(), nil })
-}
 
 // Inspector looks at a cluster.
 type Inspector struct{ census.Taker }
@@ -96,7 +88,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 	status := Status{Problems: seen.problems(), Repack: RepackStatus{RefusedByCause: map[string]int64{}}}
 	status.Healthy, status.Cold = len(status.Problems) == 0, newColdStatus(seen.roster)
 	status.Buckets = seen.roster.Buckets
-	leaders := seen.leaders()
+	leaders := Leaders(seen.reports)
 	for i, node := range seen.roster.Nodes {
 		report := seen.reports[i]
 		line := NodeStatus{
@@ -157,17 +149,4 @@ func (in Inspector) observe(ctx context.Context) observation {
 		})
 	})
 	return seen
-}
-
-// leaders returns each group's report from its newest leader.
-func (o observation) leaders() map[uint32]*GroupReport {
-	leaders := map[uint32]*GroupReport{}
-	for _, report := range o.reports {
-		for _, group := range report.GetGroups() {
-			if group.Leads && group.Term > leaders[group.Group].GetTerm() {
-				leaders[group.Group] = group
-			}
-		}
-	}
-	return leaders
 }

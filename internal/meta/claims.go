@@ -94,11 +94,10 @@ func (c *claims) takeWanted(shard uint32, limit int) []uint64 {
 }
 
 func (s *Server) claim(_ context.Context, request *ClaimRequest) (*Response, error) {
-	snapshot, err := s.host.Peek(request.Shard)
+	view, err := s.peek(request.Shard)
 	if err != nil {
 		return nil, err
 	}
-	view := s.view(request.Shard, snapshot)
 	defer view.Close()
 	response, now, limit := &Response{}, s.rt.Elapsed(), min(max(int(request.Limit), 1), maxClaim)
 	offer := func(file, round uint64) bool {

@@ -94,35 +94,3 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 	}
 	return current.since(request.Version), nil
 }
-
-// Heartbeat tells the root group about this node, and keeps the client's roster
-// fresh, until ctx ends.
-func (c *Client) Heartbeat(ctx context.Context, describe func() *roster.Node) {
-	task.Every(ctx, c.rt, heartbeatPause, func() {
-		_ = c.fetchRoster(ctx, describe()) // The next beat is the retry.
-	})
-}
-
-// RefreshRoster returns a roster that has every change made before the call.
-func (c *Client) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
-	err := c.fetchRoster(ctx, nil)
-	return c.Roster(), err
-}
-
-func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
-	known := c.Roster()
-	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Version: known.Version, Node: node}, attemptTimeout)
-	if !response.completeRoster(known) {
-		response, _, err = c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Node: node}, attemptTimeout)
-	}
-	c.adopt(response.GetRoster())
-	return err
-}
-
-// ChangeRoster commits a command to the root group, and returns the roster after it.
-func (c *Client) ChangeRoster(ctx context.Context, command *roster.Command) (*roster.Roster, error) {
-	request := &ProposeRequest{Group: roster.RootGroup, Command: rpc.Marshal(command)}
-	response, _, err := c.call(ctx, roster.RootGroup, proposeRoute, request, attemptTimeout)
-	c.adopt(response.GetRoster())
-	return c.Roster(), err
-}

@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -96,4 +97,12 @@ func (c *Client) Slabs(ctx context.Context, ids []uint64) (SlabRecords, error) {
 func (r SlabRecords) Disowns(slab uint64, copyID uint32) bool {
 	record := r.Found[slab]
 	return r.Deleted[slab] || record != nil && !record.Wants(copyID)
+}
+
+// BarStores tells a shard on which stores a roster allows no new copy. The shard
+// keeps the newest that it is told, so anyone may tell it.
+func (c *Client) BarStores(ctx context.Context, shard uint32, current *roster.Roster) error {
+	barred := &catalog.BarredStores{RosterVersion: current.DrainsChangedAt, Stores: current.BarredStores()}
+	_, err := c.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_BarStores{BarStores: barred}})
+	return err
 }

@@ -53,11 +53,10 @@ func (s *Server) watch(ctx context.Context, request *WatchRequest) (*Response, e
 	shard := entry.ShardOf(file)
 	changed, remove := s.watchers.add(file)
 	defer remove()
-	snapshot, err := s.host.Peek(shard)
+	view, err := s.peek(shard)
 	if err != nil {
 		return nil, err
 	}
-	view := s.view(shard, snapshot)
 	version := view.Version(file)
 	view.Close()
 	if version == request.Version {

@@ -88,12 +88,12 @@ func (s *shardChores) pass(ctx context.Context) time.Duration {
 	var errs [7]error
 	task.All(s.Runtime,
 		func() { errs[0] = s.tidy(ctx, term, chores) },
-		func() { errs[6] = s.sweep(ctx, chores) },
-		func() { errs[1] = s.deliver(ctx, chores.Notices) },
-		func() { errs[2] = s.finish(ctx, chores.StalledTransactions) },
-		func() { errs[3] = s.close(ctx, byState[catalog.SlabState_SLAB_STATE_OPEN]) },
-		func() { errs[4] = s.seal(ctx, byState[catalog.SlabState_SLAB_STATE_CLOSED]) },
-		func() { errs[5] = s.delete(ctx, byState[catalog.SlabState_SLAB_STATE_CONDEMNED]) },
+		func() { errs[1] = s.sweep(ctx, chores) },
+		func() { errs[2] = s.deliver(ctx, chores.Notices) },
+		func() { errs[3] = s.finish(ctx, chores.StalledTransactions) },
+		func() { errs[4] = s.close(ctx, byState[catalog.SlabState_SLAB_STATE_OPEN]) },
+		func() { errs[5] = s.seal(ctx, byState[catalog.SlabState_SLAB_STATE_CLOSED]) },
+		func() { errs[6] = s.delete(ctx, byState[catalog.SlabState_SLAB_STATE_CONDEMNED]) },
 	)
 	if err := errors.Join(errs[:]...); err != nil {
 		s.Logger.Debug("some chores must wait", "shard", s.shard, "cause", err)
@@ -129,17 +129,17 @@ func (s *shardChores) deliver(ctx context.Context, notices []*catalog.Notice) er
 		return nil
 	}
 	return s.Meta.EachShard(func(to uint32) error {
-		var commands, receipts []*catalog.Command
+		var commands, delivered []*catalog.Command
 		for _, notice := range notices {
 			if notice.Shard == to {
 				commands = append(commands, notice.Command)
-				receipts = append(receipts, &catalog.Command{Kind: &catalog.Command_ForgetNotice{ForgetNotice: notice.Id}})
+				delivered = append(delivered, &catalog.Command{Kind: &catalog.Command_ForgetNotice{ForgetNotice: notice.Id}})
 			}
 		}
 		if _, err := s.Meta.DoAll(ctx, to, commands); err != nil {
 			return err
 		}
-		_, err := s.Meta.DoAll(ctx, s.shard, receipts)
+		_, err := s.Meta.DoAll(ctx, s.shard, delivered)
 		return err
 	})
 }

@@ -1,0 +1,85 @@
+package meta
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/raftgroup"
+)
+
+// shardView is one moment of a shard. It must be closed.
+type shardView struct {
+	*catalog.View
+	snapshot *raftgroup.View
+}
+
+func (v shardView) Close() { v.snapshot.Close() }
+
+func (s *Server) view(shard uint32, snapshot *raftgroup.View) shardView {
+	return shardView{catalog.NewView(s.settings(shard), snapshot, snapshot.Now), snapshot}
+}
+
+// peek returns a view of a shard that this node leads. It asks no other replica, and
+// so may be a little stale.
+func (s *Server) peek(shard uint32) (shardView, error) {
+	snapshot, err := s.host.Peek(shard)
+	if err != nil {
+		return shardView{}, err
+	}
+	return s.view(shard, snapshot), nil
+}
+
+func (s *Server) ask(ctx context.Context, request *AskRequest) (*Response, error) {
+	view, answers, err := s.answer(ctx, request.Shard, request.Queries)
+	if err != nil {
+		return nil, err
+	}
+	view.Close()
+	return &Response{Answers: answers}, nil
+}
+
+// answer answers queries linearizably, and returns the last view that it used. If
+// an answer rests on a file's expiry, it first commits a time that is past it.
+func (s *Server) answer(ctx context.Context, shard uint32, queries []*catalog.Query) (shardView, []*catalog.Answer, error) {
+	answers := make([]*catalog.Answer, len(queries))
+	for ctx.Err() == nil {
+		snapshot, err := s.host.Read(ctx, shard)
+		if err != nil {
+			return shardView{}, nil, err
+		}
+		view, settled := s.view(shard, snapshot), true
+		for i, query := range queries {
+			if answers[i] != nil {
+				continue
+			}
+			if answer := view.Ask(query); answer.Outcome() == catalog.Outcome_OUTCOME_TIME_UNCOMMITTED {
+				settled = false
+			} else {
+				answers[i] = answer
+				s.claims.noteRead(query, answer)
+			}
+		}
+		if settled {
+			return view, answers, nil
+		}
+		view.Close()
+		if _, err := s.host.Propose(ctx, shard, nil); err != nil {
+			return shardView{}, nil, err
+		}
+	}
+	return shardView{}, nil, ctx.Err()
+}
+
+func (s *Server) look(ctx context.Context, shard uint32, look *catalog.Look) (shardView, []*catalog.Answer, error) {
+	return s.answer(ctx, shard, []*catalog.Query{look.Query()})
+}
+
+// Summary returns the summary of a shard that this node leads, perhaps a little stale.
+func (s *Server) Summary(shard uint32) (answer *catalog.Answer, leading bool) {
+	view, err := s.peek(shard)
+	if err != nil {
+		return nil, false
+	}
+	defer view.Close()
+	return view.Ask(catalog.SummaryQuery()), true
+}

@@ -1,0 +1,51 @@
+package repack
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/meta"
+)
+
+// File repacks all that a file holds now, whether or not repacking is paused.
+func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
+	const mostSetbacks = 16
+	shard, setbacks := entry.ShardOf(info.File), 0
+	for from := int64(0); ; {
+		j, err := r.window(ctx, shard, &catalog.Look{Target: byID(info.File), From: from, To: info.Size})
+		if err != nil {
+			return err
+		}
+		switch failed := slices.IndexFunc(j.swaps, (*swap).failed); {
+		case failed < 0 && j.plan.Cursor == 0:
+			return nil
+		case failed < 0:
+			from = j.plan.Cursor
+		case j.swaps[failed].result.GetOutcome() == catalog.Outcome_OUTCOME_INPUTS_CHANGED:
+			// This review has no round, and only counts the refusals.
+			review := &catalog.Review{File: info.File, Refusals: j.review().Refusals}
+			_, _ = r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_Review{Review: review}})
+			return fmt.Errorf("%w: its %v", ErrInputsChanged, entry.Input(j.swaps[failed].result.ChangedInput))
+		case setbacks == mostSetbacks:
+			return fmt.Errorf("%w: the swap ended with %v", meta.ErrUnavailable, j.swaps[failed].result.GetOutcome())
+		default:
+			setbacks++ // Another repack came first, or the lease had lapsed.
+		}
+	}
+}
+
+func (r *Repacker) window(ctx context.Context, shard uint32, look *catalog.Look) (*job, error) {
+	cover := r.session.BeginRead(shard)
+	defer cover.End()
+	jobs, err := r.load(ctx, shard, cover, []*catalog.Look{look}, Thorough)
+	if err != nil {
+		return nil, err
+	}
+	if len(jobs) == 0 {
+		return nil, fmt.Errorf("%w: it is gone", ErrInputsChanged)
+	}
+	return jobs[0], r.carryOut(ctx, shard, jobs)
+}
