@@ -16,7 +16,7 @@ const batchesInFlight = 4
 type Batcher struct {
 	client *Client
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	senders int
 	// queue has one entry for each caller that waits.
 	queue []*batchEntry
@@ -47,8 +47,8 @@ func (b *Batcher) Append(ctx context.Context, file File, data []byte, options ..
 }
 
 func (b *Batcher) enqueue(e *batchEntry) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	b.queue = append(b.queue, e)
 	if b.senders < batchesInFlight {
 		b.senders++
@@ -58,8 +58,8 @@ func (b *Batcher) enqueue(e *batchEntry) {
 
 // withdraw reports whether an entry was still unsent.
 func (b *Batcher) withdraw(e *batchEntry) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	place := slices.Index(b.queue, e)
 	if place >= 0 {
 		b.queue = slices.Delete(b.queue, place, place+1)
@@ -79,8 +79,8 @@ func (b *Batcher) send() {
 
 // take returns the next batch. An empty one ends its sender.
 func (b *Batcher) take() []*batchEntry {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	batch := slices.Clone(b.queue[:fitting(b.queue)])
 	if b.queue = slices.Delete(b.queue, 0, len(batch)); len(batch) == 0 {
 		b.senders--

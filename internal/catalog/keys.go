@@ -19,7 +19,7 @@ const (
 	slabSpace        space = 's' // slab                   → Slab
 	partSpace        space = 'p' // file, number           → Part
 	barredSpace      space = 'w' //                        → BarredStores
-	rulebookSpace    space = 'B' //                       → Rulebook
+	rulebookSpace    space = 'B' //                        → Rulebook
 
 	// The queues, which spare every background job a scan of all files.
 	repackQueue  space = 'R' // due, file              → round

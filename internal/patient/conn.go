@@ -56,13 +56,13 @@ type conn struct {
 	// unwatched is set from the start of a body to the start of its answer.
 	unwatched atomic.Bool
 
-	mutex  sync.Mutex
+	mu     sync.Mutex
 	readBy time.Time
 }
 
 func (c *conn) SetReadDeadline(deadline time.Time) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.readBy = deadline; c.readOverdue() {
 		return c.socket.SetReadDeadline(deadline)
 	}
@@ -73,8 +73,8 @@ func (c *conn) readOverdue() bool { return !c.readBy.IsZero() && time.Until(c.re
 
 // readOn sets the socket's deadline anew, unless the one that was asked for has passed.
 func (c *conn) readOn() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return !c.readOverdue() && c.socket.SetReadDeadline(time.Now().Add(c.check)) == nil
 }
 

@@ -17,7 +17,7 @@ type Client struct {
 	options []grpc.DialOption
 	buffers BufferPool
 
-	mutex   sync.RWMutex
+	mu      sync.RWMutex
 	peers   map[string]*peer // It is nil once the client is closed.
 	sweeper *time.Timer
 }
@@ -26,8 +26,8 @@ type Client struct {
 func NewClient(config *tls.Config) *Client {
 	c := &Client{peers: map[string]*peer{}}
 	c.options = dialOptions(config, &c.buffers)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.sweeper = time.AfterFunc(idleTimeout, c.closeIdlePeers)
 	return c
 }
@@ -77,11 +77,11 @@ func (c *Client) Send(address string, route Route, message Message) error {
 
 // Close breaks all connections. Calls in progress fail, and so do later ones.
 func (c *Client) Close() {
-	c.mutex.Lock()
+	c.mu.Lock()
 	peers := c.peers
 	c.peers = nil
 	c.sweeper.Stop()
-	c.mutex.Unlock()
+	c.mu.Unlock()
 	for _, p := range peers {
 		p.close()
 	}
@@ -89,14 +89,14 @@ func (c *Client) Close() {
 
 // use returns a peer that counts the caller among its users.
 func (c *Client) use(address string) (*peer, error) {
-	c.mutex.RLock()
+	c.mu.RLock()
 	p := c.peers[address]
 	if p != nil {
-		defer c.mutex.RUnlock()
+		defer c.mu.RUnlock()
 	} else {
-		c.mutex.RUnlock()
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+		c.mu.RUnlock()
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		if c.peers == nil {
 			return nil, errClientClosed
 		}
@@ -113,7 +113,7 @@ func (c *Client) use(address string) (*peer, error) {
 // closeIdlePeers drops the peers that nobody has used since it last ran.
 func (c *Client) closeIdlePeers() {
 	var idle []*peer
-	c.mutex.Lock()
+	c.mu.Lock()
 	for address, p := range c.peers {
 		if p.users.Load() == 0 && !p.used.Swap(false) {
 			idle = append(idle, p)
@@ -123,7 +123,7 @@ func (c *Client) closeIdlePeers() {
 	if c.peers != nil {
 		c.sweeper.Reset(idleTimeout)
 	}
-	c.mutex.Unlock()
+	c.mu.Unlock()
 	for _, p := range idle {
 		p.close()
 	}

@@ -66,19 +66,19 @@ func (c *corkedConn) Close() error { return c.below.Close() }
 // cork stands below TLS, which also writes of its own accord while it reads.
 type cork struct {
 	net.Conn
-	mutex sync.Mutex
-	held  []byte // While it is nil, writes pass.
+	mu   sync.Mutex
+	held []byte // While it is nil, writes pass.
 }
 
 func (c *cork) hold(buffer []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.held = buffer[:0]
 }
 
 func (c *cork) Write(record []byte) (int, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.held == nil {
 		return c.Conn.Write(record)
 	}
@@ -87,8 +87,8 @@ func (c *cork) Write(record []byte) (int, error) {
 }
 
 func (c *cork) flush() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	_, err := c.Conn.Write(c.held)
 	c.held = nil
 	return err

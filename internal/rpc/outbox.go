@@ -24,7 +24,7 @@ var (
 type outbox struct {
 	buffers *BufferPool
 
-	mutex       sync.Mutex
+	mu          sync.Mutex
 	filled      sync.Cond
 	drained     sync.Cond
 	packets     []*[]byte
@@ -35,14 +35,14 @@ type outbox struct {
 
 func newOutbox(buffers *BufferPool) *outbox {
 	o := &outbox{buffers: buffers}
-	o.filled.L, o.drained.L = &o.mutex, &o.mutex
+	o.filled.L, o.drained.L = &o.mu, &o.mu
 	return o
 }
 
 // offer queues a record if there is room, and returns the number of its packet.
 func (o *outbox) offer(record outgoing) (uint64, error) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	switch {
 	case o.closed:
 		return 0, errOutboxClosed
@@ -55,8 +55,8 @@ func (o *outbox) offer(record outgoing) (uint64, error) {
 
 // put waits for room. It drops the record if the outbox closes.
 func (o *outbox) put(record outgoing) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	for o.queuedBytes >= outboxBytes && !o.closed {
 		o.drained.Wait()
 	}
@@ -92,16 +92,16 @@ func (o *outbox) sendAll(stream packetStream) {
 }
 
 func (o *outbox) take() *[]byte {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	for len(o.packets) == 0 && !o.closed {
 		o.filled.Wait()
 	}
 	if len(o.packets) == 1 {
 		// Those who are about to add a record get the chance to share the packet.
-		o.mutex.Unlock()
+		o.mu.Unlock()
 		runtime.Gosched()
-		o.mutex.Lock()
+		o.mu.Lock()
 	}
 	if o.closed {
 		return nil
@@ -118,8 +118,8 @@ func (o *outbox) take() *[]byte {
 // close drops what is queued, and returns the number of the last packet that
 // may have left.
 func (o *outbox) close() uint64 {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	o.closed, o.packets = true, nil
 	o.filled.Signal()
 	o.drained.Broadcast()

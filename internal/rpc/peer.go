@@ -30,7 +30,7 @@ type peer struct {
 
 	session atomic.Pointer[session]
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	closed  bool
 	express link
 	bulk    [bulkConnections]link
@@ -59,8 +59,8 @@ func (p *peer) expressSession() (*session, error) {
 	if current := p.session.Load(); current != nil {
 		return current, nil
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if current := p.session.Load(); current != nil {
 		return current, nil
 	}
@@ -115,8 +115,8 @@ func bulkError(ctx context.Context, err error) error {
 // borrowBulkLink picks the first of the least busy, so that light traffic needs
 // only one connection.
 func (p *peer) borrowBulkLink() (*link, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	best := &p.bulk[0]
 	for i := range p.bulk {
 		if p.bulk[i].calls < best.calls {
@@ -131,16 +131,16 @@ func (p *peer) borrowBulkLink() (*link, error) {
 }
 
 func (p *peer) returnBulkLink(l *link) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	l.calls--
 }
 
 func (p *peer) close() {
-	p.mutex.Lock()
+	p.mu.Lock()
 	p.closed = true
 	links := append([]link{p.express}, p.bulk[:]...)
-	p.mutex.Unlock()
+	p.mu.Unlock()
 	for _, l := range links {
 		if l.connection != nil {
 			_ = l.connection.Close() // It fails only if closed already.

@@ -16,7 +16,7 @@ type session struct {
 	// answers holds spare channels, which are empty.
 	answers sync.Pool
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	lastID  uint64
 	waiting map[uint64]chan incoming
 	cause   error // Why the session ended.
@@ -98,8 +98,8 @@ func (s *session) awaitStream(ctx context.Context) error {
 // expect numbers a call, whose answer will arrive on the channel. If the
 // session ends first, the channel is closed.
 func (s *session) expect(answer chan incoming) (uint64, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.cause != nil {
 		return 0, notSent(s.cause)
 	}
@@ -110,8 +110,8 @@ func (s *session) expect(answer chan incoming) (uint64, error) {
 
 // withdraw returns the channel of a call that was still waiting, or nil.
 func (s *session) withdraw(id uint64) chan incoming {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	answer := s.waiting[id]
 	delete(s.waiting, id)
 	return answer
@@ -126,8 +126,8 @@ func (s *session) deliver(reply incoming) error {
 
 func (s *session) end(cause error) {
 	s.outbox.close()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.cause = cause
 	for _, answer := range s.waiting {
 		close(answer)

@@ -9,22 +9,22 @@ const maxIdleWorkers = 2048
 type workers struct {
 	running sync.WaitGroup
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	idle    []chan expressCall
 	stopped bool
 }
 
 func (w *workers) start(call expressCall) {
-	w.mutex.Lock()
+	w.mu.Lock()
 	last := len(w.idle) - 1
 	if last < 0 {
-		w.mutex.Unlock()
+		w.mu.Unlock()
 		w.spawn(call)
 		return
 	}
 	next := w.idle[last]
 	w.idle = w.idle[:last]
-	w.mutex.Unlock()
+	w.mu.Unlock()
 	next <- call
 }
 
@@ -41,8 +41,8 @@ func (w *workers) spawn(first expressCall) {
 
 // rest offers a worker for another call, or ends it.
 func (w *workers) rest(next chan expressCall) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if w.stopped || len(w.idle) == maxIdleWorkers {
 		close(next)
 		return
@@ -52,12 +52,12 @@ func (w *workers) rest(next chan expressCall) {
 
 // stop waits for the calls in progress. No more may start.
 func (w *workers) stop() {
-	w.mutex.Lock()
+	w.mu.Lock()
 	w.stopped = true
 	for _, next := range w.idle {
 		close(next)
 	}
 	w.idle = nil
-	w.mutex.Unlock()
+	w.mu.Unlock()
 	w.running.Wait()
 }

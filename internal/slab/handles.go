@@ -56,7 +56,7 @@ type handleCache struct {
 	rt        task.Runtime
 	closeFile func(*handle)
 
-	mutex    sync.Mutex
+	mu       sync.Mutex
 	byID     map[ID]*handle
 	idle     list.List // The longest unused comes first.
 	capacity int
@@ -68,8 +68,8 @@ func newHandleCache(rt task.Runtime, closeFile func(*handle)) *handleCache {
 
 // acquire returns a handle that stays open until it is released.
 func (c *handleCache) acquire(id ID) *handle {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	h := c.byID[id]
 	if h == nil {
 		h = &handle{id: id, turn: task.NewSlots(c.rt, 1)}
@@ -85,7 +85,7 @@ func (c *handleCache) acquire(id ID) *handle {
 
 func (c *handleCache) release(h *handle) {
 	var unwanted *handle
-	c.mutex.Lock()
+	c.mu.Lock()
 	h.users--
 	switch {
 	case h.users > 0:
@@ -97,7 +97,7 @@ func (c *handleCache) release(h *handle) {
 		h.idle = c.idle.PushBack(h)
 		unwanted = c.evict()
 	}
-	c.mutex.Unlock()
+	c.mu.Unlock()
 	if unwanted != nil && unwanted.file != nil {
 		c.closeFile(unwanted)
 	}
@@ -138,8 +138,8 @@ func (c *handleCache) inTurn(ctx context.Context, id ID, change func(*handle) er
 // retire makes later users of the copy start afresh, while reads in progress
 // keep the old file. It is the last thing done in a turn.
 func (c *handleCache) retire(h *handle) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	h.retired, h.dirty = true, false
 	delete(c.byID, h.id)
 }

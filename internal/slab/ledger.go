@@ -13,7 +13,7 @@ const rememberedCopies = 1 << 16
 
 // ledger is what the engine knows of its copies without asking the disk.
 type ledger struct {
-	mutex       sync.Mutex
+	mu          sync.Mutex
 	bytesByID   map[ID]int64
 	storedBytes int64
 	// growing holds the end of each copy that takes appends. A restart empties
@@ -33,8 +33,8 @@ func newLedger() *ledger {
 // appendable reports whether a copy takes an append at offset, and whether that
 // append has to create it.
 func (l *ledger) appendable(id ID, offset int64) (accepted, fresh bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if end, ok := l.growing.Get(id); ok {
 		return offset == end, false
 	}
@@ -43,36 +43,36 @@ func (l *ledger) appendable(id ID, offset int64) (accepted, fresh bool) {
 }
 
 func (l *ledger) grow(id ID, end int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.growing.Add(id, end)
 	l.storedBytes += end - l.bytesByID[id]
 	l.bytesByID[id] = end
 }
 
 func (l *ledger) close(id ID) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.growing.Remove(id)
 	l.closed.Add(id, struct{}{})
 }
 
 func (l *ledger) record(id ID, storedBytes int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.storedBytes += storedBytes - l.bytesByID[id]
 	l.bytesByID[id] = storedBytes
 }
 
 func (l *ledger) forget(id ID) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.storedBytes -= l.bytesByID[id]
 	delete(l.bytesByID, id)
 }
 
 func (l *ledger) totals() (storedBytes, copies int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	return l.storedBytes, int64(len(l.bytesByID))
 }

@@ -15,18 +15,18 @@ const backgroundBytesPerSecond = 200_000_000
 // pacer spaces out background work. It saves no credit while idle, so work
 // never comes in a burst.
 type pacer struct {
-	rt    task.Runtime
-	mutex sync.Mutex
-	next  time.Duration
+	rt   task.Runtime
+	mu   sync.Mutex
+	next time.Duration
 }
 
 // take waits until the bytes taken before have had their time.
 func (p *pacer) take(ctx context.Context, bytes int64) error {
 	now := p.rt.Elapsed()
-	p.mutex.Lock()
+	p.mu.Lock()
 	start := max(p.next, now)
 	p.next = start + time.Duration(bytes)*time.Second/backgroundBytesPerSecond
-	p.mutex.Unlock()
+	p.mu.Unlock()
 	if start > now {
 		task.Sleep(ctx, p.rt, start-now)
 	}
