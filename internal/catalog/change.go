@@ -28,8 +28,15 @@ func (s *Shard) change(c *Change) *Result {
 	if c.Confined && link.GetGuest() && c.Verb != Verb_VERB_DELETE {
 		return s.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
 	}
+	if e == nil && c.Verb == Verb_VERB_DELETE && c.MayBeMissing {
+		return s.issueReceipt(c.Key, c.Fingerprint, nil)
+	}
 	if refusal := s.refuse(c, e); refusal != Outcome_OUTCOME_DONE {
-		return s.issueRefusal(c, refusal)
+		refused := s.issueRefusal(c, refusal)
+		if refusal == Outcome_OUTCOME_CONDITION_FAILED {
+			refused.Info = describe(e)
+		}
+		return refused
 	}
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
 		return s.begin(c, e, link)

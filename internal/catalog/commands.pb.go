@@ -273,6 +273,7 @@ type Command struct {
 	//
 	//	*Command_Change
 	//	*Command_Replay
+	//	*Command_Remember
 	//	*Command_Lock
 	//	*Command_Freeze
 	//	*Command_Decide
@@ -362,6 +363,15 @@ func (x *Command) GetReplay() *Replay {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Replay); ok {
 			return x.Replay
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRemember() *Remember {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Remember); ok {
+			return x.Remember
 		}
 	}
 	return nil
@@ -686,6 +696,10 @@ type Command_Replay struct {
 	Replay *Replay `protobuf:"bytes,60,opt,name=replay,proto3,oneof"`
 }
 
+type Command_Remember struct {
+	Remember *Remember `protobuf:"bytes,80,opt,name=remember,proto3,oneof"`
+}
+
 type Command_Lock struct {
 	// Links and renames.
 	Lock *Lock `protobuf:"bytes,2,opt,name=lock,proto3,oneof"`
@@ -834,6 +848,8 @@ type Command_Reconsider struct {
 func (*Command_Change) isCommand_Kind() {}
 
 func (*Command_Replay) isCommand_Kind() {}
+
+func (*Command_Remember) isCommand_Kind() {}
 
 func (*Command_Lock) isCommand_Kind() {}
 
@@ -1017,7 +1033,9 @@ type Change struct {
 	// Of a part; or else it, and the tier with it, become the file's.
 	Label *entry.Label `protobuf:"bytes,40,opt,name=label,proto3" json:"label,omitempty"`
 	// The sender has a right to the name's bucket only, so none to a guest's file.
-	Confined      bool `protobuf:"varint,15,opt,name=confined,proto3" json:"confined,omitempty"`
+	Confined bool `protobuf:"varint,15,opt,name=confined,proto3" json:"confined,omitempty"`
+	// Deleting a name that is free is a success too, with a receipt but no Info.
+	MayBeMissing  bool `protobuf:"varint,80,opt,name=may_be_missing,json=mayBeMissing,proto3" json:"may_be_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1168,13 @@ func (x *Change) GetConfined() bool {
 	return false
 }
 
+func (x *Change) GetMayBeMissing() bool {
+	if x != nil {
+		return x.MayBeMissing
+	}
+	return false
+}
+
 // Replay returns the answer that a change got in this shard, or NOT_FOUND. It changes nothing.
 type Replay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1203,6 +1228,68 @@ func (x *Replay) GetFingerprint() uint64 {
 	return 0
 }
 
+// Remember issues a receipt for a request that is not one Change, unless it has one.
+// The answer's Info has the first note as its tag.
+type Remember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Note          string                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remember) Reset() {
+	*x = Remember{}
+	mi := &file_internal_catalog_commands_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remember) ProtoMessage() {}
+
+func (x *Remember) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_commands_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remember.ProtoReflect.Descriptor instead.
+func (*Remember) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Remember) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Remember) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Remember) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
 // Lock keeps a transaction's destination as it is, and returns where it leads.
 type Lock struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1216,7 +1303,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_catalog_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1315,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_catalog_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1328,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -1276,7 +1363,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_catalog_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1375,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_catalog_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1388,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -1337,7 +1424,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_catalog_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1436,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_catalog_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1449,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -1419,7 +1506,7 @@ type Assembly struct {
 
 func (x *Assembly) Reset() {
 	*x = Assembly{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_catalog_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1518,7 @@ func (x *Assembly) String() string {
 func (*Assembly) ProtoMessage() {}
 
 func (x *Assembly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_catalog_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1531,7 @@ func (x *Assembly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
 func (*Assembly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Assembly) GetParts() []*ChosenPart {
@@ -1471,7 +1558,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1570,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1583,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -1525,7 +1612,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1624,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1637,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -1578,7 +1665,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1677,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1690,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -1641,7 +1728,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1740,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1753,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -1708,7 +1795,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1807,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1820,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unbind) GetName() string {
@@ -1771,7 +1858,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1870,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1883,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -1890,7 +1977,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1989,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2002,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Review) GetFile() uint64 {
@@ -2006,7 +2093,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2105,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2118,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -2058,7 +2145,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2157,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2170,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -2113,7 +2200,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2212,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2225,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -2174,7 +2261,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2273,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2286,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -2232,7 +2319,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2331,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2344,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -2277,7 +2364,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2376,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2389,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -2331,7 +2418,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2430,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2443,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -2391,7 +2478,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2490,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2503,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -2451,7 +2538,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2550,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2563,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -2502,7 +2589,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2601,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2614,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 // Reconsider has a file checked against the rules, once they have reached this revision.
@@ -2541,7 +2628,7 @@ type Reconsider struct {
 
 func (x *Reconsider) Reset() {
 	*x = Reconsider{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2640,7 @@ func (x *Reconsider) String() string {
 func (*Reconsider) ProtoMessage() {}
 
 func (x *Reconsider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2653,7 @@ func (x *Reconsider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconsider.ProtoReflect.Descriptor instead.
 func (*Reconsider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reconsider) GetFile() uint64 {
@@ -2595,7 +2682,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2694,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2707,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Notice) GetId() uint64 {
@@ -2656,7 +2743,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2755,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2768,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -2709,9 +2796,10 @@ func (x *Blocker) GetPointer() *Pointer {
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=quarry.catalog.Outcome" json:"outcome,omitempty"`
-	Info    *Info                  `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
-	Pointer *Pointer               `protobuf:"bytes,3,opt,name=pointer,proto3" json:"pointer,omitempty"`
-	Blocker *Blocker               `protobuf:"bytes,4,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	// With a Change's CONDITION_FAILED, the file that failed them, if there was one.
+	Info    *Info    `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
+	Pointer *Pointer `protobuf:"bytes,3,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	Blocker *Blocker `protobuf:"bytes,4,opt,name=blocker,proto3" json:"blocker,omitempty"`
 	// With CHECK_FORMERS.
 	Binding     *Binding     `protobuf:"bytes,5,opt,name=binding,proto3" json:"binding,omitempty"`
 	Transaction *Transaction `protobuf:"bytes,6,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -2730,7 +2818,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2830,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2843,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -2851,7 +2939,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2951,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2964,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -2892,10 +2980,11 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\x96\x0e\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xce\x0e\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
-	"\x06replay\x18< \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x12*\n" +
+	"\x06replay\x18< \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
+	"\bremember\x18P \x01(\v2\x18.quarry.catalog.RememberH\x00R\bremember\x12*\n" +
 	"\x04lock\x18\x02 \x01(\v2\x14.quarry.catalog.LockH\x00R\x04lock\x120\n" +
 	"\x06freeze\x18\x03 \x01(\v2\x16.quarry.catalog.FreezeH\x00R\x06freeze\x120\n" +
 	"\x06decide\x18\x04 \x01(\v2\x16.quarry.catalog.DecideH\x00R\x06decide\x123\n" +
@@ -2949,7 +3038,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\aretired\x18\x03 \x01(\x04R\aretired\x12)\n" +
 	"\x10checked_revision\x18\x04 \x01(\x04R\x0fcheckedRevision\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
-	"\x06roster\x18\x06 \x01(\x04R\x06roster\"\x8d\x04\n" +
+	"\x06roster\x18\x06 \x01(\x04R\x06roster\"\xb3\x04\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -2967,10 +3056,15 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\vdestination\x18\v \x01(\tR\vdestination\x12\x18\n" +
 	"\aattempt\x18\f \x01(\x06R\aattempt\x12)\n" +
 	"\x05label\x18( \x01(\v2\x13.quarry.entry.LabelR\x05label\x12\x1a\n" +
-	"\bconfined\x18\x0f \x01(\bR\bconfined\"<\n" +
+	"\bconfined\x18\x0f \x01(\bR\bconfined\x12$\n" +
+	"\x0emay_be_missing\x18P \x01(\bR\fmayBeMissing\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"T\n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"R\n" +
+	"\bRemember\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\"T\n" +
 	"\x04Lock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3150,7 +3244,7 @@ func file_internal_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),              // 0: quarry.catalog.Verb
 	(Outcome)(0),           // 1: quarry.catalog.Outcome
@@ -3159,109 +3253,111 @@ var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Target)(nil),         // 4: quarry.catalog.Target
 	(*Change)(nil),         // 5: quarry.catalog.Change
 	(*Replay)(nil),         // 6: quarry.catalog.Replay
-	(*Lock)(nil),           // 7: quarry.catalog.Lock
-	(*Freeze)(nil),         // 8: quarry.catalog.Freeze
-	(*Decide)(nil),         // 9: quarry.catalog.Decide
-	(*Assembly)(nil),       // 10: quarry.catalog.Assembly
-	(*ChosenPart)(nil),     // 11: quarry.catalog.ChosenPart
-	(*Resolve)(nil),        // 12: quarry.catalog.Resolve
-	(*Thaw)(nil),           // 13: quarry.catalog.Thaw
-	(*Unlock)(nil),         // 14: quarry.catalog.Unlock
-	(*Unbind)(nil),         // 15: quarry.catalog.Unbind
-	(*Swap)(nil),           // 16: quarry.catalog.Swap
-	(*Review)(nil),         // 17: quarry.catalog.Review
-	(*Renew)(nil),          // 18: quarry.catalog.Renew
-	(*ExpireLease)(nil),    // 19: quarry.catalog.ExpireLease
-	(*Fence)(nil),          // 20: quarry.catalog.Fence
-	(*CloseSlab)(nil),      // 21: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),     // 22: quarry.catalog.MarkSealed
-	(*Released)(nil),       // 23: quarry.catalog.Released
-	(*ReserveCopy)(nil),    // 24: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),    // 25: quarry.catalog.ReplaceCopy
-	(*AbandonCopy)(nil),    // 26: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),          // 27: quarry.catalog.Sweep
-	(*Reconsider)(nil),     // 28: quarry.catalog.Reconsider
-	(*Notice)(nil),         // 29: quarry.catalog.Notice
-	(*Blocker)(nil),        // 30: quarry.catalog.Blocker
-	(*Result)(nil),         // 31: quarry.catalog.Result
-	(*Results)(nil),        // 32: quarry.catalog.Results
-	(entry.Code)(0),        // 33: quarry.entry.Code
-	(*Slab)(nil),           // 34: quarry.catalog.Slab
-	(*BarredStores)(nil),   // 35: quarry.catalog.BarredStores
-	(*entry.Rulebook)(nil), // 36: quarry.entry.Rulebook
-	(*Pointer)(nil),        // 37: quarry.catalog.Pointer
-	(*Conditions)(nil),     // 38: quarry.catalog.Conditions
-	(*NewChunk)(nil),       // 39: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),   // 40: quarry.entry.Expiry
-	(entry.Tier)(0),        // 41: quarry.entry.Tier
-	(*entry.Label)(nil),    // 42: quarry.entry.Label
-	(*Lease)(nil),          // 43: quarry.catalog.Lease
-	(*Info)(nil),           // 44: quarry.catalog.Info
-	(*Binding)(nil),        // 45: quarry.catalog.Binding
-	(*Transaction)(nil),    // 46: quarry.catalog.Transaction
-	(*Hold)(nil),           // 47: quarry.catalog.Hold
+	(*Remember)(nil),       // 7: quarry.catalog.Remember
+	(*Lock)(nil),           // 8: quarry.catalog.Lock
+	(*Freeze)(nil),         // 9: quarry.catalog.Freeze
+	(*Decide)(nil),         // 10: quarry.catalog.Decide
+	(*Assembly)(nil),       // 11: quarry.catalog.Assembly
+	(*ChosenPart)(nil),     // 12: quarry.catalog.ChosenPart
+	(*Resolve)(nil),        // 13: quarry.catalog.Resolve
+	(*Thaw)(nil),           // 14: quarry.catalog.Thaw
+	(*Unlock)(nil),         // 15: quarry.catalog.Unlock
+	(*Unbind)(nil),         // 16: quarry.catalog.Unbind
+	(*Swap)(nil),           // 17: quarry.catalog.Swap
+	(*Review)(nil),         // 18: quarry.catalog.Review
+	(*Renew)(nil),          // 19: quarry.catalog.Renew
+	(*ExpireLease)(nil),    // 20: quarry.catalog.ExpireLease
+	(*Fence)(nil),          // 21: quarry.catalog.Fence
+	(*CloseSlab)(nil),      // 22: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),     // 23: quarry.catalog.MarkSealed
+	(*Released)(nil),       // 24: quarry.catalog.Released
+	(*ReserveCopy)(nil),    // 25: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),    // 26: quarry.catalog.ReplaceCopy
+	(*AbandonCopy)(nil),    // 27: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),          // 28: quarry.catalog.Sweep
+	(*Reconsider)(nil),     // 29: quarry.catalog.Reconsider
+	(*Notice)(nil),         // 30: quarry.catalog.Notice
+	(*Blocker)(nil),        // 31: quarry.catalog.Blocker
+	(*Result)(nil),         // 32: quarry.catalog.Result
+	(*Results)(nil),        // 33: quarry.catalog.Results
+	(entry.Code)(0),        // 34: quarry.entry.Code
+	(*Slab)(nil),           // 35: quarry.catalog.Slab
+	(*BarredStores)(nil),   // 36: quarry.catalog.BarredStores
+	(*entry.Rulebook)(nil), // 37: quarry.entry.Rulebook
+	(*Pointer)(nil),        // 38: quarry.catalog.Pointer
+	(*Conditions)(nil),     // 39: quarry.catalog.Conditions
+	(*NewChunk)(nil),       // 40: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),   // 41: quarry.entry.Expiry
+	(entry.Tier)(0),        // 42: quarry.entry.Tier
+	(*entry.Label)(nil),    // 43: quarry.entry.Label
+	(*Lease)(nil),          // 44: quarry.catalog.Lease
+	(*Info)(nil),           // 45: quarry.catalog.Info
+	(*Binding)(nil),        // 46: quarry.catalog.Binding
+	(*Transaction)(nil),    // 47: quarry.catalog.Transaction
+	(*Hold)(nil),           // 48: quarry.catalog.Hold
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
 	5,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
 	6,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
-	7,  // 3: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	8,  // 4: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	9,  // 5: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	12, // 6: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	13, // 7: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	14, // 8: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	15, // 9: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	16, // 10: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	17, // 11: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
-	33, // 12: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	18, // 13: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	19, // 14: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	20, // 15: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	34, // 16: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	21, // 17: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	22, // 18: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	23, // 19: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	24, // 20: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	25, // 21: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	26, // 22: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	35, // 23: quarry.catalog.Command.bar_stores:type_name -> quarry.catalog.BarredStores
-	27, // 24: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	36, // 25: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
-	28, // 26: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
-	37, // 27: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 28: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 29: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	38, // 30: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	39, // 31: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	40, // 32: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	41, // 33: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	42, // 34: quarry.catalog.Change.label:type_name -> quarry.entry.Label
-	37, // 35: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	37, // 36: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	10, // 37: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	11, // 38: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	42, // 39: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
-	37, // 40: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	39, // 41: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	33, // 42: quarry.catalog.Review.code:type_name -> quarry.entry.Code
-	43, // 43: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 44: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
-	37, // 45: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 46: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	44, // 47: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	37, // 48: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	30, // 49: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	45, // 50: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	46, // 51: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	34, // 52: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	47, // 53: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	31, // 54: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	7,  // 3: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
+	8,  // 4: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	9,  // 5: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	10, // 6: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	13, // 7: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	14, // 8: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	15, // 9: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	16, // 10: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	17, // 11: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	18, // 12: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
+	34, // 13: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	19, // 14: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	20, // 15: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	21, // 16: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	35, // 17: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	22, // 18: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	23, // 19: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	24, // 20: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	25, // 21: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	26, // 22: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	27, // 23: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	36, // 24: quarry.catalog.Command.bar_stores:type_name -> quarry.catalog.BarredStores
+	28, // 25: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	37, // 26: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
+	29, // 27: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
+	38, // 28: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	0,  // 29: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 30: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	39, // 31: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	40, // 32: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	41, // 33: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	42, // 34: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	43, // 35: quarry.catalog.Change.label:type_name -> quarry.entry.Label
+	38, // 36: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	38, // 37: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	11, // 38: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	12, // 39: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	43, // 40: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
+	38, // 41: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	40, // 42: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	34, // 43: quarry.catalog.Review.code:type_name -> quarry.entry.Code
+	44, // 44: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 45: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
+	38, // 46: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 47: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	45, // 48: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	38, // 49: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	31, // 50: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	46, // 51: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	47, // 52: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	35, // 53: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	48, // 54: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	32, // 55: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -3273,6 +3369,7 @@ func file_internal_catalog_commands_proto_init() {
 	file_internal_catalog_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Change)(nil),
 		(*Command_Replay)(nil),
+		(*Command_Remember)(nil),
 		(*Command_Lock)(nil),
 		(*Command_Freeze)(nil),
 		(*Command_Decide)(nil),
@@ -3308,14 +3405,14 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_AdoptRules)(nil),
 		(*Command_Reconsider)(nil),
 	}
-	file_internal_catalog_commands_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_catalog_commands_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_commands_proto_rawDesc), len(file_internal_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

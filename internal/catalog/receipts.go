@@ -106,6 +106,16 @@ func (s *Shard) issueReceipt(key []byte, fingerprint uint64, info *Info) *Result
 	return &Result{Info: info}
 }
 
+func (s *Shard) remember(c *Remember) *Result {
+	if len(c.GetKey()) != KeyBytes {
+		return ended(Outcome_OUTCOME_MALFORMED)
+	}
+	if replayed := s.replay(c.Key, c.Fingerprint); replayed != nil {
+		return replayed
+	}
+	return s.issueReceipt(c.Key, c.Fingerprint, &Info{Tag: c.Note})
+}
+
 func (s *Shard) saveReceipt(key []byte, receipt *Receipt) {
 	s.newReceipts = binary.AppendUvarint(append(s.newReceipts, key...), uint64(receipt.SizeVT()))
 	s.newReceipts = appendEncoded(s.newReceipts, receipt)

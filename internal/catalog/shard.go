@@ -96,6 +96,8 @@ func (s *Shard) apply(command *Command) *Result {
 		return s.change(c.Change)
 	case *Command_Replay:
 		return cmp.Or(s.replay(c.Replay.GetKey(), c.Replay.GetFingerprint()), ended(Outcome_OUTCOME_NOT_FOUND))
+	case *Command_Remember:
+		return s.remember(c.Remember)
 	case *Command_Lock:
 		return s.lock(c.Lock)
 	case *Command_Freeze:

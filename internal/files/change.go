@@ -19,10 +19,10 @@ type Request struct {
 	Name, Destination string
 	// IdempotencyKey may be empty.
 	IdempotencyKey string
-	// OneAttempt makes a refusal use up the key too. It is for a delete whose
-	// sender takes a missing file for success, and so must not delete a later one.
-	OneAttempt bool
-	Conditions *catalog.Conditions
+	// MayBeMissing makes the deletion of a free name a success, which describes no version.
+	// Like any other it uses up the key, so that a repeat cannot delete a later file.
+	MayBeMissing bool
+	Conditions   *catalog.Conditions
 	// KeepDestination makes a rename fail if its destination exists.
 	KeepDestination bool
 	// DestinationConditions must hold for the file that a rename replaces, or for its absence.
@@ -76,9 +76,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		}
 		w.route = s.newRoute(w.route.target) // An upload's time is not the commit's.
 	}
-	if w.key = s.hashKey(request); request.OneAttempt {
-		w.attempt = 1
-	}
+	w.key = s.hashKey(request)
 	info, err := s.commit(ctx, &w)
 	return info, w.explain(err)
 }

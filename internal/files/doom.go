@@ -39,6 +39,9 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket string) error {
 	if doom == nil {
 		return ErrBucketNotEmpty
 	}
+	if err := s.checkRepeat(ctx); err != nil {
+		return err // The mark may be on a new bucket of the same name.
+	}
 	if err := s.meta.DoEverywhere(ctx, &catalog.Command{Kind: &catalog.Command_RequireRoster{RequireRoster: doom.Version}}); err != nil {
 		return err
 	}

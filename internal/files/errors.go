@@ -34,6 +34,13 @@ var (
 	ErrBucketName = fmt.Errorf("%w", ErrInvalid)
 )
 
+// UnmetError is the ErrConditionFailed of a single append. It has the file as the
+// refusing commit saw it, or nil, for a later look may find another.
+type UnmetError struct{ Found *catalog.Info }
+
+func (*UnmetError) Error() string { return ErrConditionFailed.Error() }
+func (*UnmetError) Unwrap() error { return ErrConditionFailed }
+
 // ErrUncertain is a refusal that proves nothing, because an earlier attempt at the
 // same write got no answer.
 var ErrUncertain = errors.New("the write may or may not have happened")

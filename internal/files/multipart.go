@@ -16,14 +16,20 @@ import (
 // can go on with it. Each method takes the name that it is meant for, and its id.
 
 // BeginUpload returns the id of a new upload, which has a label and a tier. If it
-// is abandoned it expires, as the rules say.
-func (s *Service) BeginUpload(ctx context.Context, name string, label *entry.Label, tier entry.Tier) (string, error) {
+// is abandoned it expires, as the rules say. Repeats under one idempotency key get one upload.
+func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, label *entry.Label, tier entry.Tier) (string, error) {
 	if err := s.checkName(ctx, name); err != nil {
 		return "", err
 	}
 	id := fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random())
+	if idempotencyKey != "" {
+		var err error
+		if id, err = s.remember(ctx, s.claimOf(ctx, Call{Action: "begin an upload", Name: name, IdempotencyKey: idempotencyKey}), id); err != nil {
+			return "", err
+		}
+	}
 	_, err := s.change(ctx, &Request{
-		Verb: catalog.Verb_VERB_PUT, Name: entry.UploadName(name, id), Tier: tier,
+		Verb: catalog.Verb_VERB_PUT, Name: entry.UploadName(name, id), IdempotencyKey: idempotencyKey, Tier: tier,
 		Body: strings.NewReader(""), Verify: func() (*entry.Label, error) { return label, nil },
 	})
 	return id, err

@@ -18,7 +18,7 @@ func TestTheMostPartsInReverse(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 2}, func(c *rig.Cluster) {
 		ctx, request := context.Background(), files.Request{Name: "default/whole"}
 		c.Must(c.Repacker.Pause(ctx))
-		id, err := c.Files.BeginUpload(ctx, request.Name, nil, entry.Tier_TIER_HOT)
+		id, err := c.Files.BeginUpload(ctx, request.Name, "", nil, entry.Tier_TIER_HOT)
 		c.Must(err)
 		put := func(number int64, text string) {
 			part := request

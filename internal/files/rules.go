@@ -43,6 +43,9 @@ func (s *Service) SetBucketRules(ctx context.Context, bucket string, rules []*en
 		if s.rt.Elapsed() > deadline {
 			return fmt.Errorf("%w: others keep changing the rules", meta.ErrUnavailable)
 		}
+		if err := s.checkRepeat(ctx); err != nil {
+			return err // These rules may have been set, and replaced since.
+		}
 		change.Revision = current.Rulebook.GetRevision()
 		current, err = s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_SetRules{SetRules: change}})
 	}

@@ -31,7 +31,7 @@ func (w *write) command(writer uint64) *catalog.Command {
 	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
 		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.body.fingerprint, Conditions: r.Conditions,
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
-		Attempt: w.attempt, Confined: r.sender.Scoped(), Label: w.label,
+		Attempt: w.attempt, Confined: r.sender.Scoped(), Label: w.label, MayBeMissing: r.MayBeMissing,
 	}}}
 }
 
@@ -78,6 +78,9 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 		}
 		if result.Outcome == catalog.Outcome_OUTCOME_DONE {
 			return result.Info, nil
+		}
+		if result.Outcome == catalog.Outcome_OUTCOME_CONDITION_FAILED && w.request.Verb == catalog.Verb_VERB_APPEND {
+			return nil, &UnmetError{result.Info}
 		}
 		if err := s.detour(ctx, &w.route, result); err != nil {
 			return nil, err

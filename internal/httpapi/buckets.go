@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -57,10 +58,14 @@ func (x *exchange) putBucket() error {
 	if err := x.caller.Check(x.r.Context()); err != nil {
 		return err // The body may have been kept open past a revocation.
 	}
-	if err := x.Files.CreateBucket(x.r.Context(), x.name); err != nil || settings.Rules == nil {
-		return err
-	}
-	return x.Files.SetBucketRules(x.r.Context(), x.name, rules)
+	call := files.Call{Action: "put", Name: x.name, Rules: rules}
+	call.IdempotencyKey, _ = x.header(keyHeader)
+	return x.Files.Once(x.r.Context(), call, func(ctx context.Context) error {
+		if err := x.Files.CreateBucket(ctx, x.name); err != nil || settings.Rules == nil {
+			return err
+		}
+		return x.Files.SetBucketRules(ctx, x.name, rules)
+	})
 }
 
 func (x *exchange) getBucket() error {

@@ -28,8 +28,8 @@ func (x *exchange) append() error {
 	}
 	b.attach(request, func() *entry.Label { return label })
 	info, err := x.Files.Change(x.ctx, request)
-	if errors.Is(err, files.ErrConditionFailed) {
-		return x.explainOffset(offset)
+	if unmet, ok := errors.AsType[*files.UnmetError](err); ok {
+		return x.explainAppend(unmet.Found)
 	} else if err != nil {
 		return b.explain(err)
 	}
@@ -62,14 +62,12 @@ func (x *exchange) labelOfAppend(request *files.Request, offset int64) (*entry.L
 	return nil, nil
 }
 
-// explainOffset is explainCondition for an append. An object that has gone since
-// counts as missing only if that would have refused the append too.
-func (x *exchange) explainOffset(offset int64) error {
-	conditions := x.conditions("")
-	switch info, err := x.Files.Stat(x.ctx, x.name()); {
-	case errors.Is(err, files.ErrNotFound) && (offset > 0 || conditions.Match != nil):
-		return err
-	case err == nil && !conditions.Hold(info):
+// explainAppend tells apart what S3 has different codes for, by the object that refused an append.
+func (x *exchange) explainAppend(found *catalog.Info) error {
+	switch {
+	case found == nil:
+		return files.ErrNotFound
+	case !x.conditions("").Hold(found):
 		return files.ErrConditionFailed
 	}
 	return badRequest("InvalidWriteOffset", "the offset is not the object's size")

@@ -1,12 +1,20 @@
 package s3api
 
 import (
+	"context"
 	"net/http"
 	"strings"
 
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/problem"
 	"fernhill.example/quarry/internal/roster"
 )
+
+// call names a change to the path's bucket.
+func (x *exchange) call(action string, rules []*entry.Rule) files.Call {
+	return files.Call{Action: action, Name: x.bucket, IdempotencyKey: x.idempotencyKey(), Rules: rules}
+}
 
 func (x *exchange) createBucket() error {
 	var configuration struct {
@@ -20,15 +28,18 @@ func (x *exchange) createBucket() error {
 	if err := configuration.Unknown.refuse(); err != nil {
 		return err
 	}
-	if x.Files.FindBucket(x.ctx, x.bucket) == nil {
-		return problem.New(http.StatusConflict, "BucketAlreadyOwnedByYou", "the bucket exists")
-	}
 	x.w.Header().Set("Location", "/"+x.bucket)
-	return x.Files.CreateBucket(x.ctx, x.bucket)
+	return x.Files.Once(x.ctx, x.call("create", nil), func(ctx context.Context) error {
+		if x.Files.FindBucket(ctx, x.bucket) == nil {
+			return problem.New(http.StatusConflict, "BucketAlreadyOwnedByYou", "the bucket exists")
+		}
+		return x.Files.CreateBucket(ctx, x.bucket)
+	})
 }
 
 func (x *exchange) deleteBucket() error {
-	if err := x.Files.DeleteBucket(x.ctx, x.bucket); err != nil {
+	remove := func(ctx context.Context) error { return x.Files.DeleteBucket(ctx, x.bucket) }
+	if err := x.Files.Once(x.ctx, x.call("delete", nil), remove); err != nil {
 		return err
 	}
 	x.answer(http.StatusNoContent)

@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"errors"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
@@ -19,11 +18,8 @@ const (
 // remove succeeds on a name that is free, unless an ETag was expected of it.
 func (x *exchange) remove(key string, conditions *catalog.Conditions) error {
 	request := x.request(catalog.Verb_VERB_DELETE)
-	request.Name, request.Conditions, request.OneAttempt = x.bucket+"/"+key, conditions, true
+	request.Name, request.Conditions, request.MayBeMissing = x.bucket+"/"+key, conditions, conditions.Match == nil
 	_, err := x.Files.Change(x.ctx, request)
-	if errors.Is(err, files.ErrNotFound) && conditions.Match == nil {
-		return nil
-	}
 	return err
 }
 

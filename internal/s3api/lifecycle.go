@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"strings"
 	"time"
@@ -112,7 +113,13 @@ func (x *exchange) putLifecycle() error {
 		}
 		rules = append(rules, rule)
 	}
-	return x.Files.SetBucketRules(x.ctx, x.bucket, rules)
+	return x.setRules(rules)
+}
+
+func (x *exchange) setRules(rules []*entry.Rule) error {
+	return x.Files.Once(x.ctx, x.call(x.r.Method+" lifecycle", rules), func(ctx context.Context) error {
+		return x.Files.SetBucketRules(ctx, x.bucket, rules)
+	})
 }
 
 func (x *exchange) getLifecycle() error {
@@ -135,7 +142,7 @@ func (x *exchange) getLifecycle() error {
 }
 
 func (x *exchange) deleteLifecycle() error {
-	if err := x.Files.SetBucketRules(x.ctx, x.bucket, nil); err != nil {
+	if err := x.setRules(nil); err != nil {
 		return err
 	}
 	x.answer(http.StatusNoContent)

@@ -62,7 +62,7 @@ func (x *exchange) beginUpload() error {
 	if p.fields, tier, err = x.attributes(); err != nil {
 		return err
 	}
-	id, err := x.Files.BeginUpload(x.ctx, x.name(), p.label(), tier)
+	id, err := x.Files.BeginUpload(x.ctx, x.name(), x.idempotencyKey(), p.label(), tier)
 	if err != nil {
 		return err
 	}

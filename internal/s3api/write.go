@@ -8,10 +8,13 @@ import (
 	"fernhill.example/quarry/internal/files"
 )
 
-// request begins a change to the path's object. The AWS SDKs give all attempts at one
-// call the same invocation id, so one whose answer was lost is not applied twice.
+// idempotencyKey is the invocation id, which the AWS SDKs give all attempts at one
+// call alike, so that one whose answer was lost is not applied twice.
+func (x *exchange) idempotencyKey() string { return x.header("Amz-Sdk-Invocation-Id") }
+
+// request begins a change to the path's object.
 func (x *exchange) request(verb catalog.Verb) *files.Request {
-	return &files.Request{Verb: verb, Name: x.name(), IdempotencyKey: x.header("Amz-Sdk-Invocation-Id")}
+	return &files.Request{Verb: verb, Name: x.name(), IdempotencyKey: x.idempotencyKey()}
 }
 
 // attach makes a body the request's, and has it verified and labelled before it is committed.

@@ -60,3 +60,72 @@ func TestAnAppendAtZeroNeverMissesItsObject(t *testing.T) {
 	}
 	racers.Wait()
 }
+
+func TestARefusedDeleteDoesNotUseUpItsID(t *testing.T) {
+	b := newBucket(t)
+	remove := func() (*s3.DeleteObjectOutput, error) {
+		return b.via(0, asOneCall).DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: b.name, Key: new("key"), IfMatch: new("*")})
+	}
+	b.refused("NoSuchKey")(remove())
+	b.put("key", []byte("new"))
+	must(remove())(t)
+	b.refused("NotFound")(b.head("key"))
+}
+
+func TestAttemptsAtBeginningAnUploadBeginOne(t *testing.T) {
+	b := newBucket(t)
+	begin := func(gateway int) string {
+		input := &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("key")}
+		return *must(b.via(gateway, asOneCall).CreateMultipartUpload(t.Context(), input))(t).UploadId
+	}
+	uploads := func() int {
+		return len(must(b.ListMultipartUploads(t.Context(), &s3.ListMultipartUploadsInput{Bucket: b.name}))(t).Uploads)
+	}
+	id := begin(0)
+	equal(t, "the second id", begin(1), id)
+	equal(t, "the number of uploads", uploads(), 1)
+	must(b.AbortMultipartUpload(t.Context(), &s3.AbortMultipartUploadInput{Bucket: b.name, Key: new("key"), UploadId: &id}))(t)
+	equal(t, "the id after an abort", begin(1), id)
+	equal(t, "the number of uploads after an abort", uploads(), 0)
+}
+
+func TestLateAttemptsAtABucketChangeNothing(t *testing.T) {
+	b := newBucket(t)
+	ctx, late := t.Context(), b.via(1, asOneCall)
+	create, remove, head := &s3.CreateBucketInput{Bucket: b.name}, &s3.DeleteBucketInput{Bucket: b.name}, &s3.HeadBucketInput{Bucket: b.name}
+	must(late.DeleteBucket(ctx, remove))(t)
+	must(late.CreateBucket(ctx, create))(t)
+	must(late.CreateBucket(ctx, create))(t)
+	must(late.DeleteBucket(ctx, remove))(t)
+	must(b.HeadBucket(ctx, head))(t)
+
+	must(b.DeleteBucket(ctx, remove))(t)
+	must(late.CreateBucket(ctx, create))(t)
+	b.refused("NotFound")(b.HeadBucket(ctx, head))
+}
+
+func TestLateAttemptsLeaveNewerRulesAlone(t *testing.T) {
+	b := newBucket(t)
+	expireAfter := func(via bucket, days int32) {
+		rule := types.LifecycleRule{Status: "Enabled", Filter: &types.LifecycleRuleFilter{}, Expiration: &types.LifecycleExpiration{Days: &days}}
+		lifecycle := &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{rule}}
+		must(via.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{Bucket: b.name, LifecycleConfiguration: lifecycle}))(t)
+	}
+	for door, attempt := range map[string]func(){
+		"a put": func() { expireAfter(b.via(1, asOneCall), 1) },
+		"a delete": func() {
+			must(b.via(1, asOneCall).DeleteBucketLifecycle(t.Context(), &s3.DeleteBucketLifecycleInput{Bucket: b.name}))(t)
+		},
+		"the other door": func() {
+			answer := b.cluster.Gateway(0).Do(t, "PUT", "/v1/buckets/"+*b.name, []byte(`{"rules": []}`),
+				"Authorization: Bearer "+b.cluster.AdminToken, "Idempotency-Key: k")
+			equal(t, "the status", answer.Status, 200)
+		},
+	} {
+		attempt()
+		expireAfter(b, 30)
+		attempt()
+		rules := must(b.GetBucketLifecycleConfiguration(t.Context(), &s3.GetBucketLifecycleConfigurationInput{Bucket: b.name}))(t).Rules
+		equal(t, "the expiry after "+door, *rules[0].Expiration.Days, 30)
+	}
+}

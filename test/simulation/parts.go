@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,10 +53,13 @@ func (l *load) uploadInParts() {
 
 func (l *load) upload() error {
 	var id string
+	key := fmt.Sprint(l.world.Elapsed())
 	_ = l.persist(func(ctx context.Context, g *node.Gateway) error {
-		begun, err := g.Files.BeginUpload(ctx, uploadTarget, nil, entry.Tier_TIER_HOT)
-		if err == nil && id == "" {
-			id = begun
+		begun, err := g.Files.BeginUpload(ctx, uploadTarget, key, nil, entry.Tier_TIER_HOT)
+		if err == nil {
+			if id = cmp.Or(id, begun); id != begun {
+				l.world.Fail(fmt.Errorf("one request began the uploads %s and %s", id, begun))
+			}
 		}
 		return err
 	})
