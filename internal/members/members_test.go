@@ -16,7 +16,9 @@ import (
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/task"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -161,5 +163,42 @@ func TestADrainThatEndsTheStripesNeedsRoomForTheirCopies(t *testing.T) {
 		resize(100 << 20)
 		drain(c, "store-6")
 		check()
+	})
+}
+
+// The attempts at lost slabs together take longer than the pause between surveys.
+func TestSlabsThatCannotBeMendedHoldUpNoOthersMoves(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 5}, func(c *rig.Cluster) {
+		ctx := context.Background()
+		fill(c, 30)
+		all, err := c.Meta.Ask(ctx, 1, &catalog.Query{Kind: &catalog.Query_AllSlabs{AllSlabs: &catalog.Page{}}})
+		c.Must(err)
+		var lostOnSecond int64
+		for _, record := range all.Slabs {
+			if !slices.ContainsFunc(record.Copies, func(held *catalog.Copy) bool { return held.Store == "store-1" }) {
+				continue
+			}
+			for _, held := range record.Copies {
+				for range 100 {
+					c.Disks[held.Store].Rot(slab.ID{Slab: record.Id, Copy: held.Id}.FileName())
+				}
+				if held.Store == "store-2" {
+					lostOnSecond++
+				}
+			}
+		}
+		c.Processes["store-1"].Kill()
+		c.Overhear = func(_ string, request, _ rpc.Message) {
+			if _, ok := request.(*store.FetchRequest); ok {
+				task.Sleep(ctx, c.Processes["meta-1"], 2*time.Second) // As with slabs of full size.
+			}
+		}
+		c.Sleep(2 * time.Minute)
+		c.Check(member(c, "store-2").StoredBytes > (lostOnSecond+1)*2<<20, "there is nothing to move")
+		c.Must(c.Operator().Drain(ctx, "store-2"))
+		c.Until("the sound slabs to move", 5*time.Minute, func() bool {
+			m := member(c, "store-2")
+			return m.UncountedShards == 0 && m.CopiesLeft == lostOnSecond
+		})
 	})
 }

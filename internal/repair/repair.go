@@ -130,7 +130,8 @@ func (r *Repairer) watch(ctx context.Context, shard uint32) {
 		case r.mendAll(ctx, found.patients) > 0:
 			nextSurvey = 0
 		case found.Endangered > 0 || found.plan.awaitsSlabs():
-			nextSurvey = began + min(max(troubledSurveyPause, 10*took), 10*troubledSurveyPause)
+			// Moves are made between surveys, so repairs that failed must not use up the pause.
+			nextSurvey = r.Runtime.Elapsed() + min(max(troubledSurveyPause, 10*took), 10*troubledSurveyPause)
 		default:
 			nextSurvey = began + min(max(quietSurveyPause, 100*took), 10*quietSurveyPause)
 		}
