@@ -74,3 +74,32 @@ Two more of 1,200 seeds failed on 3b82a22 with a first form of that fix, and are
   not; whether that was the cause is not known.
 
 On b3d11fa, 500 further seeds of each test pass.
+
+## A third reading: members, repair, the Raft log and the S3 door
+
+By a third reader, from `raftgroup` to `repair`, and then `s3api` and `patient`. No way around a signature or a right was found.
+Each test was seen to fail without its fix. The first two faults were found by the [wide workload](fault-runs.md), not by reading.
+
+| what went wrong | fix | test |
+|---|---|---|
+| **An object could be lost.** An S3 delete of nothing answered 204 and left no receipt, so a late attempt at it deleted the next object of that name | Its refusal uses up the key | `TestALateAttemptAtDeletingNothingDeletesNothing` |
+| An S3 append at offset 0 got `NoSuchKey` if the object that refused it was gone a moment later | Missing counts only where it would refuse the append | `TestAnAppendAtZeroNeverMissesItsObject` |
+| **A listing named the wrong object.** Without `encoding-type`, a control character in a key came out as U+FFFD, in the next marker too | Such a page gets 400 | `TestKeyThatXMLCannotCarryIsNeverListedAsAnother` |
+| A drain from six stores to five was accepted with room for the one store's bytes, though it turns stripes into copies of twice the size | The check counts what the stripes save | `TestADrainThatEndsTheStripesNeedsRoomForTheirCopies` |
+| Slabs that could not be mended stopped their shard's drains and rebalancing. Moves are made between surveys, and the failed attempts used up the pause | The pause begins after them | `TestSlabsThatCannotBeMendedHoldUpNoOthersMoves` |
+| Anyone, with no key, could hold a connection for ever by stalling the body of a refused request. Under TLS no body had a deadline at all | Every body has one from the start | `TestAStalledBodyEndsItsConnection` |
+| A copy into a connection, as of the console's files, went around its `Write` and failed at the socket's next check | The connection has no `ReadFrom` | `TestACopyOutlastsTheChecks` |
+| Only the bytes of XML bodies counted against their 128 MiB. 41 bodies, 18 MB together, decoded to 222 MiB | Each tag and attribute counts too, until the request ends | `TestDecodedDocumentsStayWithinTheirMemory` |
+
+A wrong guess: this reader saw that the kept roster lags a replica's drop, and judged it too unlikely to pursue. Seed 800177, above,
+lost writes by it a few minutes later.
+
+Seen, and left; only the last was observed:
+
+- A meta node that dies after it has been replaced in a group, and before it has noted that, still takes itself for a member. If it
+  comes back empty, a second old member is empty too, and the third never heard of the move, those three can revive the old group.
+  That takes two lost disks of one group.
+- If a rack is down for a minute during a drain, the stripes on the draining store are rewritten in what the other racks allow, which
+  with three racks is copies. Room is checked only when the drain begins.
+- 32 senders with a right to write, each stalled in an XML body of 4 MiB, make other requests with such bodies get `SlowDown`.
+- With too little room for its output, the repacker opened about 300 slabs in four minutes, and each was reclaimed.
