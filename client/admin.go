@@ -18,6 +18,7 @@ type Status struct {
 	WrittenBytes int64 `json:"written_bytes"`
 	// CompressionSavedBytes is how much less than LogicalBytes one copy of all files takes.
 	CompressionSavedBytes int64        `json:"compression_saved_bytes"`
+	Buckets               []string     `json:"buckets"`
 	Repack                RepackStatus `json:"repack"`
 	Cold                  ColdStatus   `json:"cold"`
 }

@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"fmt"
+	"io"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
@@ -9,7 +13,7 @@ import (
 func (a *app) bucketCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bucket",
-		Short: "Create buckets, and set their rules",
+		Short: "Create and list buckets, and set their rules",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
@@ -21,6 +25,23 @@ func (a *app) bucketCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.withClient(func(c *client.Client) error { return c.CreateBucket(cmd.Context(), args[0]) })
 		},
-	}, a.bucketRuleCommand(), a.bucketRulesCommand())
+	}, a.bucketListCommand(), a.bucketRuleCommand(), a.bucketRulesCommand())
 	return cmd
+}
+
+func (a *app) bucketListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the buckets",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.withClient(func(c *client.Client) error {
+				status, err := c.Status(cmd.Context())
+				if err != nil {
+					return err
+				}
+				return a.print(cmd, status.Buckets, func(w io.Writer) { fmt.Fprintln(w, strings.Join(status.Buckets, "\n")) })
+			})
+		},
+	}
 }

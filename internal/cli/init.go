@@ -89,10 +89,17 @@ func describeDeployment(w io.Writer, out string, added []config.Member) {
 	fmt.Fprintf(w, "Move each node's folder from %s to /etc/quarry on its host, and run it there.\n", config.IdentityDir(out, ""))
 	fmt.Fprintln(w, "\nHOST\tPORTS\tCOMMAND")
 	for _, m := range added {
-		fmt.Fprintf(w, "%s\t%d %d\t%s\n", m.Host, m.HTTPPort, m.PeerPort, startCommand(m))
+		fmt.Fprintf(w, "%s\t%s\t%s\n", m.Host, formatPorts(m), startCommand(m))
 	}
 	fmt.Fprintf(w, "\nGive clients %s.\n", filepath.Join(out, launch.ClusterFile))
 	fmt.Fprintf(w, "Keep %s safe and off the hosts: it admits new nodes.\n", filepath.Join(out, config.AuthorityFile))
+}
+
+func formatPorts(m config.Member) string {
+	if m.S3Port == 0 {
+		return fmt.Sprint(m.HTTPPort, m.PeerPort)
+	}
+	return fmt.Sprint(m.HTTPPort, m.S3Port, m.PeerPort)
 }
 
 func startCommand(m config.Member) string {

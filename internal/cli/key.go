@@ -58,7 +58,7 @@ func (a *app) keyCreateCommand() *cobra.Command {
 	flags.StringVar((*string)(&scope.Right), "right", "", "read, append, write or admin")
 	flags.StringSliceVar(&scope.Buckets, "bucket", nil, "a `bucket` that the key is for; may be repeated")
 	flags.Bool("all-buckets", false, "make the key for all buckets, those made later too")
-	cmd.MarkFlagsOneRequired("right")
+	cobra.CheckErr(cmd.MarkFlagRequired("right"))
 	cmd.MarkFlagsMutuallyExclusive("bucket", "all-buckets")
 	return cmd
 }

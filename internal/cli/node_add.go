@@ -126,8 +126,8 @@ func (a *app) changeFolder(cmd *cobra.Command, made *config.Member, change func(
 		return err
 	}
 	if _, err := os.Stat(folder.IdentityDir(made.Name)); err == nil { // Or it has been moved since an earlier run.
-		cmd.PrintErrf("Move %s to /etc/quarry/%s on %s, open its ports %d and %d, and run there:\n\n    %s\n\n",
-			folder.IdentityDir(made.Name), made.Name, made.Host, made.HTTPPort, made.PeerPort, startCommand(*made))
+		cmd.PrintErrf("Move %s to /etc/quarry/%s on %s, open its ports (%s), and run there:\n\n    %s\n\n",
+			folder.IdentityDir(made.Name), made.Name, made.Host, formatPorts(*made), startCommand(*made))
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ While the groups still take requests, use "quarry node replace", which loses not
 			}
 			var revived config.Member
 			err := a.changeFolder(cmd, &revived, func(f *launch.Folder) (err error) {
-				revived, err = f.Revive(args[0], host)
+				revived, err = f.Revive(cmd.Context(), args[0], host)
 				return err
 			})
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
@@ -33,6 +34,8 @@ func (a *app) print(cmd *cobra.Command, value any, describe func(io.Writer)) err
 }
 
 func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
+
+func formatCount(count int64, noun string) string { return english.Plural(int(count), noun, "") }
 
 func formatSeconds(seconds float64) string {
 	return time.Duration(seconds * float64(time.Second)).Round(time.Second).String()

@@ -53,6 +53,6 @@ func (a *app) repack(cmd *cobra.Command, file client.File) error {
 		return err
 	}
 	return a.print(cmd, namedInfo{file.String(), after}, func(w io.Writer) {
-		fmt.Fprintf(w, "%s: %d pieces, now %d\n", file, before.Extents, after.Extents)
+		fmt.Fprintf(w, "%s: %s, now %d\n", file, formatCount(before.Extents, "piece"), after.Extents)
 	})
 }

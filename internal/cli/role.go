@@ -32,6 +32,9 @@ func roleCommand(role config.Role, short string) *cobra.Command {
 			if identityDir == "" || dir == "" {
 				return usagef("a node needs both --identity and --dir")
 			}
+			if !config.IsIdentity(identityDir) {
+				return usagef(`%s is no identity folder: "quarry init" writes one for each node`, identityDir)
+			}
 			ctx, cancel := untilSignal(cmd.Context())
 			defer cancel()
 			// The claim comes first: until then a predecessor may still change the identity.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -62,6 +63,7 @@ by themselves. A file's NAME is BUCKET/KEY, or just KEY if that has no slash and
 lies in the bucket "default".
 
 ` + exitCodeHelp,
+		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -85,6 +87,14 @@ lies in the bucket "default".
 	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand())
 	group("Run one node", roleCommands()...)
 	return root
+}
+
+// version is the tag or the commit that Go stamped into the program.
+func version() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return "unknown"
 }
 
 // untilSignal is for verbs that have something to finish or undo. The others

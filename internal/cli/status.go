@@ -27,7 +27,7 @@ func (a *app) statusCommand() *cobra.Command {
 				err = a.print(cmd, status, func(w io.Writer) {
 					describeHealth(w, status)
 					describeNodes(w, status.Nodes)
-					describeRepacking(w, status.Repack)
+					describeRepacking(w, status)
 					describeCold(w, status.Cold)
 				})
 				if err == nil && !status.Healthy {
@@ -44,8 +44,8 @@ func describeHealth(w io.Writer, status client.Status) {
 	if !status.Healthy {
 		health = "NOT HEALTHY"
 	}
-	fmt.Fprintf(w, "%s: %d files of %s, %s on disks\n",
-		health, status.Files, formatBytes(status.LogicalBytes), formatBytes(status.StoredBytes))
+	fmt.Fprintf(w, "%s: %s of %s, %s on disks\n",
+		health, formatCount(status.Files, "file"), formatBytes(status.LogicalBytes), formatBytes(status.StoredBytes))
 	describeCompression(w, status.LogicalBytes, status.CompressionSavedBytes)
 	for _, problem := range status.Problems {
 		fmt.Fprintf(w, "\nproblem:\t%s\n", problem.What)
@@ -78,14 +78,16 @@ func describeNodes(w io.Writer, nodes []client.NodeStatus) {
 	}
 }
 
-func describeRepacking(w io.Writer, repack client.RepackStatus) {
-	state := "on"
+func describeRepacking(w io.Writer, status client.Status) {
+	repack, state := status.Repack, "on"
 	if repack.Paused {
 		state = `paused (see "quarry repack resume")`
+	} else if !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Up && n.Role == string(config.Repacker) }) {
+		state = "off, as no repacker is up"
 	}
 	fmt.Fprintf(w, "\nrepacking is %s\n", state)
-	fmt.Fprintf(w, "  backlog\t%d files, the oldest %s overdue\n", repack.BacklogFiles, formatSeconds(repack.OverdueSeconds))
-	fmt.Fprintf(w, "  committed\t%d swaps, %s written\n", repack.Committed, formatBytes(repack.BytesWritten))
+	fmt.Fprintf(w, "  backlog\t%s, the oldest %s overdue\n", formatCount(repack.BacklogFiles, "file"), formatSeconds(repack.OverdueSeconds))
+	fmt.Fprintf(w, "  committed\t%s, %s written\n", formatCount(repack.Committed, "swap"), formatBytes(repack.BytesWritten))
 	fmt.Fprintf(w, "  refused\t%d", repack.Refused)
 	for _, cause := range slices.Sorted(maps.Keys(repack.RefusedByCause)) {
 		fmt.Fprintf(w, ", %s %d", cause, repack.RefusedByCause[cause])
@@ -100,6 +102,6 @@ func describeCold(w io.Writer, cold client.ColdStatus) {
 	}
 	fmt.Fprintf(w, "  striped\t%s, which saves %s\n", formatBytes(cold.StripedBytes), formatBytes(cold.SavedBytes))
 	if cold.WaitingFiles > 0 {
-		fmt.Fprintf(w, "  waiting\t%d files, in three copies until there are stores enough\n", cold.WaitingFiles)
+		fmt.Fprintf(w, "  waiting\t%s, in three copies until there are stores enough\n", formatCount(cold.WaitingFiles, "file"))
 	}
 }

@@ -102,7 +102,7 @@ func (a *Authority) Present() []Member {
 func (a *Authority) contacts() (addresses []string) {
 	for _, m := range a.Members[min(len(a.Cluster.Founders), len(a.Members)):] {
 		if m.Role == Meta && !m.Removed {
-			addresses = append(addresses, joinPort(m.Host, m.PeerPort))
+			addresses = append(addresses, m.PeerAddress())
 		}
 	}
 	return addresses

@@ -54,7 +54,7 @@ func NewAuthority(plan Plan) (*Authority, error) {
 	}
 	for _, m := range members {
 		cluster.Founders = append(cluster.Founders,
-			Founder{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: joinPort(m.Host, m.PeerPort)})
+			Founder{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.PeerAddress()})
 	}
 	ca, err := newCA(cluster.ID)
 	if err != nil {
@@ -126,7 +126,7 @@ func (a *Authority) Save(dir string) ([]Member, error) {
 func (a *Authority) node(m Member) Node {
 	node := Node{
 		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack,
-		Address: joinPort(m.Host, m.PeerPort), PublicTLS: m.PublicTLS, Cluster: a.Cluster, Contacts: a.contacts(),
+		Address: m.PeerAddress(), PublicTLS: m.PublicTLS, Cluster: a.Cluster, Contacts: a.contacts(),
 	}
 	node.Listen, node.HTTPListen = m.ListenAddresses()
 	node.S3Listen = m.S3Listen()

@@ -39,6 +39,12 @@ func Load(dir string) (*Identity, error) {
 	return identity, nil
 }
 
+// IsIdentity reports whether Load may find an identity in dir.
+func IsIdentity(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, nodeFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 func (i *Identity) read() error {
 	if err := readJSON(i.path(nodeFile), nodeKind, &i.Node); err != nil {
 		return err

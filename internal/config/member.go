@@ -50,6 +50,9 @@ func (m Member) url(port int) string {
 	return "http://" + joinPort(m.Host, port)
 }
 
+// PeerAddress is where the other nodes reach it.
+func (m Member) PeerAddress() string { return joinPort(m.Host, m.PeerPort) }
+
 // ListenAddresses are the addresses that the node binds.
 func (m Member) ListenAddresses() (peer, http string) {
 	return joinPort(m.Bind, m.PeerPort), joinPort(m.Bind, m.HTTPPort)

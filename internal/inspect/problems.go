@@ -40,7 +40,8 @@ func (o observation) problems() []Problem {
 		case node.Disk == roster.Disk_DISK_FULL:
 			problems = append(problems, Problem{node.Name + " is full.",
 				"Writes go to the other stores. Reads, deletes and reclamation go on.", "Delete files, or add stores."})
-		case node.Down || node.Boot != report.Boot:
+		// Without a root group no node can report, and that problem has been named already.
+		case leaders[roster.RootGroup] != nil && (node.Down || node.Boot != report.Boot):
 			problems = append(problems, Problem{node.Name + " has not yet reported to the root group.",
 				"It tries every second.", "If this lasts, check that it can reach the meta nodes."})
 		case behind > 0:
@@ -85,7 +86,8 @@ func (o observation) shardProblems() []Problem {
 		}
 	}
 	return []Problem{{
-		fmt.Sprintf("Metadata groups %v take no requests, and the totals here leave them out: %s.", stopped, cmp.Or(why, "they have no leader")),
+		fmt.Sprintf("Metadata groups take no requests (%d of %d), and the totals here leave them out: %s.",
+			len(stopped), len(o.roster.Groups), cmp.Or(why, "they have no leader")),
 		"They wait for enough replicas, rather than risk forgetting a write.",
 		`Bring back the meta nodes that are down, with their disks if at all possible. For one that is gone for good, see "quarry node revive".`,
 	}}

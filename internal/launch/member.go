@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/config"
@@ -64,15 +66,26 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 }
 
 // Revive makes a lost meta node anew. It destroys no data: a node that has some should just be started.
-func (f *Folder) Revive(name, host string) (config.Member, error) {
-	if member := f.Member(name); member != nil && f.Local() {
+func (f *Folder) Revive(ctx context.Context, name, host string) (config.Member, error) {
+	switch member := f.Member(name); {
+	case member == nil || member.Role != config.Meta:
+	case f.Local():
 		p := f.process(*member)
 		if left, _ := os.ReadDir(p.dir); p.running() || len(left) > 0 {
 			return config.Member{}, fmt.Errorf("%s is not lost: start it, or else stop it and move %s away", name, p.dir)
 		}
+	case listens(ctx, *member):
+		return config.Member{}, fmt.Errorf("%s is not lost: it listens on %s, and must never run twice", name, member.Host)
 	}
 	f.revived = name
 	return f.Authority.Revive(f.dir, name, host)
+}
+
+// listens catches a mistaken name. That a node does not listen is no proof that it is gone.
+func listens(ctx context.Context, member config.Member) bool {
+	dialer := net.Dialer{Timeout: 2 * time.Second}
+	conn, err := dialer.DialContext(ctx, "tcp", member.PeerAddress())
+	return err == nil && conn.Close() == nil
 }
 
 // HoldsAuthority reports whether dir has what it takes to admit a node.

@@ -4,7 +4,6 @@ package launch
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -87,9 +86,5 @@ func found(options Options) (*config.Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	authority, err := config.NewAuthority(plan)
-	if err != nil {
-		return nil, fmt.Errorf("found a cluster: %w", err)
-	}
-	return authority, nil
+	return config.NewAuthority(plan)
 }

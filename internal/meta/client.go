@@ -88,6 +88,7 @@ func (c *Client) adopt(newer *roster.Roster) {
 }
 
 func (c *Client) address(node uint64) string { return c.Roster().NodeByID(node).GetAddress() }
+func (c *Client) name(node uint64) string    { return c.Roster().NodeByID(node).GetName() }
 
 // call finds a group's leader and gets its answer. It also reports whether the
 // request was repeated after an attempt of unknown outcome.

@@ -75,7 +75,7 @@ func Open(c Config) (*Server, error) {
 	var err error
 	s.host, err = raftgroup.Open(raftgroup.Config{
 		ID: s.id, Runtime: c.Runtime, Network: c.Network, Dir: c.Log, Store: c.Store, Logger: c.Logger,
-		Address: s.address, NewMachine: s.newMachine, Founding: founding, MayVote: s.mayVote,
+		Address: s.address, Name: s.client.name, NewMachine: s.newMachine, Founding: founding, MayVote: s.mayVote,
 		SegmentBytes: c.SegmentBytes, RetainBytes: c.RetainBytes,
 	})
 	return s, err

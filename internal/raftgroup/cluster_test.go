@@ -131,7 +131,7 @@ func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config
 	return raftgroup.Config{
 		ID: n.id, Runtime: n.process, Network: c.network.From(n.process, address(n.id)),
 		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Logger: slog.New(slog.DiscardHandler),
-		Address: address, Founding: founding, MayVote: n.mayVote, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
+		Address: address, Name: address, Founding: founding, MayVote: n.mayVote, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
 		NewMachine: func(group uint32, state kv.Reader) raftgroup.Machine {
 			if group == theGroup {
 				n.machines++

@@ -46,6 +46,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Address returns "" for a node that it does not know.
 	Address func(node uint64) string
+	// Name is what an operator calls a node, or "" if that is not known.
+	Name func(node uint64) string
 	// NewMachine is called for each replica that has state, at Open and after
 	// a snapshot has replaced that state.
 	NewMachine func(group uint32, state kv.Reader) Machine

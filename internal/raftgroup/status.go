@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -95,13 +96,14 @@ func (g *group) waiting() string {
 func (g *group) explainNoQuorum() string {
 	var reasons []string
 	for _, node := range g.known.members.voters {
+		name := cmp.Or(g.host.config.Name(node), fmt.Sprint("node ", node))
 		switch standing, present := g.inContact(node); {
 		case !present:
-			reasons = append(reasons, fmt.Sprintf("node %d does not answer", node))
+			reasons = append(reasons, name+" does not answer")
 		case standing == Unconfirmed:
-			reasons = append(reasons, fmt.Sprintf("node %d has restarted, and cannot tell whether its disk is up to date", node))
+			reasons = append(reasons, name+" has restarted, and cannot tell whether its disk is up to date")
 		case standing == Blank:
-			reasons = append(reasons, fmt.Sprintf("node %d has a new disk", node))
+			reasons = append(reasons, name+" has a new disk")
 		}
 	}
 	return "no quorum until a missing node is back: " + strings.Join(reasons, "; ")

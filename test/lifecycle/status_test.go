@@ -37,6 +37,9 @@ func TestStatusAnswersWithoutAQuorum(t *testing.T) {
 	cluster.WaitStatus(t, "two dead nodes, explained", func(s testcluster.Status) bool {
 		return !s.Healthy && !s.Node("meta-1").Up && !s.Node("meta-2").Up && s.Node("meta-3").Up && len(s.Problems) > 0
 	})
+	cluster.WaitStatus(t, "the names of the nodes that the groups wait for", func(s testcluster.Status) bool {
+		return len(s.Problems) > 0 && strings.Contains(s.Problems[0].What, "meta-1 does not answer; meta-2 does not answer")
+	})
 	cluster.File(t, "refused").Do("PUT", "", []byte("bytes")).WantError(t, 503, "unavailable")
 }
 
