@@ -160,11 +160,11 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 		flights = append(flights, c.launch(ctx, l.current, payloads, pace, changed))
 	}
 	backoff := task.Backoff{First: time.Millisecond, Longest: time.Second}
-	fullRefusals := 0
+	fullRefusals, timeouts := 0, 0
 	for slow := slowAfter(int(storedLength(payloads))); ctx.Err() == nil; {
 		if len(flights) > 0 && !c.rt.Wait(ctx, changed, slow) {
 			l.blame(flights[len(flights)-1])
-			slow *= 2
+			slow, timeouts = 2*slow, timeouts+1
 		}
 		for i := 0; i < len(flights); i++ {
 			switch waiting, failure := flights[i].state(); {
@@ -183,6 +183,9 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 			return nil, ErrNoSpace
 		}
 		stores := c.picker.Pick(l.code, l.code.Width())
+		if silent := laggards(flights); timeouts > 1 && silent != nil {
+			stores = c.picker.PickAround(l.code, silent)
+		}
 		if stores == nil && l.code.Striped() && l.code > placement.ColdCode(c.meta.Roster()) {
 			return nil, fmt.Errorf("%w for %s", ErrUnavailable, l.code.Label()) // A narrower code need not wait.
 		}
@@ -208,6 +211,16 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 		return nil, ErrNoSpace
 	}
 	return nil, fmt.Errorf("%w to a write: %w", ErrUnavailable, errors.Join(err, ctx.Err()))
+}
+
+// laggards returns the stores that a flight waits for although another has answered it.
+func laggards(flights []*flight) (silent []string) {
+	for _, f := range flights {
+		if waiting, _ := f.state(); len(waiting) < len(f.slab.record.Copies) {
+			silent = append(silent, waiting...)
+		}
+	}
+	return silent
 }
 
 // blame has the stores avoided that a flight is still waiting for.

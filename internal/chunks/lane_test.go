@@ -2,6 +2,7 @@ package chunks_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -41,4 +42,41 @@ func TestATroubledStoreLeavesTheWritePath(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowestAppend returns the longest that any of some appends took, in simulated time.
+func slowestAppend(c *rig.Cluster, file string, writes int) (slowest time.Duration) {
+	for range writes {
+		began := c.Runtime.Elapsed()
+		c.Must(c.Append(file, []byte{1}))
+		slowest = max(slowest, c.Runtime.Elapsed()-began)
+		c.Sleep(50 * time.Millisecond)
+	}
+	return slowest
+}
+
+func TestAStoreThatWasSlowIsBetterThanOneThatIsSilent(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+		const file = "default/log"
+		c.Must(c.Append(file, []byte{0}))
+		once := c.Processes[c.Stores(file)[0]]
+		once.Pause()
+		c.Must(c.Append(file, []byte{0}))
+		once.Resume()
+		c.Processes[c.Stores(file)[0]].Pause()
+		slowest := slowestAppend(c, file, 100)
+		c.Check(slowest < 200*time.Millisecond, "a write waited %v of simulated time", slowest)
+	})
+}
+
+func TestAWriteDoesNotTryEachStoreOfASilentRack(t *testing.T) {
+	const stores, racks = 30, 3
+	rig.Play(t, rig.Shape{Stores: stores, Racks: racks}, func(c *rig.Cluster) {
+		c.Must(c.Append("default/log", []byte{0}))
+		for i := 1; i <= stores; i += racks {
+			c.Processes[fmt.Sprint("store-", i)].Pause()
+		}
+		slowest := slowestAppend(c, "default/log", 200)
+		c.Check(slowest < 200*time.Millisecond, "a write waited %v of simulated time", slowest)
+	})
 }

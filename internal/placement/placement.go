@@ -93,6 +93,28 @@ func (p *Picker) PickWilling(code entry.Code, kept []string, willing func(store 
 	return ""
 }
 
+// PickAround is Pick for a write that some stores keep waiting. Where several of those
+// share a rack, the rest of that rack is likely silent too. And a store that was slow
+// a while ago is a better hope than one that is silent now.
+func (p *Picker) PickAround(code entry.Code, silent []string) []string {
+	current, silentIn := p.roster(), map[string]int{}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(silent))) {
+		silentIn[current.Node(name).GetRack()]++
+	}
+	for _, hopeful := range []func(*roster.Node) bool{
+		func(n *roster.Node) bool { return silentIn[n.Rack] < 2 && p.responsive(n) },
+		func(n *roster.Node) bool { return silentIn[n.Rack] < 2 },
+		p.responsive,
+		(*roster.Node).Serving,
+	} {
+		usable := func(n *roster.Node) bool { return TakesSlabs(n) && !slices.Contains(silent, n.Name) && hopeful(n) }
+		if stores := p.pick(code, code.Width(), nil, usable); stores != nil {
+			return stores
+		}
+	}
+	return nil
+}
+
 // PickAny is the last resort after Pick: it tries stores that were slow, and then
 // those said to be down. It returns nil only if too few disks have room.
 func (p *Picker) PickAny(code entry.Code) []string {

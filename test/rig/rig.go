@@ -19,7 +19,11 @@ import (
 
 // Shape says how many there are of each. By default a shard has one replica, so that the
 // loss of a meta node stops some shards and leaves the others.
-type Shape struct{ Metas, Shards, Stores, Replicas int }
+type Shape struct {
+	Metas, Shards, Stores, Replicas int
+	// Racks, if set, is how many the stores are dealt into. Otherwise each has its own.
+	Racks int
+}
 
 // Cluster has one gateway, in which the test's script runs, and one repacker.
 type Cluster struct {
@@ -63,7 +67,11 @@ func (s Shape) found() config.Cluster {
 		for i := range count {
 			name := fmt.Sprintf("%s-%d", role, i+1)
 			id := uint64(len(cluster.Founders) + 1)
-			cluster.Founders = append(cluster.Founders, config.Founder{ID: id, Name: name, Role: role, Rack: name, Address: name})
+			rack := name
+			if role == config.Store && s.Racks > 0 {
+				rack = fmt.Sprint("rack-", i%s.Racks+1)
+			}
+			cluster.Founders = append(cluster.Founders, config.Founder{ID: id, Name: name, Role: role, Rack: rack, Address: name})
 		}
 	}
 	add(config.Meta, max(s.Metas, 1))
