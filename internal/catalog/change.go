@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"slices"
-
 	"fernhill.example/quarry/internal/entry"
 )
 
@@ -45,8 +43,19 @@ func (s *Shard) change(c *Change) *Result {
 	if e == nil {
 		e = s.create(c.Target.Name, s.expiryOf(c, c.Target.Name))
 	}
+	offset := s.alter(e, c)
+	s.entries.put(e.Id, e)
+	info := describe(e)
+	info.Offset = offset
+	if c.Verb == Verb_VERB_DELETE {
+		s.retire(e, link)
+	}
+	return s.issueReceipt(c.Key, c.Fingerprint, info)
+}
+
+// alter makes the next version of a file, and returns where an append landed.
+func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 	e.Version++
-	var offset int64
 	switch c.Verb {
 	case Verb_VERB_APPEND:
 		offset = e.Size
@@ -80,13 +89,7 @@ func (s *Shard) change(c *Change) *Result {
 	if c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && c.Label != nil {
 		s.relabel(e, c)
 	}
-	s.entries.put(e.Id, e)
-	info := describe(e)
-	info.Offset = offset
-	if c.Verb == Verb_VERB_DELETE {
-		s.retire(e, link)
-	}
-	return s.issueReceipt(c.Key, c.Fingerprint, info)
+	return offset
 }
 
 func (c *Change) wellFormed() bool {
@@ -138,42 +141,6 @@ func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 		return Outcome_OUTCOME_FENCED
 	}
 	return Outcome_OUTCOME_DONE
-}
-
-// Hold reports whether the conditions hold for a file, nil if there is none. A
-// missing file has size zero.
-func (c *Conditions) Hold(info *Info) bool {
-	if c == nil {
-		return true
-	}
-	names := func(tags []string) bool {
-		return info != nil && (slices.Contains(tags, "*") || slices.Contains(tags, info.ETag()))
-	}
-	return (len(c.Match) == 0 || names(c.Match)) && !names(c.NoneMatch) &&
-		(c.Size == nil || *c.Size == info.GetSize()) &&
-		(c.File == nil || info != nil && *c.File == info.File)
-}
-
-// ETag names the content of this version.
-func (i *Info) ETag() string {
-	if i.Tag != "" {
-		return `"` + i.Tag + `"`
-	}
-	return entry.ETag(i.File, i.ContentVersion)
-}
-
-func describe(e *entry.Entry) *Info {
-	if e == nil {
-		return nil
-	}
-	info := &Info{
-		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: e.RewriteVersion,
-		Size: e.Size, ModifiedAt: e.ModifiedAt, Extents: e.Extents, Tag: e.Label.GetTag(), Tier: e.Tier,
-	}
-	if expiry := e.ExpiresAt(); expiry != entry.Never {
-		info.ExpiresAt = expiry
-	}
-	return info
 }
 
 func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {

@@ -24,7 +24,7 @@ func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, 
 	id := fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random())
 	if idempotencyKey != "" {
 		var err error
-		if id, err = s.remember(ctx, s.claimOf(ctx, Call{Action: "begin an upload", Name: name, IdempotencyKey: idempotencyKey}), id); err != nil {
+		if id, err = s.remember(ctx, s.receiptPlaceOf(ctx, Call{Action: "begin an upload", Name: name, IdempotencyKey: idempotencyKey}), id); err != nil {
 			return "", err
 		}
 	}

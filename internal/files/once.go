@@ -23,14 +23,14 @@ type Call struct {
 	Rules []*entry.Rule
 }
 
-// claim is where a call's receipt belongs.
-type claim struct {
+// receiptPlace is where a call's receipt belongs.
+type receiptPlace struct {
 	shard       uint32
 	key         []byte
 	fingerprint uint64
 }
 
-type claimInContext struct{}
+type receiptPlaceKey struct{}
 
 var errRepeat = errors.New("another attempt at this request has succeeded")
 
@@ -43,8 +43,8 @@ func (s *Service) Once(ctx context.Context, call Call, work func(context.Context
 	if call.IdempotencyKey == "" {
 		return work(ctx)
 	}
-	c := s.claimOf(ctx, call)
-	ctx = context.WithValue(ctx, claimInContext{}, c)
+	place := s.receiptPlaceOf(ctx, call)
+	ctx = context.WithValue(ctx, receiptPlaceKey{}, place)
 	err := s.checkRepeat(ctx)
 	if err == nil {
 		err = work(ctx)
@@ -54,27 +54,27 @@ func (s *Service) Once(ctx context.Context, call Call, work func(context.Context
 	} else if err != nil {
 		return err
 	}
-	if _, err := s.remember(ctx, c, ""); err != nil {
+	if _, err := s.remember(ctx, place, ""); err != nil {
 		return fmt.Errorf("%w: %s", ErrUncertain, err.Error())
 	}
 	return nil
 }
 
-func (s *Service) claimOf(ctx context.Context, call Call) claim {
+func (s *Service) receiptPlaceOf(ctx context.Context, call Call) receiptPlace {
 	// No request that changes a file has a destination without a slash.
 	request := Request{Name: call.Name, Destination: call.Action, IdempotencyKey: call.IdempotencyKey, sender: keyring.From(ctx)}
 	body, _ := (&entry.Rulebook{Rules: call.Rules}).MarshalVT() // It cannot fail.
-	return claim{entry.ShardOfName(call.Name, s.meta.Shards()), s.hashKey(&request), xxhash.Sum64(body)}
+	return receiptPlace{entry.ShardOfName(call.Name, s.meta.Shards()), s.hashKey(&request), xxhash.Sum64(body)}
 }
 
 // checkRepeat stops the work of a call that has its receipt.
 func (s *Service) checkRepeat(ctx context.Context) error {
-	c, claimed := ctx.Value(claimInContext{}).(claim)
-	if !claimed {
+	place, inCall := ctx.Value(receiptPlaceKey{}).(receiptPlace)
+	if !inCall {
 		return nil
 	}
-	replay := &catalog.Replay{Key: c.key, Fingerprint: c.fingerprint}
-	switch result, err := s.meta.Do(ctx, c.shard, &catalog.Command{Kind: &catalog.Command_Replay{Replay: replay}}); {
+	replay := &catalog.Replay{Key: place.key, Fingerprint: place.fingerprint}
+	switch result, err := s.meta.Do(ctx, place.shard, &catalog.Command{Kind: &catalog.Command_Replay{Replay: replay}}); {
 	case err != nil || result.Outcome == catalog.Outcome_OUTCOME_NOT_FOUND:
 		return err
 	case result.Outcome == catalog.Outcome_OUTCOME_DONE:
@@ -85,9 +85,9 @@ func (s *Service) checkRepeat(ctx context.Context) error {
 }
 
 // remember gives a call its receipt, and returns the note of the first attempt to do so.
-func (s *Service) remember(ctx context.Context, c claim, note string) (string, error) {
-	remember := &catalog.Remember{Key: c.key, Fingerprint: c.fingerprint, Note: note}
-	result, err := s.meta.Do(ctx, c.shard, &catalog.Command{Kind: &catalog.Command_Remember{Remember: remember}})
+func (s *Service) remember(ctx context.Context, place receiptPlace, note string) (string, error) {
+	remember := &catalog.Remember{Key: place.key, Fingerprint: place.fingerprint, Note: note}
+	result, err := s.meta.Do(ctx, place.shard, &catalog.Command{Kind: &catalog.Command_Remember{Remember: remember}})
 	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
 		err = refusal(result.Outcome)
 	}

@@ -31,8 +31,6 @@ type ruleJSON struct {
 	AbortAfterSeconds uint32 `json:"abort_after_seconds,omitempty"`
 }
 
-var anchorNames = []string{entry.Anchor_ANCHOR_CREATED: "created", entry.Anchor_ANCHOR_MODIFIED: "modified"}
-
 func (x *exchange) putBucket() error {
 	var settings bucketJSON
 	decoder := json.NewDecoder(io.LimitReader(patient.Body(x.r), maxBucketBytes))

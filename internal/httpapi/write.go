@@ -16,7 +16,7 @@ import (
 // change completes a request from what all writes share, and carries it out.
 func (x *exchange) change(request *files.Request) (err error) {
 	request.Name = x.name
-	request.IdempotencyKey, _ = x.header("Idempotency-Key")
+	request.IdempotencyKey, _ = x.header(keyHeader)
 	if request.Conditions, err = x.conditions(); err != nil {
 		return err
 	}
@@ -92,8 +92,6 @@ func (x *exchange) setExpiry() error {
 	}
 	return x.change(&files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Expiry: expiry})
 }
-
-var tierNames = []string{entry.Tier_TIER_HOT: "hot", entry.Tier_TIER_COLD: "cold"}
 
 func (x *exchange) setTier() error {
 	tier := slices.Index(tierNames, x.query.Get("tier"))
