@@ -26,7 +26,7 @@ type archive struct {
 }
 
 type producer struct {
-	mutex    sync.Mutex
+	mu       sync.Mutex
 	current  *archivedLog // nil until its next append
 	rotateAt time.Time
 }
@@ -84,8 +84,8 @@ func (a *archive) beginWrite() *archivedLog {
 }
 
 func (a *archive) beginWriteBy(p *producer) *archivedLog {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if p.current == nil {
 		p.current = &archivedLog{logFile: a.session.newLog(int(a.created.Add(1)), a.size)}
 	}
@@ -118,8 +118,8 @@ func (a *archive) read() (time.Time, error) {
 
 // borrow returns the current file with one more user, if it has any content.
 func (p *producer) borrow() *archivedLog {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if p.current == nil {
 		return nil
 	}
@@ -135,12 +135,12 @@ func (p *producer) borrow() *archivedLog {
 func (a *archive) rotate(now time.Time) (closed, open []*archivedLog) {
 	for i := range a.producers {
 		p := &a.producers[i]
-		p.mutex.Lock()
+		p.mu.Lock()
 		log, due := p.current, !now.Before(p.rotateAt)
 		if due {
 			p.current, p.rotateAt = nil, p.rotateAt.Add(a.rotation)
 		}
-		p.mutex.Unlock()
+		p.mu.Unlock()
 		if log != nil && due {
 			closed = append(closed, log)
 		} else if log != nil {

@@ -21,7 +21,7 @@ type archivist struct {
 
 	closed []*archivedLog // and not yet counted; belongs to the sweep
 
-	mutex        sync.Mutex
+	mu           sync.Mutex
 	settled      []*archivedLog // and not yet verified
 	longestDelay time.Duration  // of a count
 
@@ -35,20 +35,6 @@ type archivist struct {
 func (a *archivist) tend(ctx context.Context, stop <-chan struct{}) error {
 	jobs := []func(context.Context) error{a.sweep, a.dispose}
 	return each(ctx, len(jobs), len(jobs), func(ctx context.Context, i int) error { return repeat(ctx, stop, jobs[i]) })
-}
-
-// repeat does a job every sweepInterval, until it fails or stop is closed.
-func repeat(ctx context.Context, stop <-chan struct{}, job func(context.Context) error) error {
-	for {
-		select {
-		case <-stop:
-			return nil
-		case <-time.After(sweepInterval):
-		}
-		if err := job(ctx); err != nil {
-			return err
-		}
-	}
 }
 
 func (a *archivist) sweep(ctx context.Context) error {
@@ -75,8 +61,8 @@ func (a *archivist) sweep(ctx context.Context) error {
 	if err := a.inspect(ctx, append(due, done...)); err != nil {
 		return err
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	a.settled = append(a.settled, done...)
 	return nil
 }
@@ -103,18 +89,18 @@ func (a *archivist) inspect(ctx context.Context, logs []*archivedLog) error {
 		}
 		log.inspected.Store(lastWrite)
 		a.counted.Add(1)
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
+		a.mu.Lock()
+		defer a.mu.Unlock()
 		a.longestDelay = max(a.longestDelay, rested-a.settle)
 		return nil
 	})
 }
 
 func (a *archivist) dispose(ctx context.Context) error {
-	a.mutex.Lock()
+	a.mu.Lock()
 	logs := a.settled
 	a.settled = nil
-	a.mutex.Unlock()
+	a.mu.Unlock()
 	s := a.archive.session
 	return each(ctx, len(logs), choreWorkers, func(ctx context.Context, i int) error {
 		if err := logs[i].verify(ctx); err != nil {

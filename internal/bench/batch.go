@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -98,5 +99,46 @@ func (s *session) attemptBatch(body []byte, records []batchedRecord) error {
 			err = fmt.Errorf("%w: batched append to %s: status %d %s", ledger.ErrWrong, r.log.path, result.Status, result.Message)
 		}
 	}
+	return err
+}
+
+// fillBatch appends share a request, of fillWorkers at once, while files are being made.
+const fillBatch, fillWorkers = 512, 8
+
+// fill makes files in batches, each with one record. Begin returns a file's empty log.
+func (s *session) fill(ctx context.Context, files int, begin func(number int) *archivedLog) error {
+	batches, start := (files+fillBatch-1)/fillBatch, time.Now()
+	err := each(ctx, batches, fillWorkers, func(ctx context.Context, i int) error {
+		if i%(batches/10+1) == 0 {
+			s.Progress("making files: %d of %d", i*fillBatch, files)
+		}
+		number := i*fillBatch - 1
+		answered, err := s.appendBatch(ctx, min(fillBatch, files-i*fillBatch), anyFailure, func() *archivedLog {
+			number++
+			return begin(number)
+		})
+		if answered.IsZero() {
+			return err
+		}
+		return nil
+	})
+	if err == nil {
+		s.report.figure("files_made_per_second", float64(files)/time.Since(start).Seconds())
+	}
+	return err
+}
+
+// mustBatch repeats a batch until all its appends are acknowledged.
+func (s *session) mustBatch(ctx context.Context, body []byte) error {
+	_, err := s.insist(ctx, &wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body}, func(from io.Reader) error {
+		var answer batchAnswer
+		err := decodeInto(&answer)(from)
+		for _, result := range answer.Results {
+			if result.Status != http.StatusOK {
+				return fmt.Errorf("a batched append got status %d: %s", result.Status, result.Message)
+			}
+		}
+		return err
+	})
 	return err
 }

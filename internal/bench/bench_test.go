@@ -26,15 +26,15 @@ type gateway struct {
 	forgetful bool
 	pieces    int
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	files   map[string][]byte
 	offsets map[string]int
 }
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	record, _ := io.ReadAll(r.Body)
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	content, exists := g.files[r.URL.Path]
 	switch {
 	case r.URL.Path == "/v1/status":

@@ -15,8 +15,6 @@ const (
 	// scatteredPieces is how many pieces a file must have had for its repack to count.
 	scatteredPieces = 200
 	gatheredFigure  = "repacks_of_200_pieces_per_minute"
-	// fillBatch appends share a request, of fillWorkers at once, while files are being made.
-	fillBatch, fillWorkers = 512, 8
 )
 
 // bursts is the target's load: very many files are open, and each in its turn gets
@@ -25,7 +23,7 @@ type bursts struct {
 	files, length int
 	trickleShare  float64
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	busy    []burst
 	turn    int   // in busy
 	fresh   int   // the file whose burst comes next
@@ -49,8 +47,8 @@ func newBursts(settings Appends) *bursts {
 
 // next returns the file for an append.
 func (b *bursts) next() int {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if rand.Float64() < b.trickleShare {
 		// A file whose turn is near is left out: an append now would bring its repack into the burst.
 		if b.trickle = (b.trickle + b.files - 1) % b.files; (b.trickle+b.files-b.fresh)%b.files > 2*len(b.busy) {
@@ -68,14 +66,14 @@ func (b *bursts) next() int {
 }
 
 func (b *bursts) anyBusy() int {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	return b.busy[rand.IntN(len(b.busy))].file
 }
 
 func (b *bursts) takeEnded() (files []int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	files, b.ended = b.ended, nil
 	return files
 }

@@ -31,15 +31,15 @@ func (b Churn) run(ctx context.Context, s *session) error {
 	lives := newMeter(s.observe)
 	stopNarrating := s.narrate(ctx, lives)
 	var born atomic.Int64
-	var mutex sync.Mutex
+	var mu sync.Mutex
 	var completed []int // the numbers of the files that must vanish
 	lives.offer(ctx, b.Rate, b.Duration, func() (time.Time, error) {
 		number := int(born.Add(1))
 		if err := b.live(ctx, s, number); err != nil {
 			return time.Time{}, err
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
+		mu.Lock()
+		defer mu.Unlock()
 		completed = append(completed, number)
 		return time.Now(), nil
 	})

@@ -26,7 +26,7 @@ type multitude struct {
 	session *session
 	seed    uint64
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	touched map[int]*logFile
 }
 
@@ -36,8 +36,8 @@ func (m *multitude) blank(number int) *logFile {
 
 // recall returns a log whose first record has been acknowledged.
 func (m *multitude) recall(number int) *logFile {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if m.touched[number] == nil {
 		log := m.blank(number)
 		log.Acknowledge(log.Issue(), 0, int(ledger.MinSize))
@@ -75,27 +75,4 @@ func (e Entries) run(ctx context.Context, s *session) error {
 	s.Progress("verifying the %d files that were touched", len(files.touched))
 	logs := slices.Collect(maps.Values(files.touched))
 	return each(ctx, len(logs), choreWorkers, func(ctx context.Context, i int) error { return logs[i].verify(ctx) })
-}
-
-// fill makes files in batches, each with one record. Begin returns a file's empty log.
-func (s *session) fill(ctx context.Context, files int, begin func(number int) *archivedLog) error {
-	batches, start := (files+fillBatch-1)/fillBatch, time.Now()
-	err := each(ctx, batches, fillWorkers, func(ctx context.Context, i int) error {
-		if i%(batches/10+1) == 0 {
-			s.Progress("making files: %d of %d", i*fillBatch, files)
-		}
-		number := i*fillBatch - 1
-		answered, err := s.appendBatch(ctx, min(fillBatch, files-i*fillBatch), anyFailure, func() *archivedLog {
-			number++
-			return begin(number)
-		})
-		if answered.IsZero() {
-			return err
-		}
-		return nil
-	})
-	if err == nil {
-		s.report.figure("files_made_per_second", float64(files)/time.Since(start).Seconds())
-	}
-	return err
 }

@@ -3,14 +3,11 @@ package bench
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"strings"
 	"time"
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/bench/ledger"
-	"fernhill.example/quarry/internal/bench/wire"
 )
 
 const (
@@ -122,19 +119,4 @@ func (b Expiry) preload(ctx context.Context, s *session, first time.Time) error 
 		s.report.note("the files were still being repacked when the appends began: give a longer --lead")
 	}
 	return sleep(ctx, time.Until(first.Add(-expiryRunUp)))
-}
-
-// mustBatch repeats a batch until all its appends are acknowledged.
-func (s *session) mustBatch(ctx context.Context, body []byte) error {
-	_, err := s.insist(ctx, &wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body}, func(from io.Reader) error {
-		var answer batchAnswer
-		err := decodeInto(&answer)(from)
-		for _, result := range answer.Results {
-			if result.Status != http.StatusOK {
-				return fmt.Errorf("a batched append got status %d: %s", result.Status, result.Message)
-			}
-		}
-		return err
-	})
-	return err
 }

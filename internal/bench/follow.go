@@ -25,13 +25,13 @@ type Follow struct {
 
 // moments are the times at which a file's records reached someone, by sequence number.
 type moments struct {
-	mutex sync.Mutex
+	mu    sync.Mutex
 	times []time.Time
 }
 
 func (m *moments) set(sequence uint32, at time.Time) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for len(m.times) <= int(sequence) {
 		m.times = append(m.times, time.Time{})
 	}

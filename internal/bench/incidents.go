@@ -14,14 +14,14 @@ const (
 
 // incidents counts errors and keeps the first few.
 type incidents struct {
-	mutex    sync.Mutex
+	mu       sync.Mutex
 	count    int
 	examples []error
 }
 
 func (i *incidents) add(err error) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
+	i.mu.Lock()
+	defer i.mu.Unlock()
 	if i.count++; len(i.examples) < maxExamples {
 		i.examples = append(i.examples, err)
 	}

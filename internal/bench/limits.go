@@ -45,7 +45,7 @@ func ServeNull(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{ //nolint:gosec // timeouts would add to the cost, and only the parent connects
+	server := &http.Server{ // Timeouts would add to the cost, and only the parent connects.
 		Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }),
 	}
 	go func() { _ = server.Serve(listener) }() // a failure shows as failed requests
@@ -78,7 +78,7 @@ func (l Limits) measureNull(ctx context.Context, r *Report) error {
 		requests.offer(ctx, l.Rate, nullDuration, request)
 		driverCPU, total := processCPU()-before, requests.total()
 		r.figure("driver_requests_per_second", float64(total.Requests)/time.Since(requests.start).Seconds())
-		r.figure("driver_lateness_p99_ms", requests.lateness.percentile(99))
+		r.figure(latenessFigure, requests.lateness.percentile(99))
 		r.figure("driver_null_p50_ms", total.P50)
 		r.figure("driver_null_p99_ms", total.P99)
 		r.figure("driver_cpu_per_request_us", microseconds(driverCPU)/float64(total.Requests))
@@ -91,7 +91,7 @@ func (l Limits) measureNull(ctx context.Context, r *Report) error {
 func (l Limits) withNullServer(ctx context.Context, threads int, load func(*session, operation)) (time.Duration, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	server := exec.CommandContext(ctx, l.NullServer[0], l.NullServer[1:]...) //nolint:gosec // it is this program
+	server := exec.CommandContext(ctx, l.NullServer[0], l.NullServer[1:]...) // It is this program.
 	server.Env = append(server.Environ(), fmt.Sprint("GOMAXPROCS=", threads))
 	lifeline, inErr := server.StdinPipe()
 	announcement, outErr := server.StdoutPipe()

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +37,7 @@ type meter struct {
 	// weight is how many requests each one counts as: a batch, as its appends.
 	weight int64
 
-	mutex    sync.Mutex
+	mu       sync.Mutex
 	seconds  []*tally
 	lateness histogram // of the driver itself
 }
@@ -71,8 +72,8 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 	}
 	m.observe(err)
 	second := int(due.Sub(m.start) / time.Second)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	at := m.at(second)
 	at.requests += m.weight
 	if err != nil {
@@ -94,14 +95,14 @@ func (m *meter) at(second int) *tally {
 func (m *meter) interval(from, seconds int) Interval {
 	sum, latency := Interval{Second: from}, newHistogram()
 	for second := from; second < from+seconds; second++ {
-		m.mutex.Lock()
+		m.mu.Lock()
 		if second < len(m.seconds) {
 			at := m.seconds[second]
 			sum.Requests += at.requests
 			sum.Failed += at.failed
 			latency.micros.Merge(at.latency.micros)
 		}
-		m.mutex.Unlock()
+		m.mu.Unlock()
 	}
 	sum.P50, sum.P99 = latency.percentile(50), latency.percentile(99)
 	sum.P999, sum.Max = latency.percentile(99.9), latency.percentile(100)
@@ -160,4 +161,9 @@ func (m *meter) publish(r *Report, name string) Interval {
 	r.figure(name+"_max_ms", total.Max)
 	r.figure(name+"_worst_10s_p99_ms", worst)
 	return total
+}
+
+func median(times []time.Duration) time.Duration {
+	slices.Sort(times)
+	return times[len(times)/2]
 }

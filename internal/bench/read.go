@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/bench/ledger"
@@ -83,9 +82,4 @@ func (b Read) compare(ctx context.Context, s *session, stage string, paths [2]st
 	s.report.figure(stage+"_read_of_put_ms", milliseconds(put))
 	s.report.figure(stage+"_ratio", float64(appended)/float64(put))
 	return nil
-}
-
-func median(times []time.Duration) time.Duration {
-	slices.Sort(times)
-	return times[len(times)/2]
 }

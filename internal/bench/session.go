@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"fernhill.example/quarry/internal/bench/ledger"
 	"fernhill.example/quarry/internal/bench/wire"
 )
@@ -119,26 +117,4 @@ func (s *session) removeAll(ctx context.Context) error {
 
 func decodeInto(value any) func(io.Reader) error {
 	return func(body io.Reader) error { return json.NewDecoder(body).Decode(value) }
-}
-
-// each calls work for 0 to count-1, in order of their start, until one fails.
-func each(ctx context.Context, count, workers int, work func(ctx context.Context, i int) error) error {
-	group, running := errgroup.WithContext(ctx)
-	group.SetLimit(workers)
-	for i := 0; i < count && running.Err() == nil; i++ {
-		group.Go(func() error { return work(running, i) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -70,3 +70,17 @@ func (s *session) awaitStatus(ctx context.Context, patience time.Duration, what 
 	}
 	return client.Status{}, fmt.Errorf("%w: waited %v for %s", errOutOfPatience, patience, what)
 }
+
+// awaitQuiet waits until no repack is due, and no space is on its way back.
+func (s *session) awaitQuiet(ctx context.Context) (client.Status, error) {
+	s.Progress("waiting for the cluster to settle")
+	return s.awaitStatus(ctx, coldPatience, "the cluster to settle", func(now client.Status) bool {
+		var found client.FsckReport
+		if now.Repack.BacklogFiles > 0 {
+			return false
+		}
+		_, err := s.do(&wire.Request{Method: http.MethodPost, Path: "/v1/fsck", Token: s.Cluster.AdminToken}, decodeInto(&found))
+		again, statusErr := s.status()
+		return err == nil && statusErr == nil && found.OrphanBytes == 0 && again.StoredBytes == now.StoredBytes
+	})
+}

@@ -20,11 +20,11 @@ func (*returning) ReturnsRequest() {}
 
 func TestOnlyBuffersThatWereGivenBackAreUsedAgain(t *testing.T) {
 	const calls, length = 64, 300 << 10
-	var mutex sync.Mutex
+	var mu sync.Mutex
 	kept := map[byte][][]byte{}
 	keep := func(content []byte) {
-		mutex.Lock()
-		defer mutex.Unlock()
+		mu.Lock()
+		defer mu.Unlock()
 		kept[content[0]] = append(kept[content[0]], content)
 	}
 	p := newPair(t, Mux{

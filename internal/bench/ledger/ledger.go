@@ -15,7 +15,7 @@ type Ledger struct {
 	seed uint64
 	size Size
 
-	mutex      sync.Mutex
+	mu         sync.Mutex
 	issued     uint32
 	placements uint64 // the sum of the acknowledged placements' fingerprints
 	failures   map[uint32]Failure
@@ -56,8 +56,8 @@ func New(seed uint64, size Size) *Ledger { return &Ledger{seed: seed, size: size
 
 // Issue returns the sequence number of a new record. Acknowledge or Fail must follow.
 func (l *Ledger) Issue() uint32 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.issued++
 	return l.issued - 1
 }
@@ -65,8 +65,8 @@ func (l *Ledger) Issue() uint32 {
 // Acknowledge notes where the cluster says that it put a record.
 func (l *Ledger) Acknowledge(sequence uint32, offset int64, length int) {
 	placed := placement{sequence, offset}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.placements += placed.fingerprint()
 	if end := offset + int64(length); end > l.end {
 		l.furthest, l.end = placed, end
@@ -77,8 +77,8 @@ func (l *Ledger) Acknowledge(sequence uint32, offset int64, length int) {
 
 // Fail notes that a record was not acknowledged.
 func (l *Ledger) Fail(sequence uint32, failure Failure) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.failures == nil {
 		l.failures = map[uint32]Failure{}
 	}
@@ -88,8 +88,8 @@ func (l *Ledger) Fail(sequence uint32, failure Failure) {
 // Length returns how many records were issued, and where the furthest
 // acknowledged one ends.
 func (l *Ledger) Length() (records, bytes int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	return int64(l.issued), l.end
 }
 
@@ -100,7 +100,7 @@ func (l *Ledger) Tail() Expectation { return l.expect(&l.tail) }
 func (l *Ledger) Scan() Expectation { return l.expect(&l.scan) }
 
 func (l *Ledger) expect(start *trail) Expectation {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	return Expectation{From: start.behind, ledger: l, furthest: l.furthest}
 }

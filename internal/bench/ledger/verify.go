@@ -33,8 +33,8 @@ func (l *Ledger) Follow(content io.Reader, arrived func(sequence uint32, end int
 	if err != nil {
 		return err
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	var placements uint64
 	for sequence := range l.issued {
 		offset, present := offsets[sequence]

@@ -46,8 +46,8 @@ type server struct {
 	shunnedUntil atomic.Int64 // Unix nanoseconds
 	inFlight     atomic.Int64
 
-	mutex sync.Mutex
-	idle  []*connection // by age; using the youngest keeps few of them in the caches
+	mu   sync.Mutex
+	idle []*connection // by age; using the youngest keeps few of them in the caches
 }
 
 // NewClient returns a client for the servers at the given http or https URLs.
@@ -142,8 +142,8 @@ func (c *Client) willing(turn uint64, now time.Time) (next *server) {
 }
 
 func (s *server) take(now time.Time) *connection {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for len(s.idle) > 0 {
 		link := s.idle[0]
 		if now.Sub(link.idleSince) > refreshAfter {
@@ -161,8 +161,8 @@ func (s *server) take(now time.Time) *connection {
 
 func (s *server) put(link *connection) {
 	link.idleSince = time.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.idle = append(s.idle, link)
 }
 
@@ -170,10 +170,10 @@ func (s *server) put(link *connection) {
 // fail a request of its own, even after the server is back.
 func (s *server) shun() {
 	s.shunnedUntil.Store(time.Now().Add(shunPeriod).UnixNano())
-	s.mutex.Lock()
+	s.mu.Lock()
 	stale := s.idle
 	s.idle = nil
-	s.mutex.Unlock()
+	s.mu.Unlock()
 	for _, link := range stale {
 		link.close()
 	}
