@@ -118,6 +118,7 @@ func TestBadPlansAreRefused(t *testing.T) {
 		"unknown field":  {`"host":`, `"rak": "r", "host":`},
 		"host with port": {`"a"`, `"a:1"`},
 		"few metas":      {`{"hosts"`, `{"replicas": 3, "hosts"`},
+		"many shards":    {`{"hosts"`, `{"shards": 4096, "hosts"`},
 		"no ports left":  {`{"hosts"`, `{"port": 65530, "hosts"`},
 	} {
 		plan, err := readPlan(t, strings.Replace(good, change[0], change[1], 1))

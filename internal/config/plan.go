@@ -25,6 +25,9 @@ const (
 // MinStores is the number of copies that each write needs.
 const MinStores = 3
 
+// MaxShards is as many as the ids of files and slabs can tell apart.
+const MaxShards = 4095
+
 // Plan is the cluster that an operator asks for.
 type Plan struct {
 	Shards int `yaml:"shards"`
@@ -98,6 +101,8 @@ func (p Plan) Validate() error {
 		return fmt.Errorf("%d replicas need as many meta nodes, but there are %d", p.Replicas, metas)
 	case p.Replicas < 0 || p.Shards < 0 || p.ExpiryGranularity < 0:
 		return errors.New("shards, replicas and the expiry granularity must be positive")
+	case p.Shards > MaxShards:
+		return fmt.Errorf("a cluster has at most %d shards", MaxShards)
 	case p.Port < 0 || p.Port > math.MaxUint16:
 		return fmt.Errorf("%d is not a port", p.Port)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/config"
+	entry "fernhill.example/quarry/internal/entry"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	DefaultBucket = "default"
 	// MaxBuckets bounds the roster, which is sent whole.
 	MaxBuckets = 10_000
+
+	_ = uint(entry.MaxShards - config.MaxShards) // Asserts that ids can tell all shards apart.
 )
 
 // Founding returns the roster that a cluster begins with.
