@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/placement"
 )
 
 // File repacks all that a file holds now, whether or not repacking is paused.
@@ -16,6 +17,10 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 	shard, setbacks := entry.ShardOf(info.File), 0
 	for from := int64(0); ; {
 		j, err := r.window(ctx, shard, &catalog.Look{Target: byID(info.File), From: from, To: info.Size})
+		if err != nil && j != nil && setbacks < mostSetbacks && j.code > placement.ColdCode(r.meta.Roster()) {
+			setbacks++ // A store has gone meanwhile, and the next plan has a narrower code.
+			continue
+		}
 		if err != nil {
 			return err
 		}

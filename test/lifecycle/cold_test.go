@@ -61,6 +61,19 @@ func putSample(t *testing.T, cluster *testcluster.Cluster, prefix string, count,
 	return files
 }
 
+// The repack begins while the dead store still counts, and so with a code that is too wide.
+func TestRequestedRepackNarrowsItsCodeWhenAStoreHasJustDied(t *testing.T) {
+	cluster := start(t, testcluster.Options{Stores: 9, Shards: 1})
+	cluster.PauseRepack(t)
+	files := putSample(t, cluster, "cold", 1, 4*kib)
+	file := cluster.File(t, "cold/0")
+	file.Post("?tier=cold")
+	cluster.Node("store-1").Kill(t)
+	file.Post("?repack")
+	files.await(t, cluster, "4+2")
+	files.want(t, cluster)
+}
+
 func TestColdFilesTakeHalfTheSpace(t *testing.T) {
 	cluster := start(t, testcluster.Options{Stores: 9, Shards: 1})
 	wantStored := func(logical int64) {
