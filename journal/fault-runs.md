@@ -123,4 +123,4 @@ should have created the object or got `InvalidWriteOffset`.
 has written that key, it deletes the new object. Three requests show it, with no fault.
 
 In the wide run, the slowest append took 10.2 s with a rack cut off and 13.0 s with one paused. Each rack has a gateway, and a
-client gives an attempt five seconds; whether that explains all of it was not looked into.
+client gives an attempt five seconds, which [explains both](bugs-found-on-clusters.md#two-delays-that-were-no-faults).

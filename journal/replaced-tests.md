@@ -92,3 +92,15 @@ check or a helper, or follow a signature, are not listed.
 | The planted bug "a rack takes too many fragments" edits a new line | The same bug |
 
 With a third of the seeds in new shapes, all 21 planted bugs are still caught, within 200 seeds: sixteen on cc4f951, the other five on 149068b.
+
+## The first fault test, after it came to share its body (ccf4fce)
+
+Read line by line by someone who wrote neither version. **It is as strict.** Its cluster, its 19 faults and their lengths, its
+scenarios, seed, timeouts and 20 checkers are the same, and each promise must still be exercised. Every new branch in the model
+and the checkers is for an S3 request or an upload, and this workload sends neither; for a native answer `reveal` demands
+the same six things in another order. No random draw was added. A cell may now decode as noise, but then names a write that nobody
+made, and fails as garbage did. The switchboard welcomes strangers only while the other test adds a node. An audit also asks for the
+nodes, which stamps it one request later.
+
+What did change is the company: it now runs beside the wide test. That loosens no limit, but on a small machine it gets fewer
+operations done, and its pauses, which are reported and not judged, may be longer.
