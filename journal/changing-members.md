@@ -84,7 +84,7 @@ replicas, during all the faults.
 | an operator that waited for ever, in 2 of about 2,500 | the test's own: a fault destroyed a new store before it had joined | the operator adds another |
 
 **Still failing:** about one seed in 3,000 passes the limit of 120,000 steps in 30 s, which is meant to catch nodes that talk without end.
-Those that I looked at replace all meta nodes of a cluster with five replicas, under the heaviest load. In other seeds near the limit, most
+Of the three that I looked at, two replace all meta nodes of a large cluster, and one has nine stores and rotten slabs. The last 5,000 seeds had no other failure. In other seeds near the limit, most
 messages are Raft's, and fixed clusters reach 100,000 steps too. The limit is as it was.
 
 ## All three copies in one rack
