@@ -37,12 +37,12 @@ func roleCommand(role config.Role, short string) *cobra.Command {
 			}
 			ctx, cancel := untilSignal(cmd.Context())
 			defer cancel()
-			// The claim comes first: until then a predecessor may still change the identity.
-			claim, err := launch.Claim(ctx, identityDir)
+			// The lock comes first: until then a predecessor may still change the identity.
+			lock, err := launch.Lock(ctx, identityDir)
 			if err != nil {
 				return err
 			}
-			defer claim.Close()
+			defer lock.Close()
 			identity, err := config.Load(identityDir)
 			if err != nil {
 				return err

@@ -17,18 +17,18 @@ import (
 // a signal cannot reach a stranger that has inherited the number.
 const lockFile = "lock"
 
-// claimTimeout lets a killed predecessor finish dying.
-const claimTimeout = 5 * time.Second
+// lockTimeout lets a killed predecessor finish dying.
+const lockTimeout = 5 * time.Second
 
-// Claim makes this process the only one to use dir, until the claim is closed
-// or the process ends. A node claims its identity directory, which is how Up
+// Lock makes this process the only one to use dir, until the lock is closed
+// or the process ends. A node locks its identity directory, which is how Up
 // finds it whoever started it.
-func Claim(ctx context.Context, dir string) (io.Closer, error) {
+func Lock(ctx context.Context, dir string) (io.Closer, error) {
 	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
 	poll(ctx, func() bool {
 		err = syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK})
@@ -37,14 +37,14 @@ func Claim(ctx context.Context, dir string) (io.Closer, error) {
 	if err == nil {
 		return file, nil
 	}
-	if pid, _ := claimant(dir); pid != 0 {
+	if pid, _ := lockHolder(dir); pid != 0 {
 		err = fmt.Errorf("%s is in use by process %d", dir, pid)
 	}
 	return nil, errors.Join(err, file.Close())
 }
 
-// claimant returns the other process that has claimed dir, or 0.
-func claimant(dir string) (int, error) {
+// lockHolder returns the other process that has locked dir, or 0.
+func lockHolder(dir string) (int, error) {
 	file, err := os.Open(filepath.Join(dir, lockFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil

@@ -35,11 +35,11 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 	if err := os.MkdirAll(identities, 0o700); err != nil {
 		return nil, err
 	}
-	claim, err := Claim(ctx, identities)
+	lock, err := Lock(ctx, identities)
 	if err != nil {
 		return nil, err
 	}
-	defer claim.Close()
+	defer lock.Close()
 	f := &Folder{dir: dir}
 	if f.Authority, err = config.LoadAuthority(dir); err != nil {
 		return nil, err

@@ -31,7 +31,7 @@ func (c *Cluster) Stop(ctx context.Context) error {
 			stateless = append(stateless, p)
 		}
 	}
-	return errors.Join(stop(ctx, stateless), stop(ctx, c.processes), c.claim.Close())
+	return errors.Join(stop(ctx, stateless), stop(ctx, c.processes), c.lock.Close())
 }
 
 // adoptNewcomers finds the nodes that were added while the cluster ran.

@@ -22,7 +22,7 @@ type Cluster struct {
 	Founded bool
 
 	program   string
-	claim     io.Closer
+	lock      io.Closer
 	processes []*process
 }
 
@@ -36,11 +36,11 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	claim, err := Claim(ctx, dir)
+	lock, err := Lock(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Path: filepath.Join(dir, ClusterFile), program: options.Program, claim: claim}
+	cluster := &Cluster{Path: filepath.Join(dir, ClusterFile), program: options.Program, lock: lock}
 	if err := cluster.start(ctx, dir, options); err != nil {
 		return nil, errors.Join(err, cluster.Stop(ctx))
 	}

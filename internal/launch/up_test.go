@@ -39,9 +39,9 @@ func usedFolder(t *testing.T) (launch.Options, *testcluster.Cluster) {
 func wantStopped(t *testing.T, cluster *testcluster.Cluster) {
 	t.Helper()
 	for _, node := range cluster.Nodes {
-		claim, err := launch.Claim(t.Context(), config.IdentityDir(cluster.Dir, node.Name))
+		lock, err := launch.Lock(t.Context(), config.IdentityDir(cluster.Dir, node.Name))
 		check(t, err)
-		check(t, claim.Close())
+		check(t, lock.Close())
 	}
 }
 

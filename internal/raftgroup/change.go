@@ -1,24 +1,9 @@
 package raftgroup
 
-import "context"
-
-// ChangeMembers commits one change, with the errors of Propose. One that has
-// already been made succeeds. While an earlier change is under way the answer
-// is ErrOverloaded.
+// proposeChange returns no proposal for a change that has been made already.
 //
 // A leader does not remove itself, as the others might never learn that it had:
 // it hands over, and names its successor in a NotLeaderError.
-func (h *Host) ChangeMembers(ctx context.Context, group uint32, change Change) error {
-	var p *proposal
-	var err error = &NotLeaderError{}
-	g := h.group(group)
-	if g.do(func() { p, err = g.proposeChange(change) }); p == nil {
-		return err
-	}
-	_, err = h.await(ctx, p)
-	return err
-}
-
 func (g *group) proposeChange(change Change) (*proposal, error) {
 	_, possible := g.known.members.with(change)
 	switch {
@@ -93,16 +78,9 @@ func (g *group) setMembers(next members) {
 	}
 }
 
-// Drop stops this node's replica of a group that it has been removed from, and
-// deletes it in the background; after a crash before that, it is back. A leader
-// can add the node again.
-func (h *Host) Drop(group uint32) {
-	g := h.group(group)
-	g.do(func() { g.drop() })
-}
-
-// DropUnchanged is Drop for a replica that has applied nothing since it gave that
-// status, and so cannot have been made a member again meanwhile.
+// DropUnchanged stops this node's replica of a group that it has been removed from, and
+// deletes it in the background; after a crash before that, it is back. It spares one that
+// has applied anything since it gave that status, and so may have been made a member again.
 func (h *Host) DropUnchanged(since GroupStatus) (dropped bool) {
 	g := h.group(since.Group)
 	g.do(func() {

@@ -1,0 +1,107 @@
+package files
+
+import (
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/task"
+)
+
+// window is a part of a read on its way to the client.
+type window struct {
+	*task.Future[[]byte]
+	borrowed bool
+}
+
+// windowBuffers spares long reads the cost of clearing fresh memory.
+var windowBuffers = sync.Pool{New: func() any { return new([windowBytes]byte) }}
+
+// reserve finds memory for the next window, and returns its length or zero.
+func (r *Reader) reserve() int64 {
+	switch {
+	case r.Range.To-r.offset > ownWindowBytes && !r.slow && r.service.readAheadMemory.tryTake(windowBytes):
+		r.borrowed++
+		return windowBytes
+	case !r.ownInUse:
+		r.ownInUse = true
+		return ownWindowBytes
+	}
+	return 0
+}
+
+// release gives the memory of a window back that the client has taken.
+func (r *Reader) release(w window, data []byte) {
+	if cap(data) == windowBytes {
+		windowBuffers.Put((*[windowBytes]byte)(data[:windowBytes]))
+	}
+	if w.borrowed {
+		r.borrowed--
+		r.service.readAheadMemory.give(windowBytes)
+	} else {
+		r.ownInUse = false
+	}
+}
+
+func (r *Reader) fetchAhead() error {
+	for len(r.windows) < windowsAhead && r.offset < r.Range.To {
+		s, first := r.service, r.offset == r.Range.From
+		length := r.reserve()
+		if length == 0 {
+			break
+		}
+		data, parts, err := r.nextWindow(length)
+		if err != nil {
+			return err
+		}
+		var wait time.Duration
+		if !first {
+			wait = s.rightOfWay.book(s.rt.Elapsed(), len(data))
+		}
+		r.windows = append(r.windows, window{borrowed: length == windowBytes, Future: task.Start(s.rt, func() ([]byte, error) {
+			if wait > 0 && !task.Sleep(r.ctx, s.rt, wait) {
+				return nil, r.ctx.Err()
+			}
+			return data, s.chunks.Read(r.ctx, parts)
+		})})
+	}
+	return nil
+}
+
+// nextWindow returns a buffer whose holes are zeros, and the parts that fill the rest.
+func (r *Reader) nextWindow(length int64) (data []byte, parts []chunks.Part, err error) {
+	from, to := r.offset, min(r.offset+length, r.Range.To)
+	if to-from > ownWindowBytes {
+		data = windowBuffers.Get().(*[windowBytes]byte)[:to-from]
+	} else {
+		data = make([]byte, to-from)
+	}
+	for r.offset < to && len(parts) < catalog.MaxPage {
+		if len(r.extents) == 0 {
+			page, err := r.nextPage()
+			if err != nil {
+				return nil, nil, err
+			}
+			r.extents = page.GetExtents()
+		}
+		if len(r.extents) == 0 || r.extents[0].Offset >= to {
+			clear(data[r.offset-from:])
+			r.offset = to
+			break
+		}
+		if to < min(r.extents[0].End(), r.Range.To) {
+			if border := r.extents[0].BlockStart(to); border > from && border < to {
+				to = border
+				continue
+			}
+		}
+		x := r.extents[0].Clip(r.offset, to)
+		clear(data[r.offset-from : x.Offset-from])
+		parts = append(parts, chunks.Part{Extent: x, Into: data[x.Offset-from : x.End()-from]})
+		if r.offset = x.End(); r.offset == r.extents[0].End() {
+			r.extents = r.extents[1:]
+		}
+	}
+	return data[:r.offset-from], parts, nil
+}
