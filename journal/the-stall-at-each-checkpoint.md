@@ -40,4 +40,5 @@ had a p99 of 87 ms: in nine of its ten worst seconds, the host withheld 1 to 12 
 
 **The collector.** *Wrong guess:* that a meta node's heap is mostly bytes, so that a fixed 320 MB of headroom would do. With
 64 shards it had six million objects, a collection took 1.4 s of CPU, and commits waited 50 to 180 ms for it. Headroom now
-follows what the last collections cost.
+follows what the last collections cost. At first it did so for small heaps too, and on an overloaded machine, where every
+collection looks dear, a gateway failed its test of bounded memory.

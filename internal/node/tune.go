@@ -64,11 +64,13 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 			cost = (cost + (nowSpent-spent)/float64(nowCycles-cycles)) / 2
 			cycles, spent = nowCycles, nowSpent
 		}
-		headroom := min(usualHeadroomBytes, live)
-		if runtime.NumGoroutine() >= manyGoroutines {
+		headroom := live
+		switch {
+		case live > usualHeadroomBytes:
+			headroom = min(max(cost*headroomBytesPerCPUSecond, usualHeadroomBytes), mostHeadroomBytes)
+		case runtime.NumGoroutine() >= manyGoroutines:
 			headroom = usualHeadroomBytes
 		}
-		headroom = max(headroom, min(cost*headroomBytesPerCPUSecond, mostHeadroomBytes))
 		if wanted := min(max(int(math.Ceil(4*headroom/live)), 1), 16) * 25; wanted != percent { // Each change stops the world.
 			percent = wanted
 			debug.SetGCPercent(percent)
