@@ -21,8 +21,8 @@ type Appends struct {
 	Size     ledger.Size
 	// Batch, if set, is how many appends fall due together and share a request.
 	Batch int
-	// Burst, if set, replaces Zipf's law: all files are made first, and then take
-	// turns to get this many appends between two repacks.
+	// Burst, if set, replaces Zipf's law and rotation: all files are made first, and
+	// then take turns to get this many appends between two repacks.
 	Burst int
 	// ReadShare is the number of reads for each append.
 	ReadShare float64

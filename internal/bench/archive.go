@@ -47,6 +47,11 @@ func newArchive(s *session, settings Appends) *archive {
 	}
 	if settings.Burst > 0 {
 		a.bursts = newBursts(settings)
+		a.rotation = 365 * 24 * time.Hour // The files stay open throughout.
+		for i := range a.producers {
+			a.producers[i].rotateAt = time.Now().Add(a.rotation)
+		}
+		return a
 	}
 	sum, now := 0.0, time.Now()
 	for rank := range a.producers {
