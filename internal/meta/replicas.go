@@ -56,9 +56,10 @@ func (s *Server) followRoster(ctx context.Context) {
 
 // remembersLeaving reports whether mayVote would say no even after a crash. Until then
 // the replica must stay: an empty one in its place would vote for any candidate.
+// The memory of an earlier leaving will not do, as a write under way may replace it.
 func (s *Server) remembersLeaving(group uint32) bool {
-	groups := s.client.kept.Load().GetGroups()
-	return int(group) < len(groups) && !groups[group].Involves(s.id)
+	kept, known := s.client.kept.Load().GetGroups(), s.client.Roster().Groups
+	return int(group) < len(kept) && !kept[group].Involves(s.id) && kept[group].Generation == known[group].Generation
 }
 
 func settled(status raftgroup.GroupStatus, g *roster.Group) bool {
@@ -76,8 +77,8 @@ func (s *Server) steer(ctx context.Context, status raftgroup.GroupStatus, g *ros
 	return err
 }
 
-// mayVote keeps a node that has left a group, or has yet to join it, from voting
-// there as if it had only lost its disk.
+// mayVote keeps a node that has left a group, or has yet to join it, from counting
+// there as a member whose disk is old or empty.
 func (s *Server) mayVote(group uint32) bool {
 	groups := s.client.Roster().Groups
 	return int(group) < len(groups) && slices.Contains(groups[group].Holders(), s.id)

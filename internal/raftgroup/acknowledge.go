@@ -32,6 +32,7 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 		*f = follower{heard: true, boot: m.Boot}
 	}
 	f.heardTick, f.standing = g.ticks, max(f.standing, Standing(m.Standing))
+	f.voteless = m.Voteless && f.standing != Confirmed
 
 	switch {
 	case m.kind() == raftpb.MsgHeartbeatResp:
@@ -89,8 +90,10 @@ func (g *group) limit(f *follower, reached func(*follower) uint64) uint64 {
 		return reached(f)
 	}
 	return quorumValue(g.known.members.voters, func(node uint64) (uint64, Standing) {
-		voter := g.lead.followers[node]
-		return reached(voter), voter.standing
+		if voter := g.lead.followers[node]; !voter.voteless {
+			return reached(voter), voter.standing
+		}
+		return 0, Blank
 	})
 }
 

@@ -111,6 +111,7 @@ func (a *applier) apply(jobs []job) {
 	}
 	if commands > 0 {
 		a.machine.Flush(keys)
+		g.host.clocks.witness(a.state.NowUnixNanos)
 	}
 	writeState(batch, g.id, a.state)
 	batch.Commit()

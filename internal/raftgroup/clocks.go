@@ -27,6 +27,9 @@ type clocks struct {
 
 	mu    sync.Mutex
 	peers map[uint64]reading
+	// agreedOffsetNanos is the time that a majority was last known to have reached,
+	// as an offset like a reading's. It is zero until there is one.
+	agreedOffsetNanos int64
 }
 
 // reading is a peer's clock as an offset to the local one that never jumps.
@@ -50,12 +53,21 @@ func (c *clocks) hear(peer uint64, unixNanos int64) {
 	}
 }
 
+// witness notes a time that a group has committed, and so one that has passed.
+func (c *clocks) witness(unixNanos int64) {
+	offset := unixNanos - int64(c.rt.Elapsed())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.agreedOffsetNanos = max(c.agreedOffsetNanos, offset)
+}
+
 // stamp returns, in Unix nanoseconds, the latest time that a majority of the
 // voters' clocks has reached, or the local time if that is close to it.
 func (c *clocks) stamp(voters []uint64) int64 {
 	own, elapsed := c.rt.Now().UnixNano(), int64(c.rt.Elapsed())
 	times := make([]int64, 0, 8)
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, node := range voters {
 		if node == c.self {
 			times = append(times, own)
@@ -63,13 +75,21 @@ func (c *clocks) stamp(voters []uint64) int64 {
 			times = append(times, elapsed+r.offsetNanos)
 		}
 	}
-	c.mu.Unlock()
 	majority := len(voters)/2 + 1
 	if len(times) < majority {
 		return 0 // The group's time stands still.
 	}
 	slices.Sort(times)
 	reached := times[len(times)-majority]
+	if len(times) == len(voters) {
+		c.agreedOffsetNanos = reached - elapsed
+	}
+	// Clocks that were never heard might side with a slow one or with a fast one.
+	// Between those two answers, time goes on from where it was last agreed.
+	atMost := times[len(voters)-majority]
+	if carried := min(elapsed+c.agreedOffsetNanos, atMost); time.Duration(carried-reached) > clockTolerance {
+		return carried
+	}
 	if time.Duration(own-reached).Abs() <= clockTolerance {
 		return own
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/internal/raftgroup"
 )
@@ -57,6 +58,58 @@ func TestWipedFormerMembersDoNotReviveTheOldGroup(t *testing.T) {
 			c.start(n)
 		}
 		c.start(founders[0])
+		c.refuse(founders...)
+	})
+}
+
+// The same, but one of the old peers is back with a disk from before the move. It
+// knows that it has left, so the other's empty disk is the group's only stale one.
+func TestFormerMemberWithAnOldDiskDoesNotReviveTheOldGroup(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		sleeper, former, wiped := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.crash(sleeper)
+		restore := c.backUp(former)
+		heirs := []*node{c.newNode(), c.newNode(), c.newNode()}
+		c.steerTo(heirs...)
+		c.save(c.settle(heirs...), 1, 0)
+		c.crash(former)
+		c.crash(wiped)
+		restore()
+		c.wipe(wiped)
+		former.mayVote = func(uint32) bool { return false }
+		for _, n := range c.without(heirs...) {
+			c.start(n)
+		}
+		c.refuse(sleeper, former, wiped)
+	})
+}
+
+// A leader that has heard from no follower yet needs no new election when they restart.
+// So it is not enough that a former member gives no vote: its answers must not count.
+func TestFormerMemberIsNoQuorumForALeaderThatSlept(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		founders := slices.Clone(c.nodes)
+		old := c.settle(founders...)
+		sleeper := c.without(old)[0]
+		former, wiped := old, c.without(old, sleeper)[0]
+		c.on(old, func(context.Context) { old.host.TransferLeadership(theGroup, sleeper.id) })
+		for sleeper.status().Leader != sleeper.id {
+			c.sleep(10 * time.Microsecond)
+		}
+		c.isolate(sleeper)
+		sleeper.process.Pause()
+		c.sleep(3 * time.Second)
+		heirs := []*node{c.newNode(), c.newNode(), c.newNode()}
+		c.steerTo(heirs...)
+		c.save(c.settle(heirs...), 1, 0)
+		former.mayVote = func(uint32) bool { return false }
+		for _, n := range []*node{former, wiped} {
+			c.crash(n)
+			c.wipe(n)
+			c.start(n)
+		}
+		c.network.Heal()
+		sleeper.process.Resume()
 		c.refuse(founders...)
 	})
 }

@@ -71,6 +71,7 @@ func (g *group) send(m *raftpb.Message) {
 func (g *group) seal(m *raftpb.Message) *Message {
 	message := fromRaftMessage(m)
 	message.Group, message.Boot, message.Standing = g.id, g.boot, uint32(g.standing)
+	message.Voteless = g.voteless()
 	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
 		message.CandidateBoot = g.election.candidateBoot
 	}

@@ -53,9 +53,7 @@ func (g *group) tickElection() {
 
 func (g *group) gateCandidate(from uint64, m *Message) {
 	switch {
-	case g.applied.Index == 0 && !g.host.votesWhileEmpty(g.id, g.applied):
-		// Enough dropped or wiped replicas would elect one that has not heard of
-		// their removal, and revive the group as it was then.
+	case g.voteless():
 	case m.kind() == raftpb.MsgVote && m.Term == g.known.term && g.known.vote == from:
 		// The library would repeat its vote. But the candidate may be back with
 		// an old disk, and must not lead the same term twice.
@@ -69,13 +67,6 @@ func (g *group) gateCandidate(from uint64, m *Message) {
 	}
 }
 
-func (h *Host) votesWhileEmpty(group uint32, state *State) bool {
-	if h.config.MayVote != nil {
-		return h.config.MayVote(group)
-	}
-	return !state.Retired
-}
-
 // gateVote holds granted votes back until they are a quorum, and this
 // replica's own, which says that its term is durable, is among them.
 func (g *group) gateVote(vote *raftpb.Message, standing Standing) {
@@ -86,7 +77,7 @@ func (g *group) gateVote(vote *raftpb.Message, standing Standing) {
 		return
 	}
 	e.grants = append(e.grants, grant{vote, standing})
-	if _, own := e.granted(g.self); !own || !isQuorum(k.members.voters, e.granted) {
+	if _, own := e.granted(g.self); !own || g.voteless() || !isQuorum(k.members.voters, e.granted) {
 		return
 	}
 	for _, held := range e.grants {

@@ -82,6 +82,30 @@ func TestOneClockCannotMoveTheTime(t *testing.T) {
 	})
 }
 
+// The leader has not heard the third clock since it restarted, and the other two disagree.
+func TestTimeGoesOnWithOneWrongClockAndOneUnheard(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		wrong := c.settle(c.nodes...)
+		leader, unheard := c.without(wrong)[0], c.without(wrong)[1]
+		c.cut(leader, unheard)
+		c.crash(leader)
+		c.start(leader)
+		c.save(c.settle(c.nodes...), 1, 0)
+		c.crash(unheard)
+		c.until("a change of leader", func() bool {
+			c.on(wrong, func(context.Context) { wrong.host.TransferLeadership(theGroup, leader.id) })
+			return leader.leads()
+		})
+		for _, n := range []*node{wrong, leader} {
+			for _, skew := range []time.Duration{-time.Hour, time.Hour, 0} {
+				n.process.SetSkew(skew)
+				c.sleep(5 * time.Second)
+				c.checkTime(leader, 0)
+			}
+		}
+	})
+}
+
 func TestTimeFollowsAMajorityAndNeverFalls(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		leader := c.settle(c.nodes...)

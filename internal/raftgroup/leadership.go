@@ -21,6 +21,7 @@ type follower struct {
 	heardTick int
 	boot      uint64
 	standing  Standing
+	voteless  bool
 	// appended and read are what it has acknowledged; the shown ones are as
 	// much of that as the library has been told.
 	appended, appendedShown uint64
@@ -76,7 +77,7 @@ func (g *group) notLeader() error {
 func (g *group) tickLeadership() {
 	g.lead.followers[g.self].heardTick = g.ticks
 	switch {
-	case g.ticks-g.lead.sinceTick >= electionTicks && !isQuorum(g.known.members.voters, g.answering):
+	case g.ticks-g.lead.sinceTick >= electionTicks && !isQuorum(g.known.members.voters, g.supporting):
 		// The library would carry on with any majority, and keep those
 		// followers from voting for a leader that could commit.
 		g.nameSuccessor()
@@ -92,6 +93,11 @@ func (g *group) tickLeadership() {
 func (g *group) answering(node uint64) (Standing, bool) {
 	f := g.lead.followers[node]
 	return f.standing, f.heard && g.ticks-f.heardTick < electionTicks
+}
+
+func (g *group) supporting(node uint64) (Standing, bool) {
+	standing, answering := g.answering(node)
+	return standing, answering && !g.lead.followers[node].voteless
 }
 
 // nameSuccessor tells the voter that has come furthest to campaign at once. A leader

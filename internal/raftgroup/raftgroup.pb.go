@@ -104,6 +104,8 @@ type Message struct {
 	Forced bool `protobuf:"varint,13,opt,name=forced,proto3" json:"forced,omitempty"`
 	// In a vote: the boot of the candidate that asked for it.
 	CandidateBoot uint64 `protobuf:"fixed64,14,opt,name=candidate_boot,json=candidateBoot,proto3" json:"candidate_boot,omitempty"`
+	// The sender knows that it has left the group, or has yet to be admitted, and must be part of no quorum.
+	Voteless      bool `protobuf:"varint,15,opt,name=voteless,proto3" json:"voteless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,13 @@ func (x *Message) GetCandidateBoot() uint64 {
 		return x.CandidateBoot
 	}
 	return 0
+}
+
+func (x *Message) GetVoteless() bool {
+	if x != nil {
+		return x.Voteless
+	}
+	return false
 }
 
 // Entry is one position in a group's log.
@@ -788,7 +797,7 @@ const file_internal_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
-	"\bmessages\x18\x03 \x03(\v2\x19.quarry.raftgroup.MessageR\bmessages\"\x81\x03\n" +
+	"\bmessages\x18\x03 \x03(\v2\x19.quarry.raftgroup.MessageR\bmessages\"\x9d\x03\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1a\n" +
@@ -805,7 +814,8 @@ const file_internal_raftgroup_raftgroup_proto_rawDesc = "" +
 	"rejectHint\x12\x14\n" +
 	"\x05reads\x18\f \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06forced\x18\r \x01(\bR\x06forced\x12%\n" +
-	"\x0ecandidate_boot\x18\x0e \x01(\x06R\rcandidateBoot\"X\n" +
+	"\x0ecandidate_boot\x18\x0e \x01(\x06R\rcandidateBoot\x12\x1a\n" +
+	"\bvoteless\x18\x0f \x01(\bR\bvoteless\"X\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +

@@ -63,6 +63,7 @@ func (m *Message) CloneVT() *Message {
 	r.Reads = m.Reads
 	r.Forced = m.Forced
 	r.CandidateBoot = m.CandidateBoot
+	r.Voteless = m.Voteless
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -376,6 +377,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.CandidateBoot != that.CandidateBoot {
+		return false
+	}
+	if this.Voteless != that.Voteless {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -745,6 +749,16 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Voteless {
+		i--
+		if m.Voteless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.CandidateBoot != 0 {
 		i -= 8
@@ -1409,6 +1423,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.CandidateBoot != 0 {
 		n += 9
 	}
+	if m.Voteless {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2013,6 +2030,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CandidateBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voteless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Voteless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3644,6 +3681,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CandidateBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voteless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Voteless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

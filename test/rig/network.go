@@ -5,3 +5,11 @@ func (c *Cluster) Cut(from, to string) { c.network.Cut(from, to) }
 
 // Heal undoes every Cut.
 func (c *Cluster) Heal() { c.network.Heal() }
+
+// Isolate cuts a node off from all others, both ways.
+func (c *Cluster) Isolate(name string) {
+	for other := range c.Processes {
+		c.Cut(name, other)
+		c.Cut(other, name)
+	}
+}

@@ -5,12 +5,10 @@ package rig
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/sim"
@@ -34,8 +32,9 @@ type Cluster struct {
 	// Overhear, if set, sees each call that got an answer.
 	Overhear func(from string, request, response rpc.Message)
 
-	world   *sim.World
-	network *sim.Network
+	world    *sim.World
+	network  *sim.Network
+	machines map[string]*machine
 }
 
 // Play starts a cluster, and runs a script once it is healthy.
@@ -44,9 +43,13 @@ func Play(t *testing.T, shape Shape, script func(*Cluster)) {
 	world := sim.NewWorld(1)
 	if err := world.Run(func(director *sim.Process) {
 		c := &Cluster{world: world, network: world.NewNetwork(), Processes: map[string]*sim.Process{}, Disks: map[string]*sim.Disk{}}
+		c.machines = map[string]*machine{}
 		cluster := shape.found()
 		for _, f := range cluster.Founders {
-			c.start(config.Node{ID: f.ID, Name: f.Name, Role: f.Role, Rack: f.Rack, Address: f.Address, Cluster: cluster})
+			identity := config.Node{ID: f.ID, Name: f.Name, Role: f.Role, Rack: f.Rack, Address: f.Address, Cluster: cluster}
+			c.machines[f.Name] = &machine{identity: identity, memory: world.NewDisk()}
+			c.Wipe(f.Name)
+			c.Start(f.Name)
 		}
 		task.Sleep(context.Background(), director, time.Second)
 		done := make(chan struct{})
@@ -79,32 +82,6 @@ func (s Shape) found() config.Cluster {
 	add(config.Gateway, 1)
 	add(config.Repacker, 1)
 	return cluster
-}
-
-func (c *Cluster) start(identity config.Node) {
-	name := identity.Name
-	process, disk := c.world.NewProcess(name), c.world.NewDisk()
-	c.Processes[name], c.Disks[name] = process, disk
-	process.Go(func() {
-		network := overheard{c.network.From(process, name), c, name}
-		w, dir := node.World{Config: identity, Runtime: process, Network: network, Logger: slog.New(slog.DiscardHandler), Memory: c.world.NewDisk().Mount(process)}, disk.Mount(process)
-		var n *node.Node
-		var err error
-		switch identity.Role {
-		case config.Meta:
-			n, err = node.NewMeta(w, node.MetaDisk{Log: dir, Store: kv.NewMemory(), Founding: true})
-		case config.Store:
-			n, err = node.NewStore(w, dir)
-		case config.Gateway:
-			c.Gateway, err = node.NewGateway(w, dir)
-			n = c.Node
-		default:
-			n = node.NewRepacker(w)
-		}
-		c.Must(err)
-		c.network.Serve(process, name, n.Mux)
-		c.Must(n.Run(context.Background()))
-	})
 }
 
 type overheard struct {

@@ -1,0 +1,71 @@
+package rig
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/raftgroup"
+	"fernhill.example/quarry/internal/sim"
+)
+
+// machine is what a node has besides its disk, boot after boot.
+type machine struct {
+	identity config.Node
+	memory   *sim.Disk
+	state    *kv.Memory
+}
+
+// Start boots a node that is not running.
+func (c *Cluster) Start(name string) {
+	m, disk, founding := c.machines[name], c.Disks[name], c.Processes[name] == nil
+	identity, process := m.identity, c.world.NewProcess(name)
+	c.Processes[name] = process
+	process.Go(func() {
+		network := overheard{c.network.From(process, name), c, name}
+		w, dir := node.World{Config: identity, Runtime: process, Network: network, Logger: slog.New(slog.DiscardHandler), Memory: m.memory.Mount(process)}, disk.Mount(process)
+		var n *node.Node
+		var err error
+		switch identity.Role {
+		case config.Meta:
+			n, err = node.NewMeta(w, node.MetaDisk{Log: dir, Store: m.state, Founding: founding})
+		case config.Store:
+			n, err = node.NewStore(w, dir)
+		case config.Gateway:
+			c.Gateway, err = node.NewGateway(w, dir)
+			n = c.Node
+		default:
+			n = node.NewRepacker(w)
+		}
+		c.Must(err)
+		c.network.Serve(process, name, n.Mux)
+		c.Must(n.Run(context.Background()))
+	})
+}
+
+// CutPower ends a node, which loses all that it has not synced.
+func (c *Cluster) CutPower(name string) {
+	m := c.machines[name]
+	c.Processes[name].Kill()
+	c.Disks[name].Crash()
+	m.memory.Crash()
+	m.state = m.state.Crash()
+}
+
+// Wipe gives a node that is not running an empty data disk. It keeps its identity.
+func (c *Cluster) Wipe(name string) {
+	c.Disks[name], c.machines[name].state = c.world.NewDisk(), kv.NewMemory()
+}
+
+// Dropped reports whether a meta node has deleted its replica of a group, so that no crash brings it back.
+func (c *Cluster) Dropped(name string, group uint32) bool {
+	var state raftgroup.State
+	c.machines[name].state.Crash().Get(binary.BigEndian.AppendUint32([]byte{'s'}, group), func(value []byte) { c.Must(state.UnmarshalVT(value)) })
+	return state.Retired
+}
+
+// IdentityDisk returns the disk on which a node keeps its roster.
+func (c *Cluster) IdentityDisk(name string) *sim.Disk { return c.machines[name].memory }
