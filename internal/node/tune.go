@@ -26,7 +26,7 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 	}
 	// Little is live and much passes through, so the collector would run all the time.
 	// It counts these bytes as live, though they are never touched and take no memory.
-	if role == config.Store || role == config.Gateway {
+	if role == config.Store {
 		ballast = make([]byte, 16<<20)
 	} else {
 		ballast = make([]byte, 64<<20)
@@ -56,7 +56,8 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 	}
 	var cycles uint64
 	var spent, cost float64
-	percent := 100
+	percent := 50
+	debug.SetGCPercent(percent)
 	task.Every(ctx, rt, time.Second, func() {
 		metrics.Read(samples)
 		live, nowCycles, nowSpent := float64(samples[0].Value.Uint64()+1), samples[1].Value.Uint64(), samples[2].Value.Float64()
@@ -64,7 +65,7 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 			cost = (cost + (nowSpent-spent)/float64(nowCycles-cycles)) / 2
 			cycles, spent = nowCycles, nowSpent
 		}
-		headroom := live
+		headroom := live / 2 // A small heap without many stacks is mostly buffers.
 		switch {
 		case live > usualHeadroomBytes:
 			headroom = min(max(cost*headroomBytesPerCPUSecond, usualHeadroomBytes), mostHeadroomBytes)
