@@ -22,12 +22,14 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 )
@@ -95,6 +97,9 @@ func build() (string, error) {
 	if buildDir == "" {
 		return "", errors.New("the package's TestMain must call testcluster.Main")
 	}
+	if err := dependOnSources(); err != nil {
+		return "", fmt.Errorf("look at the program's sources: %w", err)
+	}
 	path := filepath.Join(buildDir, "quarry")
 	build := exec.Command("go", "build", "-o", path, fmt.Sprint("-race=", RaceDetector()), "fernhill.example/quarry/cmd/quarry")
 	if !RaceDetector() {
@@ -105,6 +110,20 @@ func build() (string, error) {
 		return "", fmt.Errorf("build the program: %w\n%s", err, output)
 	}
 	return path, nil
+}
+
+// dependOnSources lists the program's folders. Go caches a test's result by what the
+// test imports and opens, and would otherwise repeat a pass after the program has changed.
+func dependOnSources() error {
+	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{"go.mod", "cmd", "client", "internal"} {
+		path := filepath.Join(strings.TrimSpace(string(output)), name)
+		err = errors.Join(err, filepath.WalkDir(path, func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
+	return err
 }
 
 // RaceDetector reports whether the test was built with -race.
