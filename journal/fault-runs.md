@@ -108,6 +108,8 @@ Both doors, batches, the cold tier, rules and keys, on nine stores in three rack
 | 77504ff | wide, seed 1, 16 faults; S3 writes sent once | 93–119 | 285,436 | **failed**: one rack, and the append to nothing, below. The other 31 promises were exercised, and held |
 | 77504ff | 24 nodes on loopback, to try out the plan for separate machines | 93–190 | | broken off after eight of ten minutes. Only its layouts were judged: one rack again |
 | 149068b | wide, 25 s without faults; S3 writes retried and repeated | 190 | about 19,000 | **failed**: the repeated delete, and the append to nothing. Stopped before it had settled |
+| 522a8b4 | the first test, seed 1, beside the next | 42–107 | 124,091 | passed, in 364 s |
+| 522a8b4 | wide, seed 1, 16 faults, after the fixes | 42–107 | 381,870 | passed, in 530 s: all 33 promises were exercised, and held |
 
 In the second run `linearizable` also objected to every multipart upload, and there the model was wrong: it had a completion keep
 the file's id, as a put does. docs/s3.md, which came during the run, says that it takes over the name. With that mended, the same
@@ -124,3 +126,7 @@ has written that key, it deletes the new object. Three requests show it, with no
 
 In the wide run, the slowest append took 10.2 s with a rack cut off and 13.0 s with one paused. Each rack has a gateway, and a
 client gives an attempt five seconds, which [explains both](bugs-found-on-clusters.md#two-delays-that-were-no-faults).
+
+On 522a8b4 a store that was cut off cost 191 ms. One that was killed or paused cost 225 and 238 ms, over the aim. A rack cut off cost
+7.2 s and a paused one 5.1 s, again with a gateway in it. Killing a store that was being drained cost 2.4 s, and 3.4 s on 77504ff;
+there all appends of over 1.5 s that were looked at were in batches. Why they were slow is not known.
