@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 )
@@ -107,5 +108,5 @@ func (c *Client) ResumeRepacking(ctx context.Context) error {
 }
 
 func (c *Client) adminRequest(method, path string) *request {
-	return &request{method: method, path: path, token: c.cluster.AdminToken, header: http.Header{}}
+	return &request{method: method, path: path, token: cmp.Or(c.cluster.AdminToken, c.cluster.Token), header: http.Header{}}
 }

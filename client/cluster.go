@@ -20,7 +20,7 @@ type Cluster struct {
 	// Gateways are base URLs. Any gateway can serve any request.
 	Gateways []string `json:"gateways"`
 	Token    string   `json:"token"`
-	// AdminToken is needed only for requests about the cluster itself.
+	// AdminToken is needed only for requests about the cluster itself. Without it they carry Token.
 	AdminToken string `json:"admin_token,omitempty"`
 	// CA is the PEM certificate that vouches for https gateways. Without it
 	// the system's authorities do.

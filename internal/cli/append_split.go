@@ -13,11 +13,8 @@ import (
 
 // appendSplit appends each line of source to the file that its key names.
 func (a *app) appendSplit(cmd *cobra.Command, c *client.Client, prefix string, source io.Reader, expiry client.WriteOption) error {
-	send := func(lines []byte) error {
-		keys, texts, err := splitByKey(lines)
-		if err != nil {
-			return err
-		}
+	send := func(lines []byte) (err error) {
+		keys, texts, malformed := splitByKey(lines)
 		appends := make([]client.Append, len(keys))
 		for i, key := range keys {
 			appends[i] = client.Append{Data: texts[key], Options: []client.WriteOption{expiry}}
@@ -35,7 +32,7 @@ func (a *app) appendSplit(cmd *cobra.Command, c *client.Client, prefix string, s
 				failures = append(failures, fmt.Errorf("%s: %w", name, result.Err))
 			}
 		}
-		return errors.Join(failures...)
+		return errors.Join(append(failures, malformed)...)
 	}
 	// The end of a line says nothing of its file, so a line's start waits for it.
 	var unfinished []byte
@@ -59,12 +56,13 @@ type namedAppend struct {
 }
 
 // splitByKey joins the texts of each key's lines. The keys come in order of first use.
+// At a line without a key it stops, and returns the lines before it too.
 func splitByKey(lines []byte) (keys []string, texts map[string][]byte, err error) {
 	texts = map[string][]byte{}
 	for line := range bytes.Lines(lines) {
 		key, text, found := bytes.Cut(line, []byte("\t"))
 		if !found {
-			return nil, nil, fmt.Errorf("the line %.80q has no tab after its key", line)
+			return keys, texts, fmt.Errorf("stopped at the line %.80q, which has no tab after its key", line)
 		}
 		earlier, seen := texts[string(key)]
 		if !seen {
