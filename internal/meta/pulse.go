@@ -57,7 +57,7 @@ func (s *Server) markSilentNodes(ctx context.Context) {
 		node := silent[i].CloneVT()
 		node.Down = true
 		if s.record(ctx, node) == nil {
-			s.logger.Warn("node is down", "node", node.Name)
+			s.logger.Warn("a node is down", "which", node.Name)
 		}
 	})
 }
