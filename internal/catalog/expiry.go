@@ -31,8 +31,12 @@ func (s *state) dueExpiries(now int64, limit int) [][]byte {
 	return firstKeys(s.r, append(expiryQueue.key(), s.summary.ExpiriesFrom...), expiryQueue.key(uint64(now)+1), limit)
 }
 
+// expiriesPerSweep is small because an expired file's entry and name are seldom in
+// memory, and the shard's other commits wait while they are read.
+const expiriesPerSweep = 16
+
 func (s *Shard) sweepExpiries() {
-	for _, key := range s.dueExpiries(s.summary.Now, sweepLimit) {
+	for _, key := range s.dueExpiries(s.summary.Now, expiriesPerSweep) {
 		s.checkExpiry(number(key, 1))
 		s.summary.ExpiriesFrom = key[1:]
 	}

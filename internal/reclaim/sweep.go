@@ -12,7 +12,7 @@ import (
 const (
 	// After a sweep, the shard is its users' for sweepRest times as long as the commit took.
 	sweepRest      = 6
-	leastSweepRest = 5 * time.Millisecond
+	leastSweepRest = 40 * time.Millisecond
 	mostSweepRest  = 100 * time.Millisecond
 	// For each patientPasses that a shard stays behind, a commit carries one sweep more:
 	// users come first, but cannot make garbage faster than it goes for ever.
