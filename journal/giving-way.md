@@ -46,14 +46,27 @@ four minutes longer.
 
 `quarry bench expiry` is new. Reading the code for it showed three costs, and its first profile a fourth:
 
-- A sweep took 512 files in one commit, each with two reads from Pebble, and the next came 10 ms later. It takes 64 now,
-  and the shard then rests six times as long as the commit took. A shard that stays behind gets one more sweep a commit every
+- A sweep took 512 files in one commit, each with two reads from Pebble, and the next came 10 ms later. It takes 16 now,
+  and the shard then rests six times as long as the commit took, and at least 40 ms. A shard that stays behind gets one more sweep a commit every
   two minutes, so garbage cannot win.
 - Each sweep looked for expired files from the start of their queue, over the deleted keys of all before: quadratic until a
   compaction. The shard now remembers where it stopped.
 - Releasing a slab deleted the records of up to 4,096 tenants in that commit, for up to 1,024 slabs. Sweeps do that now.
 - Asking how late the repacks are took 10 % of the meta nodes' CPU: the deleted keys of a million repacks lay at the head
   of that queue. Its start is now moved up once a second.
+
+One run each, on quiet machines, beside 5,000 appends a second:
+
+| files a sweep, least rest | files, within | p99 before, ms | p99 meanwhile, ms | swept after | space back after |
+|---|---|---|---|---|---|
+| 64, 5 ms (cec385d) | 2,000,000, 60 s | 9.6 | **26.8** | 72 s | 104 s |
+| 16, 40 ms (971d838) | 1,000,000, 30 s | 20.6 | 11.8 | 146 s | 187 s |
+
+*Wrong guess:* that a shard which sweeps a seventh of the time would not be noticed. At 28,000 files a second it was: the
+profile is cold reads of entries and names inside the commit, and compactions. Nothing needs that speed, as the files are
+gone to users already, so it is now a quarter of it. The second run's "before" flatters: two of its three windows were
+at 20 and 24 ms, for a reason not found. The other four before the expiry were at 10 to 14 ms, and all sixteen after its
+start at 10 to 13. The slower sweep was not run with two million files, and the old one not at all.
 
 A file whose fixed expiry was always moved to less than 30 s ahead was never repacked, being always about to expire. A file
 that outlives one postponement now gets no second.

@@ -38,6 +38,21 @@ path. It takes 70 % of the repacker's CPU on log text and leaves the stores less
 threads for it, not four. (For a while a wrapper of the disk, added for metrics, hid the dropping from the cache. The 16 ms
 and the next table's "after" were measured without it.)
 
+## On quiet machines
+
+Three machines of one kind, a run for each figure. The repacks were preloaded with `--writers 1024`, and are of log text,
+which shrinks on its way to the disk. Their "before" is from 586b17a, on a fourth machine and without compression.
+
+| | before | after | |
+|---|---|---|---|
+| files of 100 × 4 KiB, a minute | 38,182 | 94,916 (cec385d) | 40,000 files in 25 s; 7.1 ms of server CPU each |
+| files of 1,000 × 4 KiB, a minute | 3,283 | 10,690 (971d838) | 5,000 files in 28 s; 73 ms each |
+| large get, MB/s | 3,553 (2c9e789) | 4,295, 4,377 (2ae28bd) | one machine; then 4,116 (971d838) on another |
+| large put, MB/s | 651 (2c9e789) | 656, 666 (2ae28bd) | that disk took three copies at 719; then 812 (971d838) on another |
+
+Both batches were sized to last 30 s and fell short. The put of 2ae28bd was no faster, but it lacked the dropping from the
+cache, and stood at its disk's limit anyway. The disk under the 812 was not measured, so no gain is shown for puts.
+
 ## Small repacks, under the main job
 
 At 15,000 appends a second the repacker's profile was system calls, wake-ups and gRPC, and hardly any bytes. Each shard
