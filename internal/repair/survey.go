@@ -45,9 +45,11 @@ func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, er
 		if err != nil {
 			found.Endangered++ // Nobody can vouch for them, but the others need not wait for a shard that is down.
 		}
-		for i, infos := range r.Copies(ctx, slabs) {
+		copies := r.Copies(ctx, slabs)
+		deleted := r.deletedMeanwhile(ctx, slabs, copies)
+		for i, infos := range copies {
 			length := max(slabs[i].Length, holdings[slabs[i].Id].End)
-			if length == 0 || !slabs[i].Final() && holdings[slabs[i].Id].LiveBytes == 0 {
+			if length == 0 || deleted[slabs[i].Id] || !slabs[i].Final() && holdings[slabs[i].Id].LiveBytes == 0 {
 				continue
 			}
 			p := r.diagnose(ctx, slabs[i], length, infos)
@@ -67,6 +69,24 @@ func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, er
 		return nil
 	})
 	return found, err
+}
+
+// deletedMeanwhile tells which slabs lack copies because they were condemned after their
+// records were read. A busy cluster deletes dozens a second, and none of them is a loss.
+func (r *Repairer) deletedMeanwhile(ctx context.Context, slabs []*catalog.Slab, copies [][]*store.CopyInfo) map[uint64]bool {
+	var doubtful []uint64
+	for i, slab := range slabs {
+		if slices.ContainsFunc(copies[i], func(info *store.CopyInfo) bool { return info != nil && !info.Present }) {
+			doubtful = append(doubtful, slab.Id)
+		}
+	}
+	records, _ := r.Meta.Slabs(ctx, doubtful) // Without an answer, they count as they were found.
+	for _, id := range doubtful {
+		if records.Found[id].GetState() == catalog.SlabState_SLAB_STATE_CONDEMNED {
+			records.Deleted[id] = true
+		}
+	}
+	return records.Deleted
 }
 
 // abandonUnfinished gives up the copies that earlier repairs reserved and never
