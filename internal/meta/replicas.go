@@ -26,7 +26,8 @@ func (s *Server) followRoster(ctx context.Context) {
 		if int(status.Group) >= len(groups) {
 			continue
 		}
-		if g := groups[status.Group]; status.Leader == s.id && !settled(status, g) || !g.Involves(s.id) && s.remembersLeaving(status.Group) {
+		g := groups[status.Group]
+		if !settled(status, g) && s.host.Steerable(status.Group, course(status, g)) || !g.Involves(s.id) && s.remembersLeaving(status.Group) {
 			astray = append(astray, status)
 		}
 	}
@@ -66,9 +67,13 @@ func settled(status raftgroup.GroupStatus, g *roster.Group) bool {
 	return !g.Moving && len(status.Learners) == 0 && slices.Equal(status.Voters, slices.Sorted(slices.Values(g.Replicas)))
 }
 
+func course(status raftgroup.GroupStatus, g *roster.Group) raftgroup.Course {
+	return raftgroup.Course{Term: status.Term, Members: g.Replicas, Unadmitted: g.Joining}
+}
+
 // steer takes one step of a move, and tells the root group what it must know.
 func (s *Server) steer(ctx context.Context, status raftgroup.GroupStatus, g *roster.Group) error {
-	bearing, err := s.host.Steer(ctx, status.Group, raftgroup.Course{Term: status.Term, Members: g.Replicas, Unadmitted: g.Joining})
+	bearing, err := s.host.Steer(ctx, status.Group, course(status, g))
 	if err != nil || !bearing.Arrived && bearing.Ready == 0 {
 		return err
 	}

@@ -36,7 +36,7 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 
 	switch {
 	case m.kind() == raftpb.MsgHeartbeatResp:
-		f.read = max(f.read, m.Reads)
+		f.read, f.beatSinceAppend = max(f.read, m.Reads), true
 		g.showRead(from, f, min(f.read, g.readLimit(f)))
 	case m.Reject:
 		g.step(toRaftMessage(from, g.self, m))

@@ -31,6 +31,8 @@ type follower struct {
 	confirmationTick  int
 	// emptyAppendTick is when it was last sent an append without entries.
 	emptyAppendTick int
+	// beatSinceAppend says that it has answered a heartbeat since it was last sent entries.
+	beatSinceAppend bool
 }
 
 func (g *group) beginLeadership() {
@@ -124,11 +126,20 @@ func (g *group) resign(why string, news raftpb.MessageType) {
 
 // worthSending drops most appends without entries. The library sends one to
 // announce each commit, which would double the messages, though the next append
-// or heartbeat says the same. One a tick is enough to find a lost append.
+// or heartbeat says the same. One a tick is enough to find a lost append, and
+// only the answer to a heartbeat can show that one may be lost. A follower that
+// waits to be confirmed is told of commits all the same.
 func (l *leadership) worthSending(to uint64, m *Message, tick int) bool {
 	f := l.followers[to]
-	if f == nil || m.kind() != raftpb.MsgApp || len(m.Entries) > 0 {
+	if f == nil || m.kind() != raftpb.MsgApp {
 		return true
+	}
+	if len(m.Entries) > 0 {
+		f.beatSinceAppend = false
+		return true
+	}
+	if f.standing == Confirmed && !f.beatSinceAppend {
+		return false
 	}
 	last := f.emptyAppendTick
 	f.emptyAppendTick = tick

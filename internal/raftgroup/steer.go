@@ -55,15 +55,34 @@ func (g *group) steer(course Course) (bearing Bearing, p *proposal, err error) {
 	if g.lead.changeIndex > g.applied.Index {
 		return bearing, nil, ErrOverloaded
 	}
+	bearing, change, ok := g.nextStep(course)
+	if ok {
+		p, err = g.proposeChange(change)
+	}
+	return bearing, p, err
+}
+
+// Steerable reports whether Steer would now have anything to do or to tell. It
+// costs no message, and so can be asked all the while that a move waits.
+func (h *Host) Steerable(group uint32, course Course) (steerable bool) {
+	g := h.group(group)
+	g.do(func() {
+		if g.established() {
+			bearing, _, ok := g.nextStep(course)
+			steerable = ok || bearing != Bearing{}
+		}
+	})
+	return steerable
+}
+
+func (g *group) nextStep(course Course) (bearing Bearing, change Change, ok bool) {
 	m, sound := g.known.members, g.caughtUp(g.known.members.all())
 	if i := slices.IndexFunc(course.Unadmitted, among(sound)); i >= 0 {
 		bearing.Ready = course.Unadmitted[i]
 	}
 	bearing.Arrived = len(m.learners) == 0 && slices.Equal(m.voters, slices.Sorted(slices.Values(course.Members)))
-	if change, ok := m.nextChange(course, sound, g.self); ok {
-		p, err = g.proposeChange(change)
-	}
-	return bearing, p, err
+	change, ok = m.nextChange(course, sound, g.self)
+	return bearing, change, ok
 }
 
 // nextChange adds before it removes, and makes no change after which the sound
