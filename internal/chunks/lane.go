@@ -160,7 +160,7 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 		flights = append(flights, c.launch(ctx, l.current, payloads, pace, changed))
 	}
 	backoff := task.Backoff{First: time.Millisecond, Longest: time.Second}
-	fullRefusals, timeouts := 0, 0
+	fullRefusals, timeouts, detours := 0, 0, 0
 	for slow := slowAfter(int(storedLength(payloads))); ctx.Err() == nil; {
 		if len(flights) > 0 && !c.rt.Wait(ctx, changed, slow) {
 			l.blame(flights[len(flights)-1])
@@ -184,7 +184,10 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 		}
 		stores := c.picker.Pick(l.code, l.code.Width())
 		if silent := laggards(flights); timeouts > 1 && silent != nil {
-			stores = c.picker.PickAround(l.code, silent)
+			// A detour may lead to a store that refuses at once, so only waiting earns another.
+			if stores = nil; detours < timeouts {
+				stores, detours = c.picker.PickAround(l.code, silent), detours+1
+			}
 		}
 		if stores == nil && l.code.Striped() && l.code > placement.ColdCode(c.meta.Roster()) {
 			return nil, fmt.Errorf("%w for %s", ErrUnavailable, l.code.Label()) // A narrower code need not wait.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -78,5 +79,32 @@ func TestAWriteDoesNotTryEachStoreOfASilentRack(t *testing.T) {
 		}
 		slowest := slowestAppend(c, "default/log", 200)
 		c.Check(slowest < 200*time.Millisecond, "a write waited %v of simulated time", slowest)
+	})
+}
+
+// The only way around the silent store is the dead one, which refuses at once.
+func TestAWriteBetweenASilentStoreAndADeadOneOpensFewSlabs(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+		const file = "default/log"
+		c.Must(c.Append(file, []byte{0}))
+		used := c.Stores(file)
+		for i := 1; i <= 4; i++ {
+			if name := fmt.Sprint("store-", i); !slices.Contains(used, name) {
+				c.Processes[name].Kill()
+			}
+		}
+		c.Processes[used[0]].Pause()
+		c.Runtime.Go(func() {
+			c.Sleep(2 * time.Second)
+			c.Processes[used[0]].Resume()
+		})
+		calls := 0
+		c.Overhear = func(from string, _, _ rpc.Message) {
+			if from == "gateway-1" {
+				calls++
+			}
+		}
+		c.Must(c.Append(file, []byte{1}))
+		c.Check(calls < 100, "one write made %d calls", calls)
 	})
 }
