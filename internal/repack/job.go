@@ -46,6 +46,8 @@ func (s *swap) failed() bool {
 	return s.result == nil || s.result.Outcome != catalog.Outcome_OUTCOME_DONE
 }
 
+func (s *swap) refused() bool { return s.result.GetOutcome() == catalog.Outcome_OUTCOME_INPUTS_CHANGED }
+
 // load reads and plans a window for each look whose file still exists.
 func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, looks []*catalog.Look, effort Effort) ([]*job, error) {
 	queries := make([]*catalog.Query, len(looks))
@@ -111,7 +113,7 @@ func (j *job) review() *catalog.Review {
 	}
 	for _, s := range j.swaps {
 		review.Failed = review.Failed || s.failed()
-		if !s.proposed && s.result.GetOutcome() == catalog.Outcome_OUTCOME_INPUTS_CHANGED {
+		if !s.proposed && s.refused() {
 			review.Refusals = append(review.Refusals, s.result.ChangedInput)
 		}
 	}

@@ -18,26 +18,27 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 	for from := int64(0); ; {
 		j, err := r.window(ctx, shard, &catalog.Look{Target: byID(info.File), From: from, To: info.Size})
 		if err != nil && j != nil && setbacks < mostSetbacks && j.code > placement.ColdCode(r.meta.Roster()) {
-			setbacks++ // A store has gone meanwhile, and the next plan has a narrower code.
-			continue
+			// A store has gone meanwhile, and the next plan has a narrower code. It
+			// would also take in what a user has changed since, which must refuse the repack.
+			_, err = r.check(ctx, shard, slices.DeleteFunc(slices.Clone(j.swaps), func(s *swap) bool { return s.result != nil }))
 		}
 		if err != nil {
 			return err
 		}
-		switch failed := slices.IndexFunc(j.swaps, (*swap).failed); {
+		switch failed, refused := slices.IndexFunc(j.swaps, (*swap).failed), slices.IndexFunc(j.swaps, (*swap).refused); {
 		case failed < 0 && j.plan.Cursor == 0:
 			return nil
 		case failed < 0:
 			from = j.plan.Cursor
-		case j.swaps[failed].result.GetOutcome() == catalog.Outcome_OUTCOME_INPUTS_CHANGED:
+		case refused >= 0:
 			// This review has no round, and only counts the refusals.
 			review := &catalog.Review{File: info.File, Refusals: j.review().Refusals}
 			_, _ = r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_Review{Review: review}})
-			return fmt.Errorf("%w: its %v", ErrInputsChanged, entry.Input(j.swaps[failed].result.ChangedInput))
+			return fmt.Errorf("%w: its %v", ErrInputsChanged, entry.Input(j.swaps[refused].result.ChangedInput))
 		case setbacks == mostSetbacks:
 			return fmt.Errorf("%w: the swap ended with %v", meta.ErrUnavailable, j.swaps[failed].result.GetOutcome())
 		default:
-			setbacks++ // Another repack came first, or the lease had lapsed.
+			setbacks++ // Another repack came first, the lease had lapsed, or the code was too wide.
 		}
 	}
 }
