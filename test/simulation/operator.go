@@ -122,6 +122,24 @@ func (o *operator) replaceLostStores() {
 	}
 }
 
+// restock replaces lost stores if too few are left for the stripes that they held.
+// A fault takes a store only while there is one to spare, but that may be the one
+// that was about to be removed, and no repair makes six fragments fit on five stores.
+func (o *operator) restock() error {
+	stores := o.with(config.Store)
+	var ifNoneWereLost []*machine
+	for _, m := range stores {
+		if !m.lost || !m.succeeded {
+			ifNoneWereLost = append(ifNoneWereLost, &machine{Founder: m.Founder})
+		}
+	}
+	if coldCode(stores) < coldCode(ifNoneWereLost) {
+		o.record.exercised["chore: restock"]++
+		o.replaceLostStores()
+	}
+	return nil
+}
+
 func (o *operator) replace(old *machine) {
 	old.succeeded = true
 	o.add(old)

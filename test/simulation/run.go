@@ -40,7 +40,7 @@ func RunReshaping(seed uint64, log io.Writer) Result {
 		o := &operator{nemesis: n}
 		n.director.Go(o.run)
 		n.run()
-		return []func() error{o.finished, n.reshaped, n.spread}
+		return []func() error{o.finished, o.restock, n.reshaped, n.spread}
 	})
 }
 
