@@ -61,10 +61,10 @@ Seen, and left:
   Node 1 dropped its replica and died 0.25 s later, before its once-a-second note of the roster was written; node 3 lost its disk.
   Back up, 1 believed itself a member with an empty disk. So all three of the old members agreed on 2, whose log ended at index 64.
   A replica is now dropped only once the roster that the node would start with says that it has left. With that the seed meets
-  the same fault and passes, but its history shifts, so that is weak evidence; no scripted test holds it.
+  the same fault and passes, but its history shifts, so that is weak evidence; no scripted test held it then.
 - Seven of 1,000 on cc4f951 never ended a change of members. All seven pass there with the two fixes of 4889f7a alone.
 
-Two more of 1,200 seeds failed on 3b82a22 with a first form of that fix, and are **not mended**:
+Two more of 1,200 seeds failed on 3b82a22 with a first form of that fix, and were left open. [bugs-found-by-simulation.md](bugs-found-by-simulation.md) takes up all three:
 
 - 800634: an append succeeded on a file that should have expired 5 s before. One meta node of three had been cut off since before
   the leader's restart, so the leader had never heard its clock, and another's was three minutes slow. The shard's time stood still.

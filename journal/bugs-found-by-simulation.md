@@ -54,3 +54,42 @@ On 586b17a, 38 of seeds 1 to 100,000 failed, in three ways. The 9,000 seeds run 
 
 The last three seeds pass with their fixes, though a fix also changes the history that follows it.
 On 1b8aeb2, with all three fixes, seeds 1 to 100,000 pass: 4,545 simulated hours.
+
+## Three seeds that a review left open
+
+**800177: the fix was not complete.** `TestANodeThatDiesAsItDropsAReplicaDoesNotReviveTheOldGroup` now plays that story, and reads
+a lost write if a replica is dropped before the roster is kept. My first four scripts passed on the old code too: the node that
+left knew of it anyway, most likely from a replica of the root group, which it had or was given next. Reading for the script showed two more ways
+to revive an old group with one wiped disk. No seed had met them; each gave a stale read in its test before the fix.
+
+| what went wrong | test |
+|---|---|
+| Only an *empty* replica asked the roster whether it may vote. A former member with a rolled-back disk voted, and stood, as a member | `TestFormerMemberWithAnOldDiskDoesNotReviveTheOldGroup` |
+| Only *votes* were withheld. A leader that slept from its election on needs none, and counted a former member's answers | `TestFormerMemberIsNoQuorumForALeaderThatSlept` |
+
+A replica that is not confirmed, and has no vote by its node's roster, now says so in each message and is part of no quorum. By
+reading, and without a test: a drop also waits for the kept roster to be of the group's present generation, as a slow write could replace
+the memory of an earlier leaving. `model/comeback.pml` has fixed members, and covers none of this.
+
+**800634: the system was wrong, not the checker.** It looked like the lateness that the guarantees allow. But while the shard's time stood
+still, a put at 100 s with a TTL of 2.6 s was given an expiry of 96.6 s: once time moves again, such a file goes *early*. A leader with two
+clocks that disagree cannot tell which is right, but it has a clock that never jumps. It now carries on from the last time that it saw
+agreed, kept between the two answers that the unheard clock could give (`TestTimeGoesOnWithOneWrongClockAndOneUnheard`).
+Refusing writes instead would stop a shard that has its quorum. A leader that has seen no agreed time since it started is as before.
+
+**800623: no loop, and only partly mended.** Counted by route, its 120,135 steps hold 34,023 Raft envelopes and 20,476 wakings of the
+outbox, for about 1,500 commits and 1,100 reads on five or six replicas. Two parts were waste. An append without entries announced
+commits, which the next heartbeat does too; and a leader asked two quorums four times a second while its move only waited. Without them, over
+800 seeds, the median of a seed's busiest window fell from 36,757 steps to 34,940, and the mean window by 2.5 %. **Honest traffic can still
+pass the limit:** seed 821650 did, alone of 2,000, with 32,172 envelopes. Not tried: asking only a majority to confirm a read, which would save about 7,000
+steps there, but make reads wait for whichever follower stalls. The limit is as it was.
+
+### What the next seeds found
+
+- **A real storm,** in 4 of 800, from a change a few minutes old. A write that waited for a silent store went around it to a dead one,
+  which refused at once, and so opened a slab each round trip: 2,644 calls in two seconds
+  (`TestAWriteBetweenASilentStoreAndADeadOneOpensFewSlabs`). Each detour now takes a timeout. I first suspected my own fix, landed just before.
+- **A repack that was not refused,** in 6 of 300, as new. A requested repack that started over in a narrower code planned afresh, and so took in a
+  user's change. It now checks its digests first.
+- **Unhealthy for good** (820525), by the test's own fault. It destroyed a store because there was one to spare, but that was the one
+  being removed, which left a 4+2 stripe on five stores. The guarantees ask for more, and the status says so. See [replaced-tests.md](replaced-tests.md).

@@ -104,3 +104,9 @@ nodes, which stamps it one request later.
 
 What did change is the company: it now runs beside the wide test. That loosens no limit, but on a small machine it gets fewer
 operations done, and its pauses, which are reported and not judged, may be longer.
+
+## The operator of `TestReshaping` restocks
+
+Not yet checked by someone else. After healing, it replaces lost stores if their loss has narrowed the code that the stores
+allow (seed 820525). No fault, draw, checker or deadline changed, and a run is the same up to there. The other way, to forbid such a
+loss, would have taken away the seeds in which a drain meets one.
