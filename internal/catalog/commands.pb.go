@@ -36,22 +36,22 @@ const (
 	Verb_VERB_LINK   Verb = 7
 	Verb_VERB_RENAME Verb = 8
 	// Adds a part to an upload, or replaces one. The offset is its number.
-	Verb_VERB_PUT_PART Verb = 40
+	Verb_VERB_PUT_PART Verb = 9
 )
 
 // Enum value maps for Verb.
 var (
 	Verb_name = map[int32]string{
-		0:  "VERB_APPEND",
-		1:  "VERB_PUT",
-		2:  "VERB_OVERWRITE",
-		3:  "VERB_TRUNCATE",
-		4:  "VERB_DELETE",
-		5:  "VERB_SET_EXPIRY",
-		6:  "VERB_SET_TIER",
-		7:  "VERB_LINK",
-		8:  "VERB_RENAME",
-		40: "VERB_PUT_PART",
+		0: "VERB_APPEND",
+		1: "VERB_PUT",
+		2: "VERB_OVERWRITE",
+		3: "VERB_TRUNCATE",
+		4: "VERB_DELETE",
+		5: "VERB_SET_EXPIRY",
+		6: "VERB_SET_TIER",
+		7: "VERB_LINK",
+		8: "VERB_RENAME",
+		9: "VERB_PUT_PART",
 	}
 	Verb_value = map[string]int32{
 		"VERB_APPEND":     0,
@@ -63,7 +63,7 @@ var (
 		"VERB_SET_TIER":   6,
 		"VERB_LINK":       7,
 		"VERB_RENAME":     8,
-		"VERB_PUT_PART":   40,
+		"VERB_PUT_PART":   9,
 	}
 )
 
@@ -108,31 +108,31 @@ const (
 	Outcome_OUTCOME_TOO_MANY_LINKS   Outcome = 7
 	// The command makes no sense: a bug in its sender.
 	Outcome_OUTCOME_MALFORMED    Outcome = 8
-	Outcome_OUTCOME_NO_SUCH_PART Outcome = 40
+	Outcome_OUTCOME_NO_SUCH_PART Outcome = 9
 	// The file lives in another shard: ask there, with the pointer.
-	Outcome_OUTCOME_ELSEWHERE Outcome = 9
+	Outcome_OUTCOME_ELSEWHERE Outcome = 10
 	// The pointer leads nowhere any more: tell the name's shard.
-	Outcome_OUTCOME_RETIRED Outcome = 10
+	Outcome_OUTCOME_RETIRED Outcome = 11
 	// Look for a receipt in the former shards first.
-	Outcome_OUTCOME_CHECK_FORMERS Outcome = 11
+	Outcome_OUTCOME_CHECK_FORMERS Outcome = 12
 	// A transaction is in the way.
-	Outcome_OUTCOME_BLOCKED Outcome = 12
-	Outcome_OUTCOME_ABORTED Outcome = 13
+	Outcome_OUTCOME_BLOCKED Outcome = 13
+	Outcome_OUTCOME_ABORTED Outcome = 14
 	// The slab is fenced here; or, to Fence, it is not yet.
-	Outcome_OUTCOME_FENCED     Outcome = 14
-	Outcome_OUTCOME_STILL_OPEN Outcome = 15
-	Outcome_OUTCOME_NO_LEASE   Outcome = 16
+	Outcome_OUTCOME_FENCED     Outcome = 15
+	Outcome_OUTCOME_STILL_OPEN Outcome = 16
+	Outcome_OUTCOME_NO_LEASE   Outcome = 17
 	// The name's bucket may be being deleted: look at the roster again.
-	Outcome_OUTCOME_STALE_ROSTER   Outcome = 41
-	Outcome_OUTCOME_INPUTS_CHANGED Outcome = 17
+	Outcome_OUTCOME_STALE_ROSTER   Outcome = 18
+	Outcome_OUTCOME_INPUTS_CHANGED Outcome = 19
 	// Another repack swapped the range first. No user changed it.
-	Outcome_OUTCOME_OVERTAKEN   Outcome = 18
-	Outcome_OUTCOME_SHORT_LIVED Outcome = 19
-	Outcome_OUTCOME_PAUSED      Outcome = 20
+	Outcome_OUTCOME_OVERTAKEN   Outcome = 20
+	Outcome_OUTCOME_SHORT_LIVED Outcome = 21
+	Outcome_OUTCOME_PAUSED      Outcome = 22
 	// The answer rests on a time that is not in the log yet.
-	Outcome_OUTCOME_TIME_UNCOMMITTED Outcome = 21
+	Outcome_OUTCOME_TIME_UNCOMMITTED Outcome = 23
 	// The request is confined to a bucket, and the file belongs to another.
-	Outcome_OUTCOME_OTHER_BUCKET Outcome = 30
+	Outcome_OUTCOME_OTHER_BUCKET Outcome = 24
 )
 
 // Enum value maps for Outcome.
@@ -147,22 +147,22 @@ var (
 		6:  "OUTCOME_TOO_LARGE",
 		7:  "OUTCOME_TOO_MANY_LINKS",
 		8:  "OUTCOME_MALFORMED",
-		40: "OUTCOME_NO_SUCH_PART",
-		9:  "OUTCOME_ELSEWHERE",
-		10: "OUTCOME_RETIRED",
-		11: "OUTCOME_CHECK_FORMERS",
-		12: "OUTCOME_BLOCKED",
-		13: "OUTCOME_ABORTED",
-		14: "OUTCOME_FENCED",
-		15: "OUTCOME_STILL_OPEN",
-		16: "OUTCOME_NO_LEASE",
-		41: "OUTCOME_STALE_ROSTER",
-		17: "OUTCOME_INPUTS_CHANGED",
-		18: "OUTCOME_OVERTAKEN",
-		19: "OUTCOME_SHORT_LIVED",
-		20: "OUTCOME_PAUSED",
-		21: "OUTCOME_TIME_UNCOMMITTED",
-		30: "OUTCOME_OTHER_BUCKET",
+		9:  "OUTCOME_NO_SUCH_PART",
+		10: "OUTCOME_ELSEWHERE",
+		11: "OUTCOME_RETIRED",
+		12: "OUTCOME_CHECK_FORMERS",
+		13: "OUTCOME_BLOCKED",
+		14: "OUTCOME_ABORTED",
+		15: "OUTCOME_FENCED",
+		16: "OUTCOME_STILL_OPEN",
+		17: "OUTCOME_NO_LEASE",
+		18: "OUTCOME_STALE_ROSTER",
+		19: "OUTCOME_INPUTS_CHANGED",
+		20: "OUTCOME_OVERTAKEN",
+		21: "OUTCOME_SHORT_LIVED",
+		22: "OUTCOME_PAUSED",
+		23: "OUTCOME_TIME_UNCOMMITTED",
+		24: "OUTCOME_OTHER_BUCKET",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_DONE":             0,
@@ -174,22 +174,22 @@ var (
 		"OUTCOME_TOO_LARGE":        6,
 		"OUTCOME_TOO_MANY_LINKS":   7,
 		"OUTCOME_MALFORMED":        8,
-		"OUTCOME_NO_SUCH_PART":     40,
-		"OUTCOME_ELSEWHERE":        9,
-		"OUTCOME_RETIRED":          10,
-		"OUTCOME_CHECK_FORMERS":    11,
-		"OUTCOME_BLOCKED":          12,
-		"OUTCOME_ABORTED":          13,
-		"OUTCOME_FENCED":           14,
-		"OUTCOME_STILL_OPEN":       15,
-		"OUTCOME_NO_LEASE":         16,
-		"OUTCOME_STALE_ROSTER":     41,
-		"OUTCOME_INPUTS_CHANGED":   17,
-		"OUTCOME_OVERTAKEN":        18,
-		"OUTCOME_SHORT_LIVED":      19,
-		"OUTCOME_PAUSED":           20,
-		"OUTCOME_TIME_UNCOMMITTED": 21,
-		"OUTCOME_OTHER_BUCKET":     30,
+		"OUTCOME_NO_SUCH_PART":     9,
+		"OUTCOME_ELSEWHERE":        10,
+		"OUTCOME_RETIRED":          11,
+		"OUTCOME_CHECK_FORMERS":    12,
+		"OUTCOME_BLOCKED":          13,
+		"OUTCOME_ABORTED":          14,
+		"OUTCOME_FENCED":           15,
+		"OUTCOME_STILL_OPEN":       16,
+		"OUTCOME_NO_LEASE":         17,
+		"OUTCOME_STALE_ROSTER":     18,
+		"OUTCOME_INPUTS_CHANGED":   19,
+		"OUTCOME_OVERTAKEN":        20,
+		"OUTCOME_SHORT_LIVED":      21,
+		"OUTCOME_PAUSED":           22,
+		"OUTCOME_TIME_UNCOMMITTED": 23,
+		"OUTCOME_OTHER_BUCKET":     24,
 	}
 )
 
@@ -693,156 +693,156 @@ type Command_Change struct {
 }
 
 type Command_Replay struct {
-	Replay *Replay `protobuf:"bytes,60,opt,name=replay,proto3,oneof"`
+	Replay *Replay `protobuf:"bytes,2,opt,name=replay,proto3,oneof"`
 }
 
 type Command_Remember struct {
-	Remember *Remember `protobuf:"bytes,80,opt,name=remember,proto3,oneof"`
+	Remember *Remember `protobuf:"bytes,3,opt,name=remember,proto3,oneof"`
 }
 
 type Command_Lock struct {
 	// Links and renames.
-	Lock *Lock `protobuf:"bytes,2,opt,name=lock,proto3,oneof"`
+	Lock *Lock `protobuf:"bytes,4,opt,name=lock,proto3,oneof"`
 }
 
 type Command_Freeze struct {
-	Freeze *Freeze `protobuf:"bytes,3,opt,name=freeze,proto3,oneof"`
+	Freeze *Freeze `protobuf:"bytes,5,opt,name=freeze,proto3,oneof"`
 }
 
 type Command_Decide struct {
-	Decide *Decide `protobuf:"bytes,4,opt,name=decide,proto3,oneof"`
+	Decide *Decide `protobuf:"bytes,6,opt,name=decide,proto3,oneof"`
 }
 
 type Command_Resolve struct {
-	Resolve *Resolve `protobuf:"bytes,5,opt,name=resolve,proto3,oneof"`
+	Resolve *Resolve `protobuf:"bytes,7,opt,name=resolve,proto3,oneof"`
 }
 
 type Command_Thaw struct {
-	Thaw *Thaw `protobuf:"bytes,6,opt,name=thaw,proto3,oneof"`
+	Thaw *Thaw `protobuf:"bytes,8,opt,name=thaw,proto3,oneof"`
 }
 
 type Command_Unlock struct {
-	Unlock *Unlock `protobuf:"bytes,7,opt,name=unlock,proto3,oneof"`
+	Unlock *Unlock `protobuf:"bytes,9,opt,name=unlock,proto3,oneof"`
 }
 
 type Command_ForgetTransaction struct {
-	ForgetTransaction uint64 `protobuf:"varint,8,opt,name=forget_transaction,json=forgetTransaction,proto3,oneof"`
+	ForgetTransaction uint64 `protobuf:"varint,10,opt,name=forget_transaction,json=forgetTransaction,proto3,oneof"`
 }
 
 type Command_Unbind struct {
-	Unbind *Unbind `protobuf:"bytes,9,opt,name=unbind,proto3,oneof"`
+	Unbind *Unbind `protobuf:"bytes,11,opt,name=unbind,proto3,oneof"`
 }
 
 type Command_RequireRoster struct {
 	// Deleting buckets: raises the summary's least_roster.
-	RequireRoster uint64 `protobuf:"varint,40,opt,name=require_roster,json=requireRoster,proto3,oneof"`
+	RequireRoster uint64 `protobuf:"varint,12,opt,name=require_roster,json=requireRoster,proto3,oneof"`
 }
 
 type Command_Swap struct {
 	// Repacks.
-	Swap *Swap `protobuf:"bytes,10,opt,name=swap,proto3,oneof"`
+	Swap *Swap `protobuf:"bytes,13,opt,name=swap,proto3,oneof"`
 }
 
 type Command_Review struct {
-	Review *Review `protobuf:"bytes,11,opt,name=review,proto3,oneof"`
+	Review *Review `protobuf:"bytes,14,opt,name=review,proto3,oneof"`
 }
 
 type Command_OfferCode struct {
 	// There are stores enough for this code.
-	OfferCode entry.Code `protobuf:"varint,65,opt,name=offer_code,json=offerCode,proto3,enum=quarry.entry.Code,oneof"`
+	OfferCode entry.Code `protobuf:"varint,15,opt,name=offer_code,json=offerCode,proto3,enum=quarry.entry.Code,oneof"`
 }
 
 type Command_StrandSlab struct {
 	// This slab cannot keep its stores, and is to be emptied.
-	StrandSlab uint64 `protobuf:"varint,66,opt,name=strand_slab,json=strandSlab,proto3,oneof"`
+	StrandSlab uint64 `protobuf:"varint,16,opt,name=strand_slab,json=strandSlab,proto3,oneof"`
 }
 
 type Command_PauseRepack struct {
-	PauseRepack bool `protobuf:"varint,12,opt,name=pause_repack,json=pauseRepack,proto3,oneof"`
+	PauseRepack bool `protobuf:"varint,17,opt,name=pause_repack,json=pauseRepack,proto3,oneof"`
 }
 
 type Command_Renew struct {
 	// Leases and holds.
-	Renew *Renew `protobuf:"bytes,13,opt,name=renew,proto3,oneof"`
+	Renew *Renew `protobuf:"bytes,18,opt,name=renew,proto3,oneof"`
 }
 
 type Command_ExpireLease struct {
-	ExpireLease *ExpireLease `protobuf:"bytes,14,opt,name=expire_lease,json=expireLease,proto3,oneof"`
+	ExpireLease *ExpireLease `protobuf:"bytes,19,opt,name=expire_lease,json=expireLease,proto3,oneof"`
 }
 
 type Command_Fence struct {
-	Fence *Fence `protobuf:"bytes,15,opt,name=fence,proto3,oneof"`
+	Fence *Fence `protobuf:"bytes,20,opt,name=fence,proto3,oneof"`
 }
 
 type Command_ReleaseHold struct {
-	ReleaseHold uint64 `protobuf:"varint,16,opt,name=release_hold,json=releaseHold,proto3,oneof"`
+	ReleaseHold uint64 `protobuf:"varint,21,opt,name=release_hold,json=releaseHold,proto3,oneof"`
 }
 
 type Command_CreateSlab struct {
 	// Slab records.
-	CreateSlab *Slab `protobuf:"bytes,17,opt,name=create_slab,json=createSlab,proto3,oneof"`
+	CreateSlab *Slab `protobuf:"bytes,22,opt,name=create_slab,json=createSlab,proto3,oneof"`
 }
 
 type Command_CloseSlab struct {
-	CloseSlab *CloseSlab `protobuf:"bytes,18,opt,name=close_slab,json=closeSlab,proto3,oneof"`
+	CloseSlab *CloseSlab `protobuf:"bytes,23,opt,name=close_slab,json=closeSlab,proto3,oneof"`
 }
 
 type Command_MarkSealed struct {
-	MarkSealed *MarkSealed `protobuf:"bytes,19,opt,name=mark_sealed,json=markSealed,proto3,oneof"`
+	MarkSealed *MarkSealed `protobuf:"bytes,24,opt,name=mark_sealed,json=markSealed,proto3,oneof"`
 }
 
 type Command_Released struct {
-	Released *Released `protobuf:"bytes,20,opt,name=released,proto3,oneof"`
+	Released *Released `protobuf:"bytes,25,opt,name=released,proto3,oneof"`
 }
 
 type Command_ForgetSlab struct {
-	ForgetSlab uint64 `protobuf:"varint,21,opt,name=forget_slab,json=forgetSlab,proto3,oneof"`
+	ForgetSlab uint64 `protobuf:"varint,26,opt,name=forget_slab,json=forgetSlab,proto3,oneof"`
 }
 
 type Command_SuspectSlab struct {
-	SuspectSlab uint64 `protobuf:"varint,22,opt,name=suspect_slab,json=suspectSlab,proto3,oneof"`
+	SuspectSlab uint64 `protobuf:"varint,27,opt,name=suspect_slab,json=suspectSlab,proto3,oneof"`
 }
 
 type Command_ClearSuspect struct {
-	ClearSuspect uint64 `protobuf:"varint,23,opt,name=clear_suspect,json=clearSuspect,proto3,oneof"`
+	ClearSuspect uint64 `protobuf:"varint,28,opt,name=clear_suspect,json=clearSuspect,proto3,oneof"`
 }
 
 type Command_ReserveCopy struct {
-	ReserveCopy *ReserveCopy `protobuf:"bytes,24,opt,name=reserve_copy,json=reserveCopy,proto3,oneof"`
+	ReserveCopy *ReserveCopy `protobuf:"bytes,29,opt,name=reserve_copy,json=reserveCopy,proto3,oneof"`
 }
 
 type Command_ReplaceCopy struct {
-	ReplaceCopy *ReplaceCopy `protobuf:"bytes,25,opt,name=replace_copy,json=replaceCopy,proto3,oneof"`
+	ReplaceCopy *ReplaceCopy `protobuf:"bytes,30,opt,name=replace_copy,json=replaceCopy,proto3,oneof"`
 }
 
 type Command_AbandonCopy struct {
-	AbandonCopy *AbandonCopy `protobuf:"bytes,29,opt,name=abandon_copy,json=abandonCopy,proto3,oneof"`
+	AbandonCopy *AbandonCopy `protobuf:"bytes,31,opt,name=abandon_copy,json=abandonCopy,proto3,oneof"`
 }
 
 type Command_BarStores struct {
-	BarStores *BarredStores `protobuf:"bytes,35,opt,name=bar_stores,json=barStores,proto3,oneof"`
+	BarStores *BarredStores `protobuf:"bytes,32,opt,name=bar_stores,json=barStores,proto3,oneof"`
 }
 
 type Command_Sweep struct {
 	// Housekeeping.
-	Sweep *Sweep `protobuf:"bytes,26,opt,name=sweep,proto3,oneof"`
+	Sweep *Sweep `protobuf:"bytes,33,opt,name=sweep,proto3,oneof"`
 }
 
 type Command_ForgetNotice struct {
-	ForgetNotice uint64 `protobuf:"varint,27,opt,name=forget_notice,json=forgetNotice,proto3,oneof"`
+	ForgetNotice uint64 `protobuf:"varint,34,opt,name=forget_notice,json=forgetNotice,proto3,oneof"`
 }
 
 type Command_ScrubbedTo struct {
-	ScrubbedTo uint64 `protobuf:"varint,28,opt,name=scrubbed_to,json=scrubbedTo,proto3,oneof"`
+	ScrubbedTo uint64 `protobuf:"varint,35,opt,name=scrubbed_to,json=scrubbedTo,proto3,oneof"`
 }
 
 type Command_AdoptRules struct {
 	// Buckets' rules.
-	AdoptRules *entry.Rulebook `protobuf:"bytes,50,opt,name=adopt_rules,json=adoptRules,proto3,oneof"`
+	AdoptRules *entry.Rulebook `protobuf:"bytes,36,opt,name=adopt_rules,json=adoptRules,proto3,oneof"`
 }
 
 type Command_Reconsider struct {
-	Reconsider *Reconsider `protobuf:"bytes,51,opt,name=reconsider,proto3,oneof"`
+	Reconsider *Reconsider `protobuf:"bytes,37,opt,name=reconsider,proto3,oneof"`
 }
 
 func (*Command_Change) isCommand_Kind() {}
@@ -1031,11 +1031,11 @@ type Change struct {
 	// change might otherwise succeed after those behind it, which must not overtake it.
 	Attempt uint64 `protobuf:"fixed64,12,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Of a part; or else it, and the tier with it, become the file's.
-	Label *entry.Label `protobuf:"bytes,40,opt,name=label,proto3" json:"label,omitempty"`
+	Label *entry.Label `protobuf:"bytes,13,opt,name=label,proto3" json:"label,omitempty"`
 	// The sender has a right to the name's bucket only, so none to a guest's file.
-	Confined bool `protobuf:"varint,15,opt,name=confined,proto3" json:"confined,omitempty"`
+	Confined bool `protobuf:"varint,14,opt,name=confined,proto3" json:"confined,omitempty"`
 	// Deleting a name that is free is a success too, with a receipt but no Info.
-	MayBeMissing  bool `protobuf:"varint,80,opt,name=may_be_missing,json=mayBeMissing,proto3" json:"may_be_missing,omitempty"`
+	MayBeMissing  bool `protobuf:"varint,15,opt,name=may_be_missing,json=mayBeMissing,proto3" json:"may_be_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,9 +1415,9 @@ type Decide struct {
 	// The generation that the destination was bound to when it was locked, live or not.
 	Displaced uint64 `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// The frozen destination, or its absence, fails the request's conditions.
-	Unmet bool `protobuf:"varint,40,opt,name=unmet,proto3" json:"unmet,omitempty"`
+	Unmet bool `protobuf:"varint,5,opt,name=unmet,proto3" json:"unmet,omitempty"`
 	// Present if the file is an upload, which the rename completes.
-	Assembly      *Assembly `protobuf:"bytes,41,opt,name=assembly,proto3" json:"assembly,omitempty"`
+	Assembly      *Assembly `protobuf:"bytes,6,opt,name=assembly,proto3" json:"assembly,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1970,7 +1970,7 @@ type Review struct {
 	// Something was left on purpose, so the pass must be made again.
 	Incomplete bool `protobuf:"varint,10,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// The code that the window was planned for.
-	Code          entry.Code `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	Code          entry.Code `protobuf:"varint,11,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2411,7 +2411,7 @@ type ReserveCopy struct {
 	Slab  uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
 	Store string                 `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
 	// The copy that the new one is to replace.
-	Old           uint32 `protobuf:"varint,60,opt,name=old,proto3" json:"old,omitempty"`
+	Old           uint32 `protobuf:"varint,3,opt,name=old,proto3" json:"old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2811,7 +2811,7 @@ type Result struct {
 	// With INPUTS_CHANGED.
 	ChangedInput uint32 `protobuf:"varint,11,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
 	// After a sweep: there is work for another.
-	SweepAgain    bool `protobuf:"varint,70,opt,name=sweep_again,json=sweepAgain,proto3" json:"sweep_again,omitempty"`
+	SweepAgain    bool `protobuf:"varint,12,opt,name=sweep_again,json=sweepAgain,proto3" json:"sweep_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2930,50 +2930,6 @@ func (x *Result) GetSweepAgain() bool {
 	return false
 }
 
-type Results struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Results) Reset() {
-	*x = Results{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[31]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Results) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Results) ProtoMessage() {}
-
-func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[31]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Results.ProtoReflect.Descriptor instead.
-func (*Results) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *Results) GetResults() []*Result {
-	if x != nil {
-		return x.Results
-	}
-	return nil
-}
-
 var File_internal_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_commands_proto_rawDesc = "" +
@@ -2983,53 +2939,53 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xce\x0e\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
-	"\x06replay\x18< \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
-	"\bremember\x18P \x01(\v2\x18.quarry.catalog.RememberH\x00R\bremember\x12*\n" +
-	"\x04lock\x18\x02 \x01(\v2\x14.quarry.catalog.LockH\x00R\x04lock\x120\n" +
-	"\x06freeze\x18\x03 \x01(\v2\x16.quarry.catalog.FreezeH\x00R\x06freeze\x120\n" +
-	"\x06decide\x18\x04 \x01(\v2\x16.quarry.catalog.DecideH\x00R\x06decide\x123\n" +
-	"\aresolve\x18\x05 \x01(\v2\x17.quarry.catalog.ResolveH\x00R\aresolve\x12*\n" +
-	"\x04thaw\x18\x06 \x01(\v2\x14.quarry.catalog.ThawH\x00R\x04thaw\x120\n" +
-	"\x06unlock\x18\a \x01(\v2\x16.quarry.catalog.UnlockH\x00R\x06unlock\x12/\n" +
-	"\x12forget_transaction\x18\b \x01(\x04H\x00R\x11forgetTransaction\x120\n" +
-	"\x06unbind\x18\t \x01(\v2\x16.quarry.catalog.UnbindH\x00R\x06unbind\x12'\n" +
-	"\x0erequire_roster\x18( \x01(\x04H\x00R\rrequireRoster\x12*\n" +
-	"\x04swap\x18\n" +
-	" \x01(\v2\x14.quarry.catalog.SwapH\x00R\x04swap\x120\n" +
-	"\x06review\x18\v \x01(\v2\x16.quarry.catalog.ReviewH\x00R\x06review\x123\n" +
+	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
+	"\bremember\x18\x03 \x01(\v2\x18.quarry.catalog.RememberH\x00R\bremember\x12*\n" +
+	"\x04lock\x18\x04 \x01(\v2\x14.quarry.catalog.LockH\x00R\x04lock\x120\n" +
+	"\x06freeze\x18\x05 \x01(\v2\x16.quarry.catalog.FreezeH\x00R\x06freeze\x120\n" +
+	"\x06decide\x18\x06 \x01(\v2\x16.quarry.catalog.DecideH\x00R\x06decide\x123\n" +
+	"\aresolve\x18\a \x01(\v2\x17.quarry.catalog.ResolveH\x00R\aresolve\x12*\n" +
+	"\x04thaw\x18\b \x01(\v2\x14.quarry.catalog.ThawH\x00R\x04thaw\x120\n" +
+	"\x06unlock\x18\t \x01(\v2\x16.quarry.catalog.UnlockH\x00R\x06unlock\x12/\n" +
+	"\x12forget_transaction\x18\n" +
+	" \x01(\x04H\x00R\x11forgetTransaction\x120\n" +
+	"\x06unbind\x18\v \x01(\v2\x16.quarry.catalog.UnbindH\x00R\x06unbind\x12'\n" +
+	"\x0erequire_roster\x18\f \x01(\x04H\x00R\rrequireRoster\x12*\n" +
+	"\x04swap\x18\r \x01(\v2\x14.quarry.catalog.SwapH\x00R\x04swap\x120\n" +
+	"\x06review\x18\x0e \x01(\v2\x16.quarry.catalog.ReviewH\x00R\x06review\x123\n" +
 	"\n" +
-	"offer_code\x18A \x01(\x0e2\x12.quarry.entry.CodeH\x00R\tofferCode\x12!\n" +
-	"\vstrand_slab\x18B \x01(\x04H\x00R\n" +
+	"offer_code\x18\x0f \x01(\x0e2\x12.quarry.entry.CodeH\x00R\tofferCode\x12!\n" +
+	"\vstrand_slab\x18\x10 \x01(\x04H\x00R\n" +
 	"strandSlab\x12#\n" +
-	"\fpause_repack\x18\f \x01(\bH\x00R\vpauseRepack\x12-\n" +
-	"\x05renew\x18\r \x01(\v2\x15.quarry.catalog.RenewH\x00R\x05renew\x12@\n" +
-	"\fexpire_lease\x18\x0e \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12-\n" +
-	"\x05fence\x18\x0f \x01(\v2\x15.quarry.catalog.FenceH\x00R\x05fence\x12#\n" +
-	"\frelease_hold\x18\x10 \x01(\x04H\x00R\vreleaseHold\x127\n" +
-	"\vcreate_slab\x18\x11 \x01(\v2\x14.quarry.catalog.SlabH\x00R\n" +
+	"\fpause_repack\x18\x11 \x01(\bH\x00R\vpauseRepack\x12-\n" +
+	"\x05renew\x18\x12 \x01(\v2\x15.quarry.catalog.RenewH\x00R\x05renew\x12@\n" +
+	"\fexpire_lease\x18\x13 \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12-\n" +
+	"\x05fence\x18\x14 \x01(\v2\x15.quarry.catalog.FenceH\x00R\x05fence\x12#\n" +
+	"\frelease_hold\x18\x15 \x01(\x04H\x00R\vreleaseHold\x127\n" +
+	"\vcreate_slab\x18\x16 \x01(\v2\x14.quarry.catalog.SlabH\x00R\n" +
 	"createSlab\x12:\n" +
 	"\n" +
-	"close_slab\x18\x12 \x01(\v2\x19.quarry.catalog.CloseSlabH\x00R\tcloseSlab\x12=\n" +
-	"\vmark_sealed\x18\x13 \x01(\v2\x1a.quarry.catalog.MarkSealedH\x00R\n" +
+	"close_slab\x18\x17 \x01(\v2\x19.quarry.catalog.CloseSlabH\x00R\tcloseSlab\x12=\n" +
+	"\vmark_sealed\x18\x18 \x01(\v2\x1a.quarry.catalog.MarkSealedH\x00R\n" +
 	"markSealed\x126\n" +
-	"\breleased\x18\x14 \x01(\v2\x18.quarry.catalog.ReleasedH\x00R\breleased\x12!\n" +
-	"\vforget_slab\x18\x15 \x01(\x04H\x00R\n" +
+	"\breleased\x18\x19 \x01(\v2\x18.quarry.catalog.ReleasedH\x00R\breleased\x12!\n" +
+	"\vforget_slab\x18\x1a \x01(\x04H\x00R\n" +
 	"forgetSlab\x12#\n" +
-	"\fsuspect_slab\x18\x16 \x01(\x04H\x00R\vsuspectSlab\x12%\n" +
-	"\rclear_suspect\x18\x17 \x01(\x04H\x00R\fclearSuspect\x12@\n" +
-	"\freserve_copy\x18\x18 \x01(\v2\x1b.quarry.catalog.ReserveCopyH\x00R\vreserveCopy\x12@\n" +
-	"\freplace_copy\x18\x19 \x01(\v2\x1b.quarry.catalog.ReplaceCopyH\x00R\vreplaceCopy\x12@\n" +
-	"\fabandon_copy\x18\x1d \x01(\v2\x1b.quarry.catalog.AbandonCopyH\x00R\vabandonCopy\x12=\n" +
+	"\fsuspect_slab\x18\x1b \x01(\x04H\x00R\vsuspectSlab\x12%\n" +
+	"\rclear_suspect\x18\x1c \x01(\x04H\x00R\fclearSuspect\x12@\n" +
+	"\freserve_copy\x18\x1d \x01(\v2\x1b.quarry.catalog.ReserveCopyH\x00R\vreserveCopy\x12@\n" +
+	"\freplace_copy\x18\x1e \x01(\v2\x1b.quarry.catalog.ReplaceCopyH\x00R\vreplaceCopy\x12@\n" +
+	"\fabandon_copy\x18\x1f \x01(\v2\x1b.quarry.catalog.AbandonCopyH\x00R\vabandonCopy\x12=\n" +
 	"\n" +
-	"bar_stores\x18# \x01(\v2\x1c.quarry.catalog.BarredStoresH\x00R\tbarStores\x12-\n" +
-	"\x05sweep\x18\x1a \x01(\v2\x15.quarry.catalog.SweepH\x00R\x05sweep\x12%\n" +
-	"\rforget_notice\x18\x1b \x01(\x04H\x00R\fforgetNotice\x12!\n" +
-	"\vscrubbed_to\x18\x1c \x01(\x04H\x00R\n" +
+	"bar_stores\x18  \x01(\v2\x1c.quarry.catalog.BarredStoresH\x00R\tbarStores\x12-\n" +
+	"\x05sweep\x18! \x01(\v2\x15.quarry.catalog.SweepH\x00R\x05sweep\x12%\n" +
+	"\rforget_notice\x18\" \x01(\x04H\x00R\fforgetNotice\x12!\n" +
+	"\vscrubbed_to\x18# \x01(\x04H\x00R\n" +
 	"scrubbedTo\x129\n" +
-	"\vadopt_rules\x182 \x01(\v2\x16.quarry.entry.RulebookH\x00R\n" +
+	"\vadopt_rules\x18$ \x01(\v2\x16.quarry.entry.RulebookH\x00R\n" +
 	"adoptRules\x12<\n" +
 	"\n" +
-	"reconsider\x183 \x01(\v2\x1a.quarry.catalog.ReconsiderH\x00R\n" +
+	"reconsider\x18% \x01(\v2\x1a.quarry.catalog.ReconsiderH\x00R\n" +
 	"reconsiderB\x06\n" +
 	"\x04kind\"\xc4\x01\n" +
 	"\x06Target\x12\x12\n" +
@@ -3055,9 +3011,9 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	" \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12 \n" +
 	"\vdestination\x18\v \x01(\tR\vdestination\x12\x18\n" +
 	"\aattempt\x18\f \x01(\x06R\aattempt\x12)\n" +
-	"\x05label\x18( \x01(\v2\x13.quarry.entry.LabelR\x05label\x12\x1a\n" +
-	"\bconfined\x18\x0f \x01(\bR\bconfined\x12$\n" +
-	"\x0emay_be_missing\x18P \x01(\bR\fmayBeMissing\"<\n" +
+	"\x05label\x18\r \x01(\v2\x13.quarry.entry.LabelR\x05label\x12\x1a\n" +
+	"\bconfined\x18\x0e \x01(\bR\bconfined\x12$\n" +
+	"\x0emay_be_missing\x18\x0f \x01(\bR\fmayBeMissing\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"R\n" +
@@ -3078,8 +3034,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\vmay_replace\x18\x03 \x01(\bR\n" +
 	"mayReplace\x12\x1c\n" +
 	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x14\n" +
-	"\x05unmet\x18( \x01(\bR\x05unmet\x124\n" +
-	"\bassembly\x18) \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\"g\n" +
+	"\x05unmet\x18\x05 \x01(\bR\x05unmet\x124\n" +
+	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\"g\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x12)\n" +
 	"\x05label\x18\x02 \x01(\v2\x13.quarry.entry.LabelR\x05label\"6\n" +
@@ -3128,7 +3084,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"incomplete\x18\n" +
 	" \x01(\bR\n" +
 	"incomplete\x12&\n" +
-	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"\\\n" +
+	"\x04code\x18\v \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"\\\n" +
 	"\x05Renew\x12+\n" +
 	"\x05lease\x18\x01 \x01(\v2\x15.quarry.catalog.LeaseR\x05lease\x12\x1b\n" +
 	"\x06ticket\x18\x02 \x01(\x04H\x00R\x06ticket\x88\x01\x01B\t\n" +
@@ -3154,7 +3110,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\vReserveCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12\x10\n" +
-	"\x03old\x18< \x01(\rR\x03old\"E\n" +
+	"\x03old\x18\x03 \x01(\rR\x03old\"E\n" +
 	"\vReplaceCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\rR\x03old\x12\x10\n" +
@@ -3188,10 +3144,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x06ticket\x18\n" +
 	" \x01(\x04R\x06ticket\x12#\n" +
 	"\rchanged_input\x18\v \x01(\rR\fchangedInput\x12\x1f\n" +
-	"\vsweep_again\x18F \x01(\bR\n" +
-	"sweepAgain\";\n" +
-	"\aResults\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.quarry.catalog.ResultR\aresults*\xb8\x01\n" +
+	"\vsweep_again\x18\f \x01(\bR\n" +
+	"sweepAgain*\xb8\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vVERB_APPEND\x10\x00\x12\f\n" +
 	"\bVERB_PUT\x10\x01\x12\x12\n" +
@@ -3202,7 +3156,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\rVERB_SET_TIER\x10\x06\x12\r\n" +
 	"\tVERB_LINK\x10\a\x12\x0f\n" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
-	"\rVERB_PUT_PART\x10(*\xe1\x04\n" +
+	"\rVERB_PUT_PART\x10\t*\xe1\x04\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -3213,23 +3167,23 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x11OUTCOME_TOO_LARGE\x10\x06\x12\x1a\n" +
 	"\x16OUTCOME_TOO_MANY_LINKS\x10\a\x12\x15\n" +
 	"\x11OUTCOME_MALFORMED\x10\b\x12\x18\n" +
-	"\x14OUTCOME_NO_SUCH_PART\x10(\x12\x15\n" +
-	"\x11OUTCOME_ELSEWHERE\x10\t\x12\x13\n" +
-	"\x0fOUTCOME_RETIRED\x10\n" +
-	"\x12\x19\n" +
-	"\x15OUTCOME_CHECK_FORMERS\x10\v\x12\x13\n" +
-	"\x0fOUTCOME_BLOCKED\x10\f\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\r\x12\x12\n" +
-	"\x0eOUTCOME_FENCED\x10\x0e\x12\x16\n" +
-	"\x12OUTCOME_STILL_OPEN\x10\x0f\x12\x14\n" +
-	"\x10OUTCOME_NO_LEASE\x10\x10\x12\x18\n" +
-	"\x14OUTCOME_STALE_ROSTER\x10)\x12\x1a\n" +
-	"\x16OUTCOME_INPUTS_CHANGED\x10\x11\x12\x15\n" +
-	"\x11OUTCOME_OVERTAKEN\x10\x12\x12\x17\n" +
-	"\x13OUTCOME_SHORT_LIVED\x10\x13\x12\x12\n" +
-	"\x0eOUTCOME_PAUSED\x10\x14\x12\x1c\n" +
-	"\x18OUTCOME_TIME_UNCOMMITTED\x10\x15\x12\x18\n" +
-	"\x14OUTCOME_OTHER_BUCKET\x10\x1eB*Z(fernhill.example/quarry/internal/catalogb\x06proto3"
+	"\x14OUTCOME_NO_SUCH_PART\x10\t\x12\x15\n" +
+	"\x11OUTCOME_ELSEWHERE\x10\n" +
+	"\x12\x13\n" +
+	"\x0fOUTCOME_RETIRED\x10\v\x12\x19\n" +
+	"\x15OUTCOME_CHECK_FORMERS\x10\f\x12\x13\n" +
+	"\x0fOUTCOME_BLOCKED\x10\r\x12\x13\n" +
+	"\x0fOUTCOME_ABORTED\x10\x0e\x12\x12\n" +
+	"\x0eOUTCOME_FENCED\x10\x0f\x12\x16\n" +
+	"\x12OUTCOME_STILL_OPEN\x10\x10\x12\x14\n" +
+	"\x10OUTCOME_NO_LEASE\x10\x11\x12\x18\n" +
+	"\x14OUTCOME_STALE_ROSTER\x10\x12\x12\x1a\n" +
+	"\x16OUTCOME_INPUTS_CHANGED\x10\x13\x12\x15\n" +
+	"\x11OUTCOME_OVERTAKEN\x10\x14\x12\x17\n" +
+	"\x13OUTCOME_SHORT_LIVED\x10\x15\x12\x12\n" +
+	"\x0eOUTCOME_PAUSED\x10\x16\x12\x1c\n" +
+	"\x18OUTCOME_TIME_UNCOMMITTED\x10\x17\x12\x18\n" +
+	"\x14OUTCOME_OTHER_BUCKET\x10\x18B*Z(fernhill.example/quarry/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_commands_proto_rawDescOnce sync.Once
@@ -3244,7 +3198,7 @@ func file_internal_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),              // 0: quarry.catalog.Verb
 	(Outcome)(0),           // 1: quarry.catalog.Outcome
@@ -3279,22 +3233,21 @@ var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Notice)(nil),         // 30: quarry.catalog.Notice
 	(*Blocker)(nil),        // 31: quarry.catalog.Blocker
 	(*Result)(nil),         // 32: quarry.catalog.Result
-	(*Results)(nil),        // 33: quarry.catalog.Results
-	(entry.Code)(0),        // 34: quarry.entry.Code
-	(*Slab)(nil),           // 35: quarry.catalog.Slab
-	(*BarredStores)(nil),   // 36: quarry.catalog.BarredStores
-	(*entry.Rulebook)(nil), // 37: quarry.entry.Rulebook
-	(*Pointer)(nil),        // 38: quarry.catalog.Pointer
-	(*Conditions)(nil),     // 39: quarry.catalog.Conditions
-	(*NewChunk)(nil),       // 40: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),   // 41: quarry.entry.Expiry
-	(entry.Tier)(0),        // 42: quarry.entry.Tier
-	(*entry.Label)(nil),    // 43: quarry.entry.Label
-	(*Lease)(nil),          // 44: quarry.catalog.Lease
-	(*Info)(nil),           // 45: quarry.catalog.Info
-	(*Binding)(nil),        // 46: quarry.catalog.Binding
-	(*Transaction)(nil),    // 47: quarry.catalog.Transaction
-	(*Hold)(nil),           // 48: quarry.catalog.Hold
+	(entry.Code)(0),        // 33: quarry.entry.Code
+	(*Slab)(nil),           // 34: quarry.catalog.Slab
+	(*BarredStores)(nil),   // 35: quarry.catalog.BarredStores
+	(*entry.Rulebook)(nil), // 36: quarry.entry.Rulebook
+	(*Pointer)(nil),        // 37: quarry.catalog.Pointer
+	(*Conditions)(nil),     // 38: quarry.catalog.Conditions
+	(*NewChunk)(nil),       // 39: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),   // 40: quarry.entry.Expiry
+	(entry.Tier)(0),        // 41: quarry.entry.Tier
+	(*entry.Label)(nil),    // 42: quarry.entry.Label
+	(*Lease)(nil),          // 43: quarry.catalog.Lease
+	(*Info)(nil),           // 44: quarry.catalog.Info
+	(*Binding)(nil),        // 45: quarry.catalog.Binding
+	(*Transaction)(nil),    // 46: quarry.catalog.Transaction
+	(*Hold)(nil),           // 47: quarry.catalog.Hold
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -3310,54 +3263,53 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	16, // 10: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
 	17, // 11: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
 	18, // 12: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
-	34, // 13: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	33, // 13: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
 	19, // 14: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
 	20, // 15: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
 	21, // 16: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	35, // 17: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	34, // 17: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
 	22, // 18: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
 	23, // 19: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
 	24, // 20: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
 	25, // 21: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
 	26, // 22: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
 	27, // 23: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	36, // 24: quarry.catalog.Command.bar_stores:type_name -> quarry.catalog.BarredStores
+	35, // 24: quarry.catalog.Command.bar_stores:type_name -> quarry.catalog.BarredStores
 	28, // 25: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	37, // 26: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
+	36, // 26: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
 	29, // 27: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
-	38, // 28: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	37, // 28: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
 	0,  // 29: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
 	4,  // 30: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	39, // 31: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	40, // 32: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	41, // 33: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	42, // 34: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	43, // 35: quarry.catalog.Change.label:type_name -> quarry.entry.Label
-	38, // 36: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	38, // 37: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	38, // 31: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	39, // 32: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	40, // 33: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	41, // 34: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	42, // 35: quarry.catalog.Change.label:type_name -> quarry.entry.Label
+	37, // 36: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	37, // 37: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
 	11, // 38: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
 	12, // 39: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	43, // 40: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
-	38, // 41: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	40, // 42: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	34, // 43: quarry.catalog.Review.code:type_name -> quarry.entry.Code
-	44, // 44: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	42, // 40: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
+	37, // 41: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	39, // 42: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	33, // 43: quarry.catalog.Review.code:type_name -> quarry.entry.Code
+	43, // 44: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
 	3,  // 45: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
-	38, // 46: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	37, // 46: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
 	1,  // 47: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	45, // 48: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	38, // 49: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	44, // 48: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	37, // 49: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
 	31, // 50: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	46, // 51: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	47, // 52: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	35, // 53: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	48, // 54: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	32, // 55: quarry.catalog.Results.results:type_name -> quarry.catalog.Result
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	45, // 51: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	46, // 52: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	34, // 53: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	47, // 54: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -3412,7 +3364,7 @@ func file_internal_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_commands_proto_rawDesc), len(file_internal_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

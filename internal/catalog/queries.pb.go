@@ -203,49 +203,49 @@ type Query_List struct {
 
 type Query_Check struct {
 	// Would this swap's digest hold?
-	Check *Swap `protobuf:"bytes,4,opt,name=check,proto3,oneof"`
+	Check *Swap `protobuf:"bytes,3,opt,name=check,proto3,oneof"`
 }
 
 type Query_Slabs struct {
 	// These slabs' records.
-	Slabs *SlabIDs `protobuf:"bytes,5,opt,name=slabs,proto3,oneof"`
+	Slabs *SlabIDs `protobuf:"bytes,4,opt,name=slabs,proto3,oneof"`
 }
 
 type Query_Holds struct {
 	// This shard's holds on these slabs.
-	Holds *SlabIDs `protobuf:"bytes,6,opt,name=holds,proto3,oneof"`
+	Holds *SlabIDs `protobuf:"bytes,5,opt,name=holds,proto3,oneof"`
 }
 
 type Query_AllSlabs struct {
 	// A page of all slab records.
-	AllSlabs *Page `protobuf:"bytes,7,opt,name=all_slabs,json=allSlabs,proto3,oneof"`
+	AllSlabs *Page `protobuf:"bytes,6,opt,name=all_slabs,json=allSlabs,proto3,oneof"`
 }
 
 type Query_Suspects struct {
 	// A page of the slabs that someone could not read.
-	Suspects *Page `protobuf:"bytes,8,opt,name=suspects,proto3,oneof"`
+	Suspects *Page `protobuf:"bytes,7,opt,name=suspects,proto3,oneof"`
 }
 
 type Query_Chores struct {
 	// What reclamation has to do. Slabs are paged.
-	Chores *Page `protobuf:"bytes,9,opt,name=chores,proto3,oneof"`
+	Chores *Page `protobuf:"bytes,8,opt,name=chores,proto3,oneof"`
 }
 
 type Query_Audit struct {
-	Audit *Audit `protobuf:"bytes,10,opt,name=audit,proto3,oneof"`
+	Audit *Audit `protobuf:"bytes,9,opt,name=audit,proto3,oneof"`
 }
 
 type Query_Summary struct {
-	Summary *Page `protobuf:"bytes,11,opt,name=summary,proto3,oneof"`
+	Summary *Page `protobuf:"bytes,10,opt,name=summary,proto3,oneof"`
 }
 
 type Query_Unscrubbed struct {
 	// The slab records that the scrub comes to next.
-	Unscrubbed *Page `protobuf:"bytes,12,opt,name=unscrubbed,proto3,oneof"`
+	Unscrubbed *Page `protobuf:"bytes,11,opt,name=unscrubbed,proto3,oneof"`
 }
 
 type Query_Parts struct {
-	Parts *ListParts `protobuf:"bytes,40,opt,name=parts,proto3,oneof"`
+	Parts *ListParts `protobuf:"bytes,12,opt,name=parts,proto3,oneof"`
 }
 
 func (*Query_Look) isQuery_Kind() {}
@@ -287,7 +287,7 @@ type Look struct {
 	// Add the entry, and the holds on the extents' slabs.
 	Detail bool `protobuf:"varint,7,opt,name=detail,proto3" json:"detail,omitempty"`
 	// If set, the file must belong to this bucket.
-	ConfinedTo    string `protobuf:"bytes,15,opt,name=confined_to,json=confinedTo,proto3" json:"confined_to,omitempty"`
+	ConfinedTo    string `protobuf:"bytes,8,opt,name=confined_to,json=confinedTo,proto3" json:"confined_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,7 +385,7 @@ type List struct {
 	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         int32                  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Delimiter     string                 `protobuf:"bytes,40,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	Delimiter     string                 `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,7 +678,7 @@ type Answer struct {
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// To a Look with detail: the shard's time.
 	Now           int64   `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
-	Parts         []*Part `protobuf:"bytes,40,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts         []*Part `protobuf:"bytes,21,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,7 +864,7 @@ type Listed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Absent if this shard cannot tell whether the name is live.
-	Info          *Info `protobuf:"bytes,4,opt,name=info,proto3" json:"info,omitempty"`
+	Info          *Info `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,9 +922,9 @@ type Chores struct {
 	Notices             []*Notice `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
 	StalledTransactions []uint64  `protobuf:"varint,5,rep,packed,name=stalled_transactions,json=stalledTransactions,proto3" json:"stalled_transactions,omitempty"`
 	// The narrowest code that a cold file waits for.
-	AwaitedCode entry.Code `protobuf:"varint,60,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
+	AwaitedCode entry.Code `protobuf:"varint,6,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
 	// The revision of the shard's rulebook.
-	RulesRevision uint64 `protobuf:"varint,10,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
+	RulesRevision uint64 `protobuf:"varint,7,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,19 +1086,19 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x05Query\x12*\n" +
 	"\x04look\x18\x01 \x01(\v2\x14.quarry.catalog.LookH\x00R\x04look\x12*\n" +
 	"\x04list\x18\x02 \x01(\v2\x14.quarry.catalog.ListH\x00R\x04list\x12,\n" +
-	"\x05check\x18\x04 \x01(\v2\x14.quarry.catalog.SwapH\x00R\x05check\x12/\n" +
-	"\x05slabs\x18\x05 \x01(\v2\x17.quarry.catalog.SlabIDsH\x00R\x05slabs\x12/\n" +
-	"\x05holds\x18\x06 \x01(\v2\x17.quarry.catalog.SlabIDsH\x00R\x05holds\x123\n" +
-	"\tall_slabs\x18\a \x01(\v2\x14.quarry.catalog.PageH\x00R\ballSlabs\x122\n" +
-	"\bsuspects\x18\b \x01(\v2\x14.quarry.catalog.PageH\x00R\bsuspects\x12.\n" +
-	"\x06chores\x18\t \x01(\v2\x14.quarry.catalog.PageH\x00R\x06chores\x12-\n" +
-	"\x05audit\x18\n" +
-	" \x01(\v2\x15.quarry.catalog.AuditH\x00R\x05audit\x120\n" +
-	"\asummary\x18\v \x01(\v2\x14.quarry.catalog.PageH\x00R\asummary\x126\n" +
+	"\x05check\x18\x03 \x01(\v2\x14.quarry.catalog.SwapH\x00R\x05check\x12/\n" +
+	"\x05slabs\x18\x04 \x01(\v2\x17.quarry.catalog.SlabIDsH\x00R\x05slabs\x12/\n" +
+	"\x05holds\x18\x05 \x01(\v2\x17.quarry.catalog.SlabIDsH\x00R\x05holds\x123\n" +
+	"\tall_slabs\x18\x06 \x01(\v2\x14.quarry.catalog.PageH\x00R\ballSlabs\x122\n" +
+	"\bsuspects\x18\a \x01(\v2\x14.quarry.catalog.PageH\x00R\bsuspects\x12.\n" +
+	"\x06chores\x18\b \x01(\v2\x14.quarry.catalog.PageH\x00R\x06chores\x12-\n" +
+	"\x05audit\x18\t \x01(\v2\x15.quarry.catalog.AuditH\x00R\x05audit\x120\n" +
+	"\asummary\x18\n" +
+	" \x01(\v2\x14.quarry.catalog.PageH\x00R\asummary\x126\n" +
 	"\n" +
-	"unscrubbed\x18\f \x01(\v2\x14.quarry.catalog.PageH\x00R\n" +
+	"unscrubbed\x18\v \x01(\v2\x14.quarry.catalog.PageH\x00R\n" +
 	"unscrubbed\x121\n" +
-	"\x05parts\x18( \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05partsB\x06\n" +
+	"\x05parts\x18\f \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05partsB\x06\n" +
 	"\x04kind\"\xd9\x01\n" +
 	"\x04Look\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
@@ -1108,13 +1108,13 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x16\n" +
 	"\x06resume\x18\x06 \x01(\bR\x06resume\x12\x16\n" +
 	"\x06detail\x18\a \x01(\bR\x06detail\x12\x1f\n" +
-	"\vconfined_to\x18\x0f \x01(\tR\n" +
+	"\vconfined_to\x18\b \x01(\tR\n" +
 	"confinedTo\"h\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x05R\x05limit\x12\x1c\n" +
-	"\tdelimiter\x18( \x01(\tR\tdelimiter\"K\n" +
+	"\tdelimiter\x18\x04 \x01(\tR\tdelimiter\"K\n" +
 	"\tListParts\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
@@ -1149,19 +1149,18 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +
 	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12\x10\n" +
 	"\x03now\x18\x14 \x01(\x03R\x03now\x12*\n" +
-	"\x05parts\x18( \x03(\v2\x14.quarry.catalog.PartR\x05parts\"R\n" +
+	"\x05parts\x18\x15 \x03(\v2\x14.quarry.catalog.PartR\x05parts\"F\n" +
 	"\x06Listed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
-	"\x04info\x18\x04 \x01(\v2\x14.quarry.catalog.InfoR\x04infoJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xbb\x02\n" +
+	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\xbb\x02\n" +
 	"\x06Chores\x12\x14\n" +
 	"\x05sweep\x18\x01 \x01(\bR\x05sweep\x12-\n" +
 	"\x06leases\x18\x02 \x03(\v2\x15.quarry.catalog.LeaseR\x06leases\x12)\n" +
 	"\x10releasable_holds\x18\x03 \x03(\x04R\x0freleasableHolds\x120\n" +
 	"\anotices\x18\x04 \x03(\v2\x16.quarry.catalog.NoticeR\anotices\x121\n" +
 	"\x14stalled_transactions\x18\x05 \x03(\x04R\x13stalledTransactions\x125\n" +
-	"\fawaited_code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12%\n" +
-	"\x0erules_revision\x18\n" +
-	" \x01(\x04R\rrulesRevision\"j\n" +
+	"\fawaited_code\x18\x06 \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12%\n" +
+	"\x0erules_revision\x18\a \x01(\x04R\rrulesRevision\"j\n" +
 	"\x03Use\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x18\n" +
 	"\aextents\x18\x02 \x01(\x03R\aextents\x12\x14\n" +

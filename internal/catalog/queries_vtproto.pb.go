@@ -1194,10 +1194,10 @@ func (this *Chores) EqualVT(that *Chores) bool {
 			return false
 		}
 	}
-	if this.RulesRevision != that.RulesRevision {
+	if this.AwaitedCode != that.AwaitedCode {
 		return false
 	}
-	if this.AwaitedCode != that.AwaitedCode {
+	if this.RulesRevision != that.RulesRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1341,11 +1341,11 @@ func (m *Query_Check) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x1a
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x1a
 	}
 	return len(dAtA) - i, nil
 }
@@ -1364,11 +1364,11 @@ func (m *Query_Slabs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x2a
+		dAtA[i] = 0x22
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x2a
+		dAtA[i] = 0x22
 	}
 	return len(dAtA) - i, nil
 }
@@ -1387,11 +1387,11 @@ func (m *Query_Holds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x2a
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x2a
 	}
 	return len(dAtA) - i, nil
 }
@@ -1410,11 +1410,11 @@ func (m *Query_AllSlabs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x3a
+		dAtA[i] = 0x32
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x3a
+		dAtA[i] = 0x32
 	}
 	return len(dAtA) - i, nil
 }
@@ -1433,11 +1433,11 @@ func (m *Query_Suspects) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x42
+		dAtA[i] = 0x3a
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x42
+		dAtA[i] = 0x3a
 	}
 	return len(dAtA) - i, nil
 }
@@ -1456,11 +1456,11 @@ func (m *Query_Chores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x4a
+		dAtA[i] = 0x42
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x4a
+		dAtA[i] = 0x42
 	}
 	return len(dAtA) - i, nil
 }
@@ -1479,11 +1479,11 @@ func (m *Query_Audit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x4a
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x4a
 	}
 	return len(dAtA) - i, nil
 }
@@ -1502,11 +1502,11 @@ func (m *Query_Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x5a
+		dAtA[i] = 0x52
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x5a
+		dAtA[i] = 0x52
 	}
 	return len(dAtA) - i, nil
 }
@@ -1525,11 +1525,11 @@ func (m *Query_Unscrubbed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x62
+		dAtA[i] = 0x5a
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x62
+		dAtA[i] = 0x5a
 	}
 	return len(dAtA) - i, nil
 }
@@ -1548,15 +1548,11 @@ func (m *Query_Parts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc2
+		dAtA[i] = 0x62
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc2
+		dAtA[i] = 0x62
 	}
 	return len(dAtA) - i, nil
 }
@@ -1595,7 +1591,7 @@ func (m *Look) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.ConfinedTo)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfinedTo)))
 		i--
-		dAtA[i] = 0x7a
+		dAtA[i] = 0x42
 	}
 	if m.Detail {
 		i--
@@ -1685,9 +1681,7 @@ func (m *List) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.Delimiter)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Delimiter)))
 		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc2
+		dAtA[i] = 0x22
 	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
@@ -1934,9 +1928,9 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x2
+			dAtA[i] = 0x1
 			i--
-			dAtA[i] = 0xc2
+			dAtA[i] = 0xaa
 		}
 	}
 	if m.Now != 0 {
@@ -2211,7 +2205,7 @@ func (m *Listed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x12
 	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
@@ -2253,17 +2247,15 @@ func (m *Chores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AwaitedCode != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedCode))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.RulesRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesRevision))
 		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x38
+	}
+	if m.AwaitedCode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedCode))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.StalledTransactions) > 0 {
 		var pksize2 int
@@ -2570,7 +2562,7 @@ func (m *Query_Parts) SizeVT() (n int) {
 	_ = l
 	if m.Parts != nil {
 		l = m.Parts.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
 	}
@@ -2631,7 +2623,7 @@ func (m *List) SizeVT() (n int) {
 	}
 	l = len(m.Delimiter)
 	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2873,11 +2865,11 @@ func (m *Chores) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.AwaitedCode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedCode))
+	}
 	if m.RulesRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulesRevision))
-	}
-	if m.AwaitedCode != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedCode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3016,7 +3008,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_List{List: v}
 			}
 			iNdEx = postIndex
-		case 4:
+		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Check", wireType)
 			}
@@ -3057,7 +3049,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_Check{Check: v}
 			}
 			iNdEx = postIndex
-		case 5:
+		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slabs", wireType)
 			}
@@ -3098,7 +3090,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_Slabs{Slabs: v}
 			}
 			iNdEx = postIndex
-		case 6:
+		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
 			}
@@ -3139,7 +3131,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_Holds{Holds: v}
 			}
 			iNdEx = postIndex
-		case 7:
+		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AllSlabs", wireType)
 			}
@@ -3180,7 +3172,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_AllSlabs{AllSlabs: v}
 			}
 			iNdEx = postIndex
-		case 8:
+		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Suspects", wireType)
 			}
@@ -3221,7 +3213,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_Suspects{Suspects: v}
 			}
 			iNdEx = postIndex
-		case 9:
+		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Chores", wireType)
 			}
@@ -3262,7 +3254,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_Chores{Chores: v}
 			}
 			iNdEx = postIndex
-		case 10:
+		case 9:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Audit", wireType)
 			}
@@ -3303,7 +3295,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_Audit{Audit: v}
 			}
 			iNdEx = postIndex
-		case 11:
+		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Summary", wireType)
 			}
@@ -3344,7 +3336,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_Summary{Summary: v}
 			}
 			iNdEx = postIndex
-		case 12:
+		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unscrubbed", wireType)
 			}
@@ -3385,7 +3377,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_Unscrubbed{Unscrubbed: v}
 			}
 			iNdEx = postIndex
-		case 40:
+		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Parts", wireType)
 			}
@@ -3629,7 +3621,7 @@ func (m *Look) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Detail = bool(v != 0)
-		case 15:
+		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfinedTo", wireType)
 			}
@@ -3797,7 +3789,7 @@ func (m *List) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Delimiter", wireType)
 			}
@@ -4971,7 +4963,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Parts", wireType)
 			}
@@ -5088,7 +5080,7 @@ func (m *Listed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Name = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 4:
+		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Info", wireType)
 			}
@@ -5415,26 +5407,7 @@ func (m *Chores) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StalledTransactions", wireType)
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RulesRevision", wireType)
-			}
-			m.RulesRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RulesRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 60:
+		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCode", wireType)
 			}
@@ -5449,6 +5422,25 @@ func (m *Chores) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AwaitedCode |= entry.Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesRevision", wireType)
+			}
+			m.RulesRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5713,7 +5705,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_List{List: v}
 			}
 			iNdEx = postIndex
-		case 4:
+		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Check", wireType)
 			}
@@ -5754,7 +5746,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_Check{Check: v}
 			}
 			iNdEx = postIndex
-		case 5:
+		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slabs", wireType)
 			}
@@ -5795,7 +5787,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_Slabs{Slabs: v}
 			}
 			iNdEx = postIndex
-		case 6:
+		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
 			}
@@ -5836,7 +5828,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_Holds{Holds: v}
 			}
 			iNdEx = postIndex
-		case 7:
+		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AllSlabs", wireType)
 			}
@@ -5877,7 +5869,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_AllSlabs{AllSlabs: v}
 			}
 			iNdEx = postIndex
-		case 8:
+		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Suspects", wireType)
 			}
@@ -5918,7 +5910,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_Suspects{Suspects: v}
 			}
 			iNdEx = postIndex
-		case 9:
+		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Chores", wireType)
 			}
@@ -5959,7 +5951,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_Chores{Chores: v}
 			}
 			iNdEx = postIndex
-		case 10:
+		case 9:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Audit", wireType)
 			}
@@ -6000,7 +5992,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_Audit{Audit: v}
 			}
 			iNdEx = postIndex
-		case 11:
+		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Summary", wireType)
 			}
@@ -6041,7 +6033,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_Summary{Summary: v}
 			}
 			iNdEx = postIndex
-		case 12:
+		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unscrubbed", wireType)
 			}
@@ -6082,7 +6074,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_Unscrubbed{Unscrubbed: v}
 			}
 			iNdEx = postIndex
-		case 40:
+		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Parts", wireType)
 			}
@@ -6326,7 +6318,7 @@ func (m *Look) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Detail = bool(v != 0)
-		case 15:
+		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfinedTo", wireType)
 			}
@@ -6499,7 +6491,7 @@ func (m *List) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Delimiter", wireType)
 			}
@@ -7685,7 +7677,7 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Parts", wireType)
 			}
@@ -7806,7 +7798,7 @@ func (m *Listed) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Name = stringValue
 			iNdEx = postIndex
-		case 4:
+		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Info", wireType)
 			}
@@ -8133,26 +8125,7 @@ func (m *Chores) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StalledTransactions", wireType)
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RulesRevision", wireType)
-			}
-			m.RulesRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RulesRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 60:
+		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCode", wireType)
 			}
@@ -8167,6 +8140,25 @@ func (m *Chores) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AwaitedCode |= entry.Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesRevision", wireType)
+			}
+			m.RulesRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -153,19 +153,19 @@ type Summary struct {
 	// The last slab that the scrub has read in its current round.
 	ScrubbedTo uint64 `protobuf:"varint,13,opt,name=scrubbed_to,json=scrubbedTo,proto3" json:"scrubbed_to,omitempty"`
 	// The sum over all holds.
-	SavedBytes int64 `protobuf:"varint,50,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
+	SavedBytes int64 `protobuf:"varint,14,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
 	// No name is bound on the word of an older roster than this.
-	LeastRoster uint64 `protobuf:"varint,40,opt,name=least_roster,json=leastRoster,proto3" json:"least_roster,omitempty"`
+	LeastRoster uint64 `protobuf:"varint,15,opt,name=least_roster,json=leastRoster,proto3" json:"least_roster,omitempty"`
 	// What the holds have lost: their written bytes less their live ones.
-	GarbageBytes int64 `protobuf:"varint,20,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	GarbageBytes int64 `protobuf:"varint,16,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	// The live bytes in striped slabs.
-	StripedBytes int64 `protobuf:"varint,60,opt,name=striped_bytes,json=stripedBytes,proto3" json:"striped_bytes,omitempty"`
+	StripedBytes int64 `protobuf:"varint,17,opt,name=striped_bytes,json=stripedBytes,proto3" json:"striped_bytes,omitempty"`
 	// Cold files that wait in copies for more stores.
-	UnstripedFiles int64 `protobuf:"varint,61,opt,name=unstriped_files,json=unstripedFiles,proto3" json:"unstriped_files,omitempty"`
+	UnstripedFiles int64 `protobuf:"varint,18,opt,name=unstriped_files,json=unstripedFiles,proto3" json:"unstriped_files,omitempty"`
 	// The last key of the expiry queue that was swept, less its first byte.
-	ExpiriesFrom []byte `protobuf:"bytes,70,opt,name=expiries_from,json=expiriesFrom,proto3" json:"expiries_from,omitempty"`
+	ExpiriesFrom []byte `protobuf:"bytes,19,opt,name=expiries_from,json=expiriesFrom,proto3" json:"expiries_from,omitempty"`
 	// No file's repack is due before this time.
-	RepacksFrom   int64 `protobuf:"varint,71,opt,name=repacks_from,json=repacksFrom,proto3" json:"repacks_from,omitempty"`
+	RepacksFrom   int64 `protobuf:"varint,20,opt,name=repacks_from,json=repacksFrom,proto3" json:"repacks_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,10 +532,10 @@ type Info struct {
 	// Where an append landed.
 	Offset int64 `protobuf:"varint,9,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The label's tag, which takes the place of the usual ETag.
-	Tag  string     `protobuf:"bytes,40,opt,name=tag,proto3" json:"tag,omitempty"`
-	Tier entry.Tier `protobuf:"varint,41,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
+	Tag  string     `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tier entry.Tier `protobuf:"varint,11,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
 	// Only in the answer to a look; in a listing, only its sums.
-	Label         *entry.Label `protobuf:"bytes,42,opt,name=label,proto3" json:"label,omitempty"`
+	Label         *entry.Label `protobuf:"bytes,12,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,13 +1153,13 @@ type Hold struct {
 	// Mostly dead, so repacks move what is left.
 	Sparse bool       `protobuf:"varint,10,opt,name=sparse,proto3" json:"sparse,omitempty"`
 	Staged bool       `protobuf:"varint,11,opt,name=staged,proto3" json:"staged,omitempty"`
-	Code   entry.Code `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	Code   entry.Code `protobuf:"varint,12,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	// It is emptied however much of it lives.
-	Stranded bool `protobuf:"varint,61,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Stranded bool `protobuf:"varint,13,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// How many of the live bytes compression keeps off the disk.
-	SavedBytes int64 `protobuf:"varint,50,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
+	SavedBytes int64 `protobuf:"varint,14,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
 	// Set once the slab is mostly dead, and its watch has begun.
-	Decline       *Decline `protobuf:"bytes,70,opt,name=decline,proto3" json:"decline,omitempty"`
+	Decline       *Decline `protobuf:"bytes,15,opt,name=decline,proto3" json:"decline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1545,7 +1545,7 @@ type Slab struct {
 	Holders  []uint32 `protobuf:"varint,11,rep,packed,name=holders,proto3" json:"holders,omitempty"`
 	Released []uint32 `protobuf:"varint,12,rep,packed,name=released,proto3" json:"released,omitempty"`
 	// In a striped slab the i'th copy holds the i'th fragment of each chunk. Length and gaps are those of each copy.
-	Code          entry.Code `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	Code          entry.Code `protobuf:"varint,13,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1810,14 +1810,14 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\brefusals\x18\f \x03(\x03R\brefusals\x12\x1f\n" +
 	"\vscrubbed_to\x18\r \x01(\x04R\n" +
 	"scrubbedTo\x12\x1f\n" +
-	"\vsaved_bytes\x182 \x01(\x03R\n" +
+	"\vsaved_bytes\x18\x0e \x01(\x03R\n" +
 	"savedBytes\x12!\n" +
-	"\fleast_roster\x18( \x01(\x04R\vleastRoster\x12#\n" +
-	"\rgarbage_bytes\x18\x14 \x01(\x03R\fgarbageBytes\x12#\n" +
-	"\rstriped_bytes\x18< \x01(\x03R\fstripedBytes\x12'\n" +
-	"\x0funstriped_files\x18= \x01(\x03R\x0eunstripedFiles\x12#\n" +
-	"\rexpiries_from\x18F \x01(\fR\fexpiriesFrom\x12!\n" +
-	"\frepacks_from\x18G \x01(\x03R\vrepacksFrom\"=\n" +
+	"\fleast_roster\x18\x0f \x01(\x04R\vleastRoster\x12#\n" +
+	"\rgarbage_bytes\x18\x10 \x01(\x03R\fgarbageBytes\x12#\n" +
+	"\rstriped_bytes\x18\x11 \x01(\x03R\fstripedBytes\x12'\n" +
+	"\x0funstriped_files\x18\x12 \x01(\x03R\x0eunstripedFiles\x12#\n" +
+	"\rexpiries_from\x18\x13 \x01(\fR\fexpiriesFrom\x12!\n" +
+	"\frepacks_from\x18\x14 \x01(\x03R\vrepacksFrom\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +
@@ -1843,9 +1843,10 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12\x18\n" +
 	"\aextents\x18\b \x01(\x03R\aextents\x12\x16\n" +
 	"\x06offset\x18\t \x01(\x03R\x06offset\x12\x10\n" +
-	"\x03tag\x18( \x01(\tR\x03tag\x12&\n" +
-	"\x04tier\x18) \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12)\n" +
-	"\x05label\x18* \x01(\v2\x13.quarry.entry.LabelR\x05label\"\x98\x01\n" +
+	"\x03tag\x18\n" +
+	" \x01(\tR\x03tag\x12&\n" +
+	"\x04tier\x18\v \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12)\n" +
+	"\x05label\x18\f \x01(\v2\x13.quarry.entry.LabelR\x05label\"\x98\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1908,11 +1909,11 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x06sparse\x18\n" +
 	" \x01(\bR\x06sparse\x12\x16\n" +
 	"\x06staged\x18\v \x01(\bR\x06staged\x12&\n" +
-	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1a\n" +
-	"\bstranded\x18= \x01(\bR\bstranded\x12\x1f\n" +
-	"\vsaved_bytes\x182 \x01(\x03R\n" +
+	"\x04code\x18\f \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1a\n" +
+	"\bstranded\x18\r \x01(\bR\bstranded\x12\x1f\n" +
+	"\vsaved_bytes\x18\x0e \x01(\x03R\n" +
 	"savedBytes\x121\n" +
-	"\adecline\x18F \x01(\v2\x17.quarry.catalog.DeclineR\adecline\"F\n" +
+	"\adecline\x18\x0f \x01(\v2\x17.quarry.catalog.DeclineR\adecline\"F\n" +
 	"\aDecline\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\x01 \x01(\x03R\tliveBytes\x12\x1c\n" +
@@ -1943,7 +1944,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	" \x03(\v2\x13.quarry.catalog.GapR\x04gaps\x12\x18\n" +
 	"\aholders\x18\v \x03(\rR\aholders\x12\x1a\n" +
 	"\breleased\x18\f \x03(\rR\breleased\x12&\n" +
-	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"_\n" +
+	"\x04code\x18\r \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"_\n" +
 	"\bNewChunk\x12)\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x13.quarry.entry.ChunkR\x05chunk\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x10\n" +

@@ -583,13 +583,13 @@ func (this *Summary) EqualVT(that *Summary) bool {
 	if this.ScrubbedTo != that.ScrubbedTo {
 		return false
 	}
-	if this.GarbageBytes != that.GarbageBytes {
+	if this.SavedBytes != that.SavedBytes {
 		return false
 	}
 	if this.LeastRoster != that.LeastRoster {
 		return false
 	}
-	if this.SavedBytes != that.SavedBytes {
+	if this.GarbageBytes != that.GarbageBytes {
 		return false
 	}
 	if this.StripedBytes != that.StripedBytes {
@@ -1030,13 +1030,13 @@ func (this *Hold) EqualVT(that *Hold) bool {
 	if this.Staged != that.Staged {
 		return false
 	}
-	if this.SavedBytes != that.SavedBytes {
-		return false
-	}
 	if this.Code != that.Code {
 		return false
 	}
 	if this.Stranded != that.Stranded {
+		return false
+	}
+	if this.SavedBytes != that.SavedBytes {
 		return false
 	}
 	if !this.Decline.EqualVT(that.Decline) {
@@ -1331,53 +1331,49 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.RepacksFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepacksFrom))
 		i--
-		dAtA[i] = 0x4
+		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xb8
+		dAtA[i] = 0xa0
 	}
 	if len(m.ExpiriesFrom) > 0 {
 		i -= len(m.ExpiriesFrom)
 		copy(dAtA[i:], m.ExpiriesFrom)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExpiriesFrom)))
 		i--
-		dAtA[i] = 0x4
+		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xb2
+		dAtA[i] = 0x9a
 	}
 	if m.UnstripedFiles != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnstripedFiles))
 		i--
-		dAtA[i] = 0x3
+		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xe8
+		dAtA[i] = 0x90
 	}
 	if m.StripedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StripedBytes))
 		i--
-		dAtA[i] = 0x3
+		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xe0
-	}
-	if m.SavedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedBytes))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
-	}
-	if m.LeastRoster != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastRoster))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0x88
 	}
 	if m.GarbageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageBytes))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0x80
+	}
+	if m.LeastRoster != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastRoster))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.SavedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedBytes))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ScrubbedTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubbedTo))
@@ -1669,25 +1665,19 @@ func (m *Info) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
 		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xd2
+		dAtA[i] = 0x62
 	}
 	if m.Tier != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tier))
 		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
+		dAtA[i] = 0x58
 	}
 	if len(m.Tag) > 0 {
 		i -= len(m.Tag)
 		copy(dAtA[i:], m.Tag)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tag)))
 		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc2
+		dAtA[i] = 0x52
 	}
 	if m.Offset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
@@ -2238,9 +2228,12 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x4
+		dAtA[i] = 0x7a
+	}
+	if m.SavedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedBytes))
 		i--
-		dAtA[i] = 0xb2
+		dAtA[i] = 0x70
 	}
 	if m.Stranded {
 		i--
@@ -2250,23 +2243,12 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
+		dAtA[i] = 0x68
 	}
 	if m.Code != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Code))
 		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
-	}
-	if m.SavedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedBytes))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
+		dAtA[i] = 0x60
 	}
 	if m.Staged {
 		i--
@@ -2553,9 +2535,7 @@ func (m *Slab) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.Code != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Code))
 		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0x68
 	}
 	if len(m.Released) > 0 {
 		var pksize2 int
@@ -2830,14 +2810,14 @@ func (m *Summary) SizeVT() (n int) {
 	if m.ScrubbedTo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubbedTo))
 	}
-	if m.GarbageBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageBytes))
+	if m.SavedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedBytes))
 	}
 	if m.LeastRoster != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeastRoster))
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeastRoster))
 	}
-	if m.SavedBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedBytes))
+	if m.GarbageBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageBytes))
 	}
 	if m.StripedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StripedBytes))
@@ -2949,10 +2929,10 @@ func (m *Info) SizeVT() (n int) {
 	}
 	l = len(m.Tag)
 	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Tier != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tier))
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tier))
 	}
 	if m.Label != nil {
 		if size, ok := interface{}(m.Label).(interface {
@@ -2962,7 +2942,7 @@ func (m *Info) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.Label)
 		}
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3196,18 +3176,18 @@ func (m *Hold) SizeVT() (n int) {
 	if m.Staged {
 		n += 2
 	}
-	if m.SavedBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedBytes))
-	}
 	if m.Code != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Code))
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Code))
 	}
 	if m.Stranded {
-		n += 3
+		n += 2
+	}
+	if m.SavedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedBytes))
 	}
 	if m.Decline != nil {
 		l = m.Decline.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3342,7 +3322,7 @@ func (m *Slab) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.Code != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Code))
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Code))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3727,45 +3707,7 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
-			}
-			m.GarbageBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GarbageBytes |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeastRoster", wireType)
-			}
-			m.LeastRoster = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeastRoster |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 50:
+		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
 			}
@@ -3784,7 +3726,45 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastRoster", wireType)
+			}
+			m.LeastRoster = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastRoster |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
+			}
+			m.GarbageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StripedBytes", wireType)
 			}
@@ -3803,7 +3783,7 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 61:
+		case 18:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnstripedFiles", wireType)
 			}
@@ -3822,7 +3802,7 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 70:
+		case 19:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiriesFrom", wireType)
 			}
@@ -3856,7 +3836,7 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				m.ExpiriesFrom = []byte{}
 			}
 			iNdEx = postIndex
-		case 71:
+		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RepacksFrom", wireType)
 			}
@@ -4434,7 +4414,7 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tag", wireType)
 			}
@@ -4466,7 +4446,7 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tag = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 41:
+		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tier", wireType)
 			}
@@ -4485,7 +4465,7 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 42:
+		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
 			}
@@ -5956,26 +5936,7 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Staged = bool(v != 0)
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
-			}
-			m.SavedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SavedBytes |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 60:
+		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
 			}
@@ -5994,7 +5955,7 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 61:
+		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
 			}
@@ -6014,7 +5975,26 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stranded = bool(v != 0)
-		case 70:
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
+			}
+			m.SavedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Decline", wireType)
 			}
@@ -6897,7 +6877,7 @@ func (m *Slab) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Released", wireType)
 			}
-		case 60:
+		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
 			}
@@ -7507,45 +7487,7 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
-			}
-			m.GarbageBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GarbageBytes |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeastRoster", wireType)
-			}
-			m.LeastRoster = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeastRoster |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 50:
+		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
 			}
@@ -7564,7 +7506,45 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastRoster", wireType)
+			}
+			m.LeastRoster = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastRoster |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
+			}
+			m.GarbageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StripedBytes", wireType)
 			}
@@ -7583,7 +7563,7 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 61:
+		case 18:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnstripedFiles", wireType)
 			}
@@ -7602,7 +7582,7 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 70:
+		case 19:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiriesFrom", wireType)
 			}
@@ -7633,7 +7613,7 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExpiriesFrom = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 71:
+		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RepacksFrom", wireType)
 			}
@@ -8211,7 +8191,7 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tag", wireType)
 			}
@@ -8247,7 +8227,7 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Tag = stringValue
 			iNdEx = postIndex
-		case 41:
+		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tier", wireType)
 			}
@@ -8266,7 +8246,7 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 42:
+		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
 			}
@@ -9746,26 +9726,7 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Staged = bool(v != 0)
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
-			}
-			m.SavedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SavedBytes |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 60:
+		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
 			}
@@ -9784,7 +9745,7 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 61:
+		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
 			}
@@ -9804,7 +9765,26 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stranded = bool(v != 0)
-		case 70:
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
+			}
+			m.SavedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Decline", wireType)
 			}
@@ -10691,7 +10671,7 @@ func (m *Slab) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Released", wireType)
 			}
-		case 60:
+		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
 			}

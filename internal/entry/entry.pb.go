@@ -176,13 +176,13 @@ type Chunk struct {
 	// A staged chunk lies among the small writes of other files, until a repack moves it.
 	Staged bool `protobuf:"varint,5,opt,name=staged,proto3" json:"staged,omitempty"`
 	// Its slab's.
-	Code Code `protobuf:"varint,15,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	Code Code `protobuf:"varint,6,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	// Absent if the bytes are stored as they are.
-	Compression *Compression `protobuf:"bytes,6,opt,name=compression,proto3" json:"compression,omitempty"`
+	Compression *Compression `protobuf:"bytes,7,opt,name=compression,proto3" json:"compression,omitempty"`
 	// A sample of this upload compressed, so a repack should try all of it.
-	Compressible bool `protobuf:"varint,7,opt,name=compressible,proto3" json:"compressible,omitempty"`
+	Compressible bool `protobuf:"varint,8,opt,name=compressible,proto3" json:"compressible,omitempty"`
 	// A repack made it for the cold tier.
-	Cold          bool `protobuf:"varint,8,opt,name=cold,proto3" json:"cold,omitempty"`
+	Cold          bool `protobuf:"varint,9,opt,name=cold,proto3" json:"cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,9 +575,9 @@ type Progress struct {
 	StagedExtents int64  `protobuf:"varint,8,opt,name=staged_extents,json=stagedExtents,proto3" json:"staged_extents,omitempty"`
 	StagedBytes   int64  `protobuf:"varint,9,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	// A cold file is looked at again once there are stores enough for this code.
-	AwaitedCode Code `protobuf:"varint,60,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
+	AwaitedCode Code `protobuf:"varint,10,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
 	// The expiry for which a repack was first put off, or zero.
-	PostponedUntil int64 `protobuf:"varint,70,opt,name=postponed_until,json=postponedUntil,proto3" json:"postponed_until,omitempty"`
+	PostponedUntil int64 `protobuf:"varint,11,opt,name=postponed_until,json=postponedUntil,proto3" json:"postponed_until,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -889,16 +889,16 @@ type Entry struct {
 	// The file's place in the expiry queue, or zero. It is at or before the expiry.
 	ExpiryCheck int64     `protobuf:"varint,12,opt,name=expiry_check,json=expiryCheck,proto3" json:"expiry_check,omitempty"`
 	Links       []*Link   `protobuf:"bytes,13,rep,name=links,proto3" json:"links,omitempty"`
-	Tier        Tier      `protobuf:"varint,14,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
-	Progress    *Progress `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
-	Label       *Label    `protobuf:"bytes,40,opt,name=label,proto3" json:"label,omitempty"`
+	Progress    *Progress `protobuf:"bytes,14,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The extents from last_page_from on, encoded. Those before it are in closed pages.
-	LastPage     []byte `protobuf:"bytes,60,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
-	LastPageFrom int64  `protobuf:"varint,61,opt,name=last_page_from,json=lastPageFrom,proto3" json:"last_page_from,omitempty"`
+	LastPage     []byte `protobuf:"bytes,15,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
+	LastPageFrom int64  `protobuf:"varint,16,opt,name=last_page_from,json=lastPageFrom,proto3" json:"last_page_from,omitempty"`
+	Tier         Tier   `protobuf:"varint,17,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
+	Label        *Label `protobuf:"bytes,18,opt,name=label,proto3" json:"label,omitempty"`
 	// The file's place in the cooling queue, or zero. It is at or before the moment at which a rule makes it cold.
-	CoolingCheck int64 `protobuf:"varint,20,opt,name=cooling_check,json=coolingCheck,proto3" json:"cooling_check,omitempty"`
+	CoolingCheck int64 `protobuf:"varint,19,opt,name=cooling_check,json=coolingCheck,proto3" json:"cooling_check,omitempty"`
 	// When a user last set the tier. A rule counts from then, as from a write.
-	WarmedAt      int64 `protobuf:"varint,21,opt,name=warmed_at,json=warmedAt,proto3" json:"warmed_at,omitempty"`
+	WarmedAt      int64 `protobuf:"varint,20,opt,name=warmed_at,json=warmedAt,proto3" json:"warmed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,23 +1024,9 @@ func (x *Entry) GetLinks() []*Link {
 	return nil
 }
 
-func (x *Entry) GetTier() Tier {
-	if x != nil {
-		return x.Tier
-	}
-	return Tier_TIER_HOT
-}
-
 func (x *Entry) GetProgress() *Progress {
 	if x != nil {
 		return x.Progress
-	}
-	return nil
-}
-
-func (x *Entry) GetLabel() *Label {
-	if x != nil {
-		return x.Label
 	}
 	return nil
 }
@@ -1057,6 +1043,20 @@ func (x *Entry) GetLastPageFrom() int64 {
 		return x.LastPageFrom
 	}
 	return 0
+}
+
+func (x *Entry) GetTier() Tier {
+	if x != nil {
+		return x.Tier
+	}
+	return Tier_TIER_HOT
+}
+
+func (x *Entry) GetLabel() *Label {
+	if x != nil {
+		return x.Label
+	}
+	return nil
 }
 
 func (x *Entry) GetCoolingCheck() int64 {
@@ -1085,7 +1085,7 @@ type Rule struct {
 	// How long a file stays hot without a write. Zero leaves that to other rules.
 	ColdAfter int64 `protobuf:"varint,5,opt,name=cold_after,json=coldAfter,proto3" json:"cold_after,omitempty"`
 	// How long after its start a new upload in parts is given up. Zero leaves that to other rules.
-	AbortAfter    int64 `protobuf:"varint,40,opt,name=abort_after,json=abortAfter,proto3" json:"abort_after,omitempty"`
+	AbortAfter    int64 `protobuf:"varint,6,opt,name=abort_after,json=abortAfter,proto3" json:"abort_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,10 +1227,10 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12\x16\n" +
 	"\x06staged\x18\x05 \x01(\bR\x06staged\x12&\n" +
-	"\x04code\x18\x0f \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12;\n" +
-	"\vcompression\x18\x06 \x01(\v2\x19.quarry.entry.CompressionR\vcompression\x12\"\n" +
-	"\fcompressible\x18\a \x01(\bR\fcompressible\x12\x12\n" +
-	"\x04cold\x18\b \x01(\bR\x04cold\"M\n" +
+	"\x04code\x18\x06 \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12;\n" +
+	"\vcompression\x18\a \x01(\v2\x19.quarry.entry.CompressionR\vcompression\x12\"\n" +
+	"\fcompressible\x18\b \x01(\bR\fcompressible\x12\x12\n" +
+	"\x04cold\x18\t \x01(\bR\x04cold\"M\n" +
 	"\vCompression\x12\x1d\n" +
 	"\n" +
 	"plain_ends\x18\x01 \x03(\rR\tplainEnds\x12\x1f\n" +
@@ -1267,8 +1267,9 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\brefusals\x18\a \x01(\rR\brefusals\x12%\n" +
 	"\x0estaged_extents\x18\b \x01(\x03R\rstagedExtents\x12!\n" +
 	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\x125\n" +
-	"\fawaited_code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12'\n" +
-	"\x0fpostponed_until\x18F \x01(\x03R\x0epostponedUntil\"1\n" +
+	"\fawaited_code\x18\n" +
+	" \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12'\n" +
+	"\x0fpostponed_until\x18\v \x01(\x03R\x0epostponedUntil\"1\n" +
 	"\x05Field\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"7\n" +
@@ -1296,14 +1297,14 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	" \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x18\n" +
 	"\ahorizon\x18\v \x01(\x03R\ahorizon\x12!\n" +
 	"\fexpiry_check\x18\f \x01(\x03R\vexpiryCheck\x12(\n" +
-	"\x05links\x18\r \x03(\v2\x12.quarry.entry.LinkR\x05links\x12&\n" +
-	"\x04tier\x18\x0e \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x122\n" +
-	"\bprogress\x18\x0f \x01(\v2\x16.quarry.entry.ProgressR\bprogress\x12)\n" +
-	"\x05label\x18( \x01(\v2\x13.quarry.entry.LabelR\x05label\x12\x1b\n" +
-	"\tlast_page\x18< \x01(\fR\blastPage\x12$\n" +
-	"\x0elast_page_from\x18= \x01(\x03R\flastPageFrom\x12#\n" +
-	"\rcooling_check\x18\x14 \x01(\x03R\fcoolingCheck\x12\x1b\n" +
-	"\twarmed_at\x18\x15 \x01(\x03R\bwarmedAt\"\xb8\x01\n" +
+	"\x05links\x18\r \x03(\v2\x12.quarry.entry.LinkR\x05links\x122\n" +
+	"\bprogress\x18\x0e \x01(\v2\x16.quarry.entry.ProgressR\bprogress\x12\x1b\n" +
+	"\tlast_page\x18\x0f \x01(\fR\blastPage\x12$\n" +
+	"\x0elast_page_from\x18\x10 \x01(\x03R\flastPageFrom\x12&\n" +
+	"\x04tier\x18\x11 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12)\n" +
+	"\x05label\x18\x12 \x01(\v2\x13.quarry.entry.LabelR\x05label\x12#\n" +
+	"\rcooling_check\x18\x13 \x01(\x03R\fcoolingCheck\x12\x1b\n" +
+	"\twarmed_at\x18\x14 \x01(\x03R\bwarmedAt\"\xb8\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1311,7 +1312,7 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\x06expiry\x18\x04 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
 	"\n" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
-	"\vabort_after\x18( \x01(\x03R\n" +
+	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\"P\n" +
 	"\bRulebook\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
@@ -1369,8 +1370,8 @@ var file_internal_entry_entry_proto_depIdxs = []int32{
 	10, // 7: quarry.entry.Label.parts:type_name -> quarry.entry.PartRun
 	6,  // 8: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
 	7,  // 9: quarry.entry.Entry.links:type_name -> quarry.entry.Link
-	2,  // 10: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	8,  // 11: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
+	8,  // 10: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
+	2,  // 11: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
 	11, // 12: quarry.entry.Entry.label:type_name -> quarry.entry.Label
 	6,  // 13: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
 	13, // 14: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule

@@ -251,10 +251,10 @@ func (m *Entry) CloneVT() *Entry {
 	r.Expiry = m.Expiry.CloneVT()
 	r.Horizon = m.Horizon
 	r.ExpiryCheck = m.ExpiryCheck
-	r.Tier = m.Tier
 	r.Progress = m.Progress.CloneVT()
-	r.Label = m.Label.CloneVT()
 	r.LastPageFrom = m.LastPageFrom
+	r.Tier = m.Tier
+	r.Label = m.Label.CloneVT()
 	r.CoolingCheck = m.CoolingCheck
 	r.WarmedAt = m.WarmedAt
 	if rhs := m.Links; rhs != nil {
@@ -347,6 +347,9 @@ func (this *Chunk) EqualVT(that *Chunk) bool {
 	if this.Staged != that.Staged {
 		return false
 	}
+	if this.Code != that.Code {
+		return false
+	}
 	if !this.Compression.EqualVT(that.Compression) {
 		return false
 	}
@@ -354,9 +357,6 @@ func (this *Chunk) EqualVT(that *Chunk) bool {
 		return false
 	}
 	if this.Cold != that.Cold {
-		return false
-	}
-	if this.Code != that.Code {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -712,25 +712,25 @@ func (this *Entry) EqualVT(that *Entry) bool {
 			}
 		}
 	}
-	if this.Tier != that.Tier {
-		return false
-	}
 	if !this.Progress.EqualVT(that.Progress) {
-		return false
-	}
-	if this.CoolingCheck != that.CoolingCheck {
-		return false
-	}
-	if this.WarmedAt != that.WarmedAt {
-		return false
-	}
-	if !this.Label.EqualVT(that.Label) {
 		return false
 	}
 	if string(this.LastPage) != string(that.LastPage) {
 		return false
 	}
 	if this.LastPageFrom != that.LastPageFrom {
+		return false
+	}
+	if this.Tier != that.Tier {
+		return false
+	}
+	if !this.Label.EqualVT(that.Label) {
+		return false
+	}
+	if this.CoolingCheck != that.CoolingCheck {
+		return false
+	}
+	if this.WarmedAt != that.WarmedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -843,11 +843,6 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Code != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Code))
-		i--
-		dAtA[i] = 0x78
-	}
 	if m.Cold {
 		i--
 		if m.Cold {
@@ -856,7 +851,7 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x40
+		dAtA[i] = 0x48
 	}
 	if m.Compressible {
 		i--
@@ -866,7 +861,7 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x40
 	}
 	if m.Compression != nil {
 		size, err := m.Compression.MarshalToSizedBufferVT(dAtA[:i])
@@ -876,7 +871,12 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x3a
+	}
+	if m.Code != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Code))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Staged {
 		i--
@@ -1194,16 +1194,12 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.PostponedUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PostponedUntil))
 		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb0
+		dAtA[i] = 0x58
 	}
 	if m.AwaitedCode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedCode))
 		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0x50
 	}
 	if m.StagedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedBytes))
@@ -1449,21 +1445,19 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LastPageFrom != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPageFrom))
+	if m.WarmedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WarmedAt))
 		i--
-		dAtA[i] = 0x3
+		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xe8
+		dAtA[i] = 0xa0
 	}
-	if len(m.LastPage) > 0 {
-		i -= len(m.LastPage)
-		copy(dAtA[i:], m.LastPage)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastPage)))
+	if m.CoolingCheck != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoolingCheck))
 		i--
-		dAtA[i] = 0x3
+		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xe2
+		dAtA[i] = 0x98
 	}
 	if m.Label != nil {
 		size, err := m.Label.MarshalToSizedBufferVT(dAtA[:i])
@@ -1473,23 +1467,30 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x2
+		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xc2
+		dAtA[i] = 0x92
 	}
-	if m.WarmedAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WarmedAt))
+	if m.Tier != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tier))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xa8
+		dAtA[i] = 0x88
 	}
-	if m.CoolingCheck != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoolingCheck))
+	if m.LastPageFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPageFrom))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0x80
+	}
+	if len(m.LastPage) > 0 {
+		i -= len(m.LastPage)
+		copy(dAtA[i:], m.LastPage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastPage)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.Progress != nil {
 		size, err := m.Progress.MarshalToSizedBufferVT(dAtA[:i])
@@ -1499,12 +1500,7 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x7a
-	}
-	if m.Tier != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tier))
-		i--
-		dAtA[i] = 0x70
+		dAtA[i] = 0x72
 	}
 	if len(m.Links) > 0 {
 		for iNdEx := len(m.Links) - 1; iNdEx >= 0; iNdEx-- {
@@ -1619,9 +1615,7 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.AbortAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbortAfter))
 		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0x30
 	}
 	if m.ColdAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ColdAfter))
@@ -1733,6 +1727,9 @@ func (m *Chunk) SizeVT() (n int) {
 	if m.Staged {
 		n += 2
 	}
+	if m.Code != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Code))
+	}
 	if m.Compression != nil {
 		l = m.Compression.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1742,9 +1739,6 @@ func (m *Chunk) SizeVT() (n int) {
 	}
 	if m.Cold {
 		n += 2
-	}
-	if m.Code != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Code))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1879,10 +1873,10 @@ func (m *Progress) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StagedBytes))
 	}
 	if m.AwaitedCode != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedCode))
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedCode))
 	}
 	if m.PostponedUntil != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PostponedUntil))
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PostponedUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2003,29 +1997,29 @@ func (m *Entry) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Tier != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tier))
-	}
 	if m.Progress != nil {
 		l = m.Progress.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LastPage)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastPageFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastPageFrom))
+	}
+	if m.Tier != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tier))
+	}
+	if m.Label != nil {
+		l = m.Label.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CoolingCheck != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CoolingCheck))
 	}
 	if m.WarmedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WarmedAt))
-	}
-	if m.Label != nil {
-		l = m.Label.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.LastPage)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.LastPageFrom != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastPageFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2057,7 +2051,7 @@ func (m *Rule) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ColdAfter))
 	}
 	if m.AbortAfter != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbortAfter))
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbortAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2199,6 +2193,25 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Staged = bool(v != 0)
 		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
+			}
+			m.Code = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Code |= Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Compression", wireType)
 			}
@@ -2234,7 +2247,7 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
+		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Compressible", wireType)
 			}
@@ -2254,7 +2267,7 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Compressible = bool(v != 0)
-		case 8:
+		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cold", wireType)
 			}
@@ -2274,25 +2287,6 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cold = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
-			}
-			m.Code = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Code |= Code(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3149,7 +3143,7 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
+		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCode", wireType)
 			}
@@ -3168,7 +3162,7 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 70:
+		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PostponedUntil", wireType)
 			}
@@ -3907,25 +3901,6 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tier", wireType)
-			}
-			m.Tier = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Tier |= Tier(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Progress", wireType)
 			}
@@ -3961,11 +3936,11 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CoolingCheck", wireType)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPage", wireType)
 			}
-			m.CoolingCheck = 0
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3975,16 +3950,31 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CoolingCheck |= int64(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WarmedAt", wireType)
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
 			}
-			m.WarmedAt = 0
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastPage = append(m.LastPage[:0], dAtA[iNdEx:postIndex]...)
+			if m.LastPage == nil {
+				m.LastPage = []byte{}
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPageFrom", wireType)
+			}
+			m.LastPageFrom = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3994,12 +3984,31 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WarmedAt |= int64(b&0x7F) << shift
+				m.LastPageFrom |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 40:
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tier", wireType)
+			}
+			m.Tier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tier |= Tier(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
 			}
@@ -4035,11 +4044,11 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 60:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastPage", wireType)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoolingCheck", wireType)
 			}
-			var byteLen int
+			m.CoolingCheck = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4049,31 +4058,16 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.CoolingCheck |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LastPage = append(m.LastPage[:0], dAtA[iNdEx:postIndex]...)
-			if m.LastPage == nil {
-				m.LastPage = []byte{}
-			}
-			iNdEx = postIndex
-		case 61:
+		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastPageFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WarmedAt", wireType)
 			}
-			m.LastPageFrom = 0
+			m.WarmedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4083,7 +4077,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastPageFrom |= int64(b&0x7F) << shift
+				m.WarmedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4290,7 +4284,7 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbortAfter", wireType)
 			}
@@ -4552,6 +4546,25 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Staged = bool(v != 0)
 		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
+			}
+			m.Code = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Code |= Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Compression", wireType)
 			}
@@ -4587,7 +4600,7 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
+		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Compressible", wireType)
 			}
@@ -4607,7 +4620,7 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Compressible = bool(v != 0)
-		case 8:
+		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cold", wireType)
 			}
@@ -4627,25 +4640,6 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cold = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
-			}
-			m.Code = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Code |= Code(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5506,7 +5500,7 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
+		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCode", wireType)
 			}
@@ -5525,7 +5519,7 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 70:
+		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PostponedUntil", wireType)
 			}
@@ -6276,25 +6270,6 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tier", wireType)
-			}
-			m.Tier = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Tier |= Tier(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Progress", wireType)
 			}
@@ -6330,11 +6305,11 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CoolingCheck", wireType)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPage", wireType)
 			}
-			m.CoolingCheck = 0
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6344,16 +6319,28 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CoolingCheck |= int64(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WarmedAt", wireType)
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
 			}
-			m.WarmedAt = 0
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastPage = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPageFrom", wireType)
+			}
+			m.LastPageFrom = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6363,12 +6350,31 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WarmedAt |= int64(b&0x7F) << shift
+				m.LastPageFrom |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 40:
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tier", wireType)
+			}
+			m.Tier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tier |= Tier(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
 			}
@@ -6404,11 +6410,11 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 60:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastPage", wireType)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoolingCheck", wireType)
 			}
-			var byteLen int
+			m.CoolingCheck = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6418,28 +6424,16 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.CoolingCheck |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LastPage = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 61:
+		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastPageFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WarmedAt", wireType)
 			}
-			m.LastPageFrom = 0
+			m.WarmedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6449,7 +6443,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastPageFrom |= int64(b&0x7F) << shift
+				m.WarmedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6668,7 +6662,7 @@ func (m *Rule) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbortAfter", wireType)
 			}

@@ -66,7 +66,7 @@ type Report struct {
 	StoredBytes   int64                  `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	FreeBytes     int64                  `protobuf:"varint,5,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	Groups        []*GroupReport         `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
-	Appends       *Appends               `protobuf:"bytes,20,opt,name=appends,proto3" json:"appends,omitempty"`
+	Appends       *Appends               `protobuf:"bytes,7,opt,name=appends,proto3" json:"appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,17 +229,17 @@ type GroupReport struct {
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Why the group can neither elect nor commit.
 	Waiting string   `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Voters  []uint64 `protobuf:"varint,33,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Voters  []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// The rest is set by the leader.
-	Leads           bool     `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
-	CaughtUp        []uint64 `protobuf:"varint,5,rep,packed,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
-	SurveyedEpoch   uint64   `protobuf:"varint,6,opt,name=surveyed_epoch,json=surveyedEpoch,proto3" json:"surveyed_epoch,omitempty"`
-	EndangeredSlabs int64    `protobuf:"varint,7,opt,name=endangered_slabs,json=endangeredSlabs,proto3" json:"endangered_slabs,omitempty"`
-	UnreadableSlabs int64    `protobuf:"varint,8,opt,name=unreadable_slabs,json=unreadableSlabs,proto3" json:"unreadable_slabs,omitempty"`
+	Leads           bool     `protobuf:"varint,5,opt,name=leads,proto3" json:"leads,omitempty"`
+	CaughtUp        []uint64 `protobuf:"varint,6,rep,packed,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	SurveyedEpoch   uint64   `protobuf:"varint,7,opt,name=surveyed_epoch,json=surveyedEpoch,proto3" json:"surveyed_epoch,omitempty"`
+	EndangeredSlabs int64    `protobuf:"varint,8,opt,name=endangered_slabs,json=endangeredSlabs,proto3" json:"endangered_slabs,omitempty"`
+	UnreadableSlabs int64    `protobuf:"varint,9,opt,name=unreadable_slabs,json=unreadableSlabs,proto3" json:"unreadable_slabs,omitempty"`
 	// One for each store that the shard has barred and that is being drained.
-	Remainders []*Remainder `protobuf:"bytes,30,rep,name=remainders,proto3" json:"remainders,omitempty"`
+	Remainders []*Remainder `protobuf:"bytes,10,rep,name=remainders,proto3" json:"remainders,omitempty"`
 	// The last round of rebalancing of which the shard has done its part.
-	RebalancedRound uint64 `protobuf:"varint,31,opt,name=rebalanced_round,json=rebalancedRound,proto3" json:"rebalanced_round,omitempty"`
+	RebalancedRound uint64 `protobuf:"varint,11,opt,name=rebalanced_round,json=rebalancedRound,proto3" json:"rebalanced_round,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -427,7 +427,7 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x05 \x01(\x03R\tfreeBytes\x123\n" +
 	"\x06groups\x18\x06 \x03(\v2\x1b.quarry.inspect.GroupReportR\x06groups\x121\n" +
-	"\aappends\x18\x14 \x01(\v2\x17.quarry.inspect.AppendsR\aappends\"|\n" +
+	"\aappends\x18\a \x01(\v2\x17.quarry.inspect.AppendsR\aappends\"|\n" +
 	"\aAppends\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
@@ -437,16 +437,17 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x16\n" +
-	"\x06voters\x18! \x03(\x04R\x06voters\x12\x14\n" +
-	"\x05leads\x18\x04 \x01(\bR\x05leads\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x03(\x04R\bcaughtUp\x12%\n" +
-	"\x0esurveyed_epoch\x18\x06 \x01(\x04R\rsurveyedEpoch\x12)\n" +
-	"\x10endangered_slabs\x18\a \x01(\x03R\x0fendangeredSlabs\x12)\n" +
-	"\x10unreadable_slabs\x18\b \x01(\x03R\x0funreadableSlabs\x129\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12\x14\n" +
+	"\x05leads\x18\x05 \x01(\bR\x05leads\x12\x1b\n" +
+	"\tcaught_up\x18\x06 \x03(\x04R\bcaughtUp\x12%\n" +
+	"\x0esurveyed_epoch\x18\a \x01(\x04R\rsurveyedEpoch\x12)\n" +
+	"\x10endangered_slabs\x18\b \x01(\x03R\x0fendangeredSlabs\x12)\n" +
+	"\x10unreadable_slabs\x18\t \x01(\x03R\x0funreadableSlabs\x129\n" +
 	"\n" +
-	"remainders\x18\x1e \x03(\v2\x19.quarry.inspect.RemainderR\n" +
+	"remainders\x18\n" +
+	" \x03(\v2\x19.quarry.inspect.RemainderR\n" +
 	"remainders\x12)\n" +
-	"\x10rebalanced_round\x18\x1f \x01(\x04R\x0frebalancedRound\"X\n" +
+	"\x10rebalanced_round\x18\v \x01(\x04R\x0frebalancedRound\"X\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

@@ -138,20 +138,20 @@ type Roster struct {
 	// Indexed by group: the root first, then the shards.
 	Groups []*Group `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Nodes that have left for good: their ids and names are never admitted again.
-	Removed []*Node `protobuf:"bytes,30,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed []*Node `protobuf:"bytes,5,rep,name=removed,proto3" json:"removed,omitempty"`
 	// How many replicas the operator wants of each group. Zero: as founded.
-	Replicas int32 `protobuf:"varint,31,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas int32 `protobuf:"varint,6,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The latest plan to even out the stores.
-	Rebalance *Rebalance `protobuf:"bytes,32,opt,name=rebalance,proto3" json:"rebalance,omitempty"`
+	Rebalance *Rebalance `protobuf:"bytes,7,opt,name=rebalance,proto3" json:"rebalance,omitempty"`
 	// The version at which a drain last began or was called off.
-	DrainsChangedAt uint64 `protobuf:"varint,33,opt,name=drains_changed_at,json=drainsChangedAt,proto3" json:"drains_changed_at,omitempty"`
+	DrainsChangedAt uint64 `protobuf:"varint,8,opt,name=drains_changed_at,json=drainsChangedAt,proto3" json:"drains_changed_at,omitempty"`
 	// Sorted by id.
-	Keys []*Key `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []*Key `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
 	// How many keys were ever revoked.
-	Revocations uint64 `protobuf:"varint,11,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations uint64 `protobuf:"varint,10,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// The buckets that someone is trying to delete.
-	Dooms         []*Doom         `protobuf:"bytes,40,rep,name=dooms,proto3" json:"dooms,omitempty"`
-	Rulebook      *entry.Rulebook `protobuf:"bytes,15,opt,name=rulebook,proto3" json:"rulebook,omitempty"`
+	Dooms         []*Doom         `protobuf:"bytes,11,rep,name=dooms,proto3" json:"dooms,omitempty"`
+	Rulebook      *entry.Rulebook `protobuf:"bytes,12,opt,name=rulebook,proto3" json:"rulebook,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,7 +536,7 @@ type Node struct {
 	// A meta node whose commits were slow lately.
 	Sluggish bool `protobuf:"varint,9,opt,name=sluggish,proto3" json:"sluggish,omitempty"`
 	// The roster's version when the operator had it drained; zero while it is in service.
-	DrainedAt     uint64 `protobuf:"varint,30,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
+	DrainedAt     uint64 `protobuf:"varint,10,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,55 +984,55 @@ type Command_Bucket struct {
 }
 
 type Command_DoomBucket struct {
-	DoomBucket string `protobuf:"bytes,40,opt,name=doom_bucket,json=doomBucket,proto3,oneof"`
+	DoomBucket string `protobuf:"bytes,3,opt,name=doom_bucket,json=doomBucket,proto3,oneof"`
 }
 
 type Command_SpareBucket struct {
-	SpareBucket string `protobuf:"bytes,41,opt,name=spare_bucket,json=spareBucket,proto3,oneof"`
+	SpareBucket string `protobuf:"bytes,4,opt,name=spare_bucket,json=spareBucket,proto3,oneof"`
 }
 
 type Command_DeleteBucket struct {
 	// Takes effect only if this very doom still stands.
-	DeleteBucket *Doom `protobuf:"bytes,42,opt,name=delete_bucket,json=deleteBucket,proto3,oneof"`
+	DeleteBucket *Doom `protobuf:"bytes,5,opt,name=delete_bucket,json=deleteBucket,proto3,oneof"`
 }
 
 type Command_Drain struct {
 	// The operator's. The first two name a node.
-	Drain string `protobuf:"bytes,30,opt,name=drain,proto3,oneof"`
+	Drain string `protobuf:"bytes,6,opt,name=drain,proto3,oneof"`
 }
 
 type Command_Undrain struct {
-	Undrain string `protobuf:"bytes,31,opt,name=undrain,proto3,oneof"`
+	Undrain string `protobuf:"bytes,7,opt,name=undrain,proto3,oneof"`
 }
 
 type Command_Remove struct {
-	Remove *Remove `protobuf:"bytes,32,opt,name=remove,proto3,oneof"`
+	Remove *Remove `protobuf:"bytes,8,opt,name=remove,proto3,oneof"`
 }
 
 type Command_Replicas struct {
-	Replicas int32 `protobuf:"varint,33,opt,name=replicas,proto3,oneof"`
+	Replicas int32 `protobuf:"varint,9,opt,name=replicas,proto3,oneof"`
 }
 
 type Command_Moves struct {
 	// The plans of the root group's leader.
-	Moves *Moves `protobuf:"bytes,34,opt,name=moves,proto3,oneof"`
+	Moves *Moves `protobuf:"bytes,10,opt,name=moves,proto3,oneof"`
 }
 
 type Command_Rebalance struct {
-	Rebalance *Rebalance `protobuf:"bytes,35,opt,name=rebalance,proto3,oneof"`
+	Rebalance *Rebalance `protobuf:"bytes,11,opt,name=rebalance,proto3,oneof"`
 }
 
 type Command_Progress struct {
 	// A group's leader on how far a move has come.
-	Progress *Progress `protobuf:"bytes,36,opt,name=progress,proto3,oneof"`
+	Progress *Progress `protobuf:"bytes,12,opt,name=progress,proto3,oneof"`
 }
 
 type Command_AddKey struct {
-	AddKey *AddKey `protobuf:"bytes,10,opt,name=add_key,json=addKey,proto3,oneof"`
+	AddKey *AddKey `protobuf:"bytes,13,opt,name=add_key,json=addKey,proto3,oneof"`
 }
 
 type Command_RevokeKey struct {
-	RevokeKey string `protobuf:"bytes,11,opt,name=revoke_key,json=revokeKey,proto3,oneof"`
+	RevokeKey string `protobuf:"bytes,14,opt,name=revoke_key,json=revokeKey,proto3,oneof"`
 }
 
 type Command_SetRules struct {
@@ -1361,15 +1361,15 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
 	"\abuckets\x18\x03 \x03(\tR\abuckets\x12,\n" +
 	"\x06groups\x18\x04 \x03(\v2\x14.quarry.roster.GroupR\x06groups\x12-\n" +
-	"\aremoved\x18\x1e \x03(\v2\x13.quarry.roster.NodeR\aremoved\x12\x1a\n" +
-	"\breplicas\x18\x1f \x01(\x05R\breplicas\x126\n" +
-	"\trebalance\x18  \x01(\v2\x18.quarry.roster.RebalanceR\trebalance\x12*\n" +
-	"\x11drains_changed_at\x18! \x01(\x04R\x0fdrainsChangedAt\x12&\n" +
-	"\x04keys\x18\n" +
-	" \x03(\v2\x12.quarry.roster.KeyR\x04keys\x12 \n" +
-	"\vrevocations\x18\v \x01(\x04R\vrevocations\x12)\n" +
-	"\x05dooms\x18( \x03(\v2\x13.quarry.roster.DoomR\x05dooms\x122\n" +
-	"\brulebook\x18\x0f \x01(\v2\x16.quarry.entry.RulebookR\brulebook\"8\n" +
+	"\aremoved\x18\x05 \x03(\v2\x13.quarry.roster.NodeR\aremoved\x12\x1a\n" +
+	"\breplicas\x18\x06 \x01(\x05R\breplicas\x126\n" +
+	"\trebalance\x18\a \x01(\v2\x18.quarry.roster.RebalanceR\trebalance\x12*\n" +
+	"\x11drains_changed_at\x18\b \x01(\x04R\x0fdrainsChangedAt\x12&\n" +
+	"\x04keys\x18\t \x03(\v2\x12.quarry.roster.KeyR\x04keys\x12 \n" +
+	"\vrevocations\x18\n" +
+	" \x01(\x04R\vrevocations\x12)\n" +
+	"\x05dooms\x18\v \x03(\v2\x13.quarry.roster.DoomR\x05dooms\x122\n" +
+	"\brulebook\x18\f \x01(\v2\x16.quarry.entry.RulebookR\brulebook\"8\n" +
 	"\x04Doom\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8f\x01\n" +
@@ -1399,7 +1399,8 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\x04down\x18\b \x01(\bR\x04down\x12\x1a\n" +
 	"\bsluggish\x18\t \x01(\bR\bsluggish\x12\x1d\n" +
 	"\n" +
-	"drained_at\x18\x1e \x01(\x04R\tdrainedAt\"\x8e\x01\n" +
+	"drained_at\x18\n" +
+	" \x01(\x04R\tdrainedAt\"\x8e\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
@@ -1413,21 +1414,21 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x12\x18\n" +
 	"\x06bucket\x18\x02 \x01(\tH\x00R\x06bucket\x12!\n" +
-	"\vdoom_bucket\x18( \x01(\tH\x00R\n" +
+	"\vdoom_bucket\x18\x03 \x01(\tH\x00R\n" +
 	"doomBucket\x12#\n" +
-	"\fspare_bucket\x18) \x01(\tH\x00R\vspareBucket\x12:\n" +
-	"\rdelete_bucket\x18* \x01(\v2\x13.quarry.roster.DoomH\x00R\fdeleteBucket\x12\x16\n" +
-	"\x05drain\x18\x1e \x01(\tH\x00R\x05drain\x12\x1a\n" +
-	"\aundrain\x18\x1f \x01(\tH\x00R\aundrain\x12/\n" +
-	"\x06remove\x18  \x01(\v2\x15.quarry.roster.RemoveH\x00R\x06remove\x12\x1c\n" +
-	"\breplicas\x18! \x01(\x05H\x00R\breplicas\x12,\n" +
-	"\x05moves\x18\" \x01(\v2\x14.quarry.roster.MovesH\x00R\x05moves\x128\n" +
-	"\trebalance\x18# \x01(\v2\x18.quarry.roster.RebalanceH\x00R\trebalance\x125\n" +
-	"\bprogress\x18$ \x01(\v2\x17.quarry.roster.ProgressH\x00R\bprogress\x120\n" +
-	"\aadd_key\x18\n" +
-	" \x01(\v2\x15.quarry.roster.AddKeyH\x00R\x06addKey\x12\x1f\n" +
+	"\fspare_bucket\x18\x04 \x01(\tH\x00R\vspareBucket\x12:\n" +
+	"\rdelete_bucket\x18\x05 \x01(\v2\x13.quarry.roster.DoomH\x00R\fdeleteBucket\x12\x16\n" +
+	"\x05drain\x18\x06 \x01(\tH\x00R\x05drain\x12\x1a\n" +
+	"\aundrain\x18\a \x01(\tH\x00R\aundrain\x12/\n" +
+	"\x06remove\x18\b \x01(\v2\x15.quarry.roster.RemoveH\x00R\x06remove\x12\x1c\n" +
+	"\breplicas\x18\t \x01(\x05H\x00R\breplicas\x12,\n" +
+	"\x05moves\x18\n" +
+	" \x01(\v2\x14.quarry.roster.MovesH\x00R\x05moves\x128\n" +
+	"\trebalance\x18\v \x01(\v2\x18.quarry.roster.RebalanceH\x00R\trebalance\x125\n" +
+	"\bprogress\x18\f \x01(\v2\x17.quarry.roster.ProgressH\x00R\bprogress\x120\n" +
+	"\aadd_key\x18\r \x01(\v2\x15.quarry.roster.AddKeyH\x00R\x06addKey\x12\x1f\n" +
 	"\n" +
-	"revoke_key\x18\v \x01(\tH\x00R\trevokeKey\x126\n" +
+	"revoke_key\x18\x0e \x01(\tH\x00R\trevokeKey\x126\n" +
 	"\tset_rules\x18\x0f \x01(\v2\x17.quarry.roster.SetRulesH\x00R\bsetRulesB\x06\n" +
 	"\x04kind\"h\n" +
 	"\bSetRules\x12\x16\n" +

@@ -633,7 +633,7 @@ type FetchRequest struct {
 	Id            *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Shape         *Shape                 `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
 	Sources       []*Source              `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	Code          entry.Code             `protobuf:"varint,60,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	Code          entry.Code             `protobuf:"varint,4,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,7 +953,7 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12)\n" +
 	"\x05shape\x18\x02 \x01(\v2\x13.quarry.store.ShapeR\x05shape\x12.\n" +
 	"\asources\x18\x03 \x03(\v2\x14.quarry.store.SourceR\asources\x12&\n" +
-	"\x04code\x18< \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"2\n" +
+	"\x04code\x18\x04 \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"2\n" +
 	"\bCopyList\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.quarry.store.CopyIDR\x03ids\"\x8e\x01\n" +
 	"\bCopyInfo\x12$\n" +
