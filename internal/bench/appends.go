@@ -86,7 +86,7 @@ func (a Appends) run(ctx context.Context, s *session) error {
 	err := group.Wait()
 	used := stopMonitor()
 	if err == nil {
-		s.Progress("verifying and deleting the remaining files")
+		s.Progress("verifying the remaining files")
 		err = keeper.finish(ctx)
 	}
 	a.publish(s.report, appends, reads, used)

@@ -1,0 +1,67 @@
+#!/usr/bin/env python3
+"""Draws the plots of docs/scaling.md from the tables in docs/scaling/. It needs matplotlib."""
+import csv, pathlib
+
+import matplotlib.pyplot as plt
+
+FOLDER = pathlib.Path(__file__).parent.parent / "docs" / "scaling"
+plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "quarry", "axes.grid": True, "grid.alpha": 0.3,
+                     "axes.spines.top": False, "axes.spines.right": False})
+
+
+def table(name):
+    """Returns a table's columns by their names."""
+    rows = list(csv.DictReader(open(FOLDER / f"{name}.csv")))
+    return {column: [float(row[column]) for row in rows] for column in rows[0]}
+
+
+def save(figure, name):
+    figure.tight_layout()
+    figure.savefig(FOLDER / f"{name}.svg", metadata={"Date": None})
+
+
+def idle():
+    t = table("idle")
+    figure, axes = plt.subplots(1, 2, figsize=(9, 3.2))
+    for plot, column, label in zip(axes, ("cpu_ms_per_s", "messages_per_s"), ("CPU, ms a second", "messages sent a second")):
+        for role, name in (("meta", "the busiest meta node"), ("gateway", "the gateway"), ("store", "a store")):
+            plot.loglog(t["stores"], t[f"{role}_{column}"], "o-", label=name)
+        plot.set(xlabel="stores", ylabel=label)
+    axes[0].legend(frameon=False, loc="center left", bbox_to_anchor=(0, 0.55), fontsize=8)
+    save(figure, "idle")
+
+
+def sizes():
+    t = table("sizes")
+    figure, (latency, cost) = plt.subplots(1, 2, figsize=(9, 3.2))
+    for stores in sorted(set(t["stores"])):
+        pick = lambda column: [v for v, s in zip(t[column], t["stores"]) if s == stores]
+        each = [rate / stores for rate in pick("appends_per_s")]
+        latency.plot(each, pick("p99_ms"), "o-", label=f"{stores:.0f} stores")
+        cost.plot(each, pick("server_cpu_us"), "o-")
+    latency.axhline(50, color="grey", linestyle="--")
+    latency.set(xlabel="appends a second for each store", ylabel="append p99, ms", ylim=0)
+    cost.set(xlabel="appends a second for each store", ylabel="server CPU an append, µs", ylim=0)
+    latency.legend(frameon=False, loc="upper right", fontsize=8)
+    save(figure, "sizes")
+
+
+def timeline():
+    t = table("timeline")
+    minutes = [second / 60 for second in t["second"]]
+    figure, (latency, backlog, stored) = plt.subplots(3, 1, figsize=(9, 6), sharex=True)
+    latency.semilogy(minutes, t["p99_ms"], label="p99")
+    latency.semilogy(minutes, t["p50_ms"], label="p50")
+    latency.axhline(50, color="grey", linestyle="--")
+    latency.set(ylabel="append, ms")
+    latency.legend(frameon=False, ncol=2)
+    backlog.plot(minutes, [files / 1000 for files in t["backlog_files"]])
+    backlog.set(ylabel="backlog, 1,000 files", ylim=(0, 200))
+    stored.plot(minutes, t["stored_gb"])
+    stored.set(ylabel="on stores that answer, GB", xlabel="minutes")
+    save(figure, "timeline")
+
+
+idle()
+sizes()
+timeline()
