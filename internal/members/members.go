@@ -79,7 +79,8 @@ func (o Operator) Undrain(ctx context.Context, name string) error {
 	return err
 }
 
-// Remove takes a drained node out of the cluster for good. It refuses one that may still hold something.
+// Remove takes a drained node out of the cluster for good. It refuses one that may still
+// hold something, and a store that has become needed since its drain began.
 func (o Operator) Remove(ctx context.Context, name string) error {
 	current, err := o.Meta.RefreshRoster(ctx)
 	if err != nil || current.WasRemoved(name) {
@@ -91,6 +92,10 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	}
 	if member := describe(current, node, o.leaders(ctx, current)); member.State != Drained {
 		return fmt.Errorf("%w: %s is %s, and only a drained node can be removed", ErrRefused, name, member.State)
+	}
+	if able := len(current.Able(config.Store)); node.Role == string(config.Store) && node.Serving() && able < config.MinStores {
+		return fmt.Errorf("%w: only %d other stores are up and in service, and a write needs %d: add one, or undrain %s",
+			ErrRefused, able, config.MinStores, name)
 	}
 	remove := &roster.Remove{Name: name, DrainedAt: node.DrainedAt}
 	current, err = o.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}})

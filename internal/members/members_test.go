@@ -202,3 +202,15 @@ func TestSlabsThatCannotBeMendedHoldUpNoOthersMoves(t *testing.T) {
 		})
 	})
 }
+
+func TestADrainedStoreStaysIfAnotherHasDiedMeanwhile(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+		drain(c, "store-4")
+		c.CutPower("store-1")
+		c.Sleep(10 * time.Second)
+		err := c.Operator().Remove(context.Background(), "store-4")
+		c.Check(errors.Is(err, members.ErrRefused), "the last store that could make three was removed: %v", err)
+		c.Must(c.Operator().Undrain(context.Background(), "store-4"))
+		fill(c, 1)()
+	})
+}

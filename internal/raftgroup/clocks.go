@@ -35,7 +35,8 @@ type clocks struct {
 // reading is a peer's clock as an offset to the local one that never jumps.
 type reading struct {
 	offsetNanos int64
-	takenAt     time.Duration
+	// heardAt is when the peer was last heard, with this reading or a rejected one.
+	takenAt, heardAt time.Duration
 }
 
 func newClocks(self uint64, rt task.Runtime) *clocks {
@@ -44,13 +45,22 @@ func newClocks(self uint64, rt task.Runtime) *clocks {
 
 func (c *clocks) hear(peer uint64, unixNanos int64) {
 	elapsed := c.rt.Elapsed()
-	latest := reading{offsetNanos: unixNanos - int64(elapsed), takenAt: elapsed}
+	offset := unixNanos - int64(elapsed)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	old, known := c.peers[peer]
-	if !known && len(c.peers) < maxClocks || known && (latest.offsetNanos >= old.offsetNanos || elapsed-old.takenAt > clockMemory) {
-		c.peers[peer] = latest
+	r, known := c.peers[peer]
+	if !known && len(c.peers) >= maxClocks {
+		return
 	}
+	switch behind, silence := time.Duration(r.offsetNanos-offset), elapsed-r.heardAt; {
+	case known && behind > 0 && silence > clockMemory && behind <= silence+clockMemory:
+		// It may have waited all through the silence, as it does when this process is paused.
+		r.takenAt = elapsed
+	case !known || behind <= 0 || elapsed-r.takenAt > clockMemory:
+		r.offsetNanos, r.takenAt = offset, elapsed
+	}
+	r.heardAt = elapsed
+	c.peers[peer] = r
 }
 
 // witness notes a time that a group has committed, and so one that has passed.

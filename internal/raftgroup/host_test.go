@@ -106,6 +106,26 @@ func TestTimeGoesOnWithOneWrongClockAndOneUnheard(t *testing.T) {
 	})
 }
 
+// What the third node sent during the pause arrives late, and is the last that is heard of it.
+func TestMessagesThatWaitedOutAPauseDoNotSetAClockBack(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		lost := c.settle(c.nodes...)
+		paused, wrong := c.without(lost)[0], c.without(lost)[1]
+		paused.process.Pause()
+		c.sleep(time.Second)
+		c.isolate(lost)
+		c.sleep(8 * time.Second)
+		wrong.process.SetSkew(-time.Hour)
+		paused.process.Resume()
+		c.until("a change of leader", func() bool {
+			c.on(wrong, func(context.Context) { wrong.host.TransferLeadership(theGroup, paused.id) })
+			return paused.leads()
+		})
+		c.sleep(10 * time.Second)
+		c.checkTime(paused, 0)
+	})
+}
+
 func TestTimeFollowsAMajorityAndNeverFalls(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		leader := c.settle(c.nodes...)
