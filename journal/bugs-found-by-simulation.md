@@ -93,3 +93,17 @@ steps there, but make reads wait for whichever follower stalls. The limit is as 
   user's change. It now checks its digests first.
 - **Unhealthy for good** (820525), by the test's own fault. It destroyed a store because there was one to spare, but that was the one
   being removed, which left a 4+2 stripe on five stores. The guarantees ask for more, and the status says so. See [replaced-tests.md](replaced-tests.md).
+
+## 40,000 seeds with everything in (a7b529b)
+
+20,000 each of `TestSeeds` and `TestReshaping`, in alternate thousands from 1,000,001. Four failed.
+
+- **1020141: a write dated seven seconds back.** A meta node was paused, and its peer then cut off. On waking it read that peer's last
+  messages, and took their times for the peer's clock. With the third clock hours slow, that stale reading was the majority's time, so a TTL
+  would have ended early. A reading that is behind by no more than the silence before it now moves nothing
+  (`TestMessagesThatWaitedOutAPauseDoNotSetAClockBack`, off by 8 s before the fix).
+- **1011235: no write ever again.** One of four stores was lost while another drained, and the drained one was then removed, which left two.
+  Only the start of a drain had been checked. Removal, which cannot be undone, now checks too (`TestADrainedStoreStaysIfAnotherHasDiedMeanwhile`).
+- **1007409 and 1031361 still fail,** on the limit of steps, as 821650 above. They stop there, so their answers were checked only that far.
+
+The first two pass with these fixes; no test was changed.
