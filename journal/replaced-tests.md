@@ -105,8 +105,19 @@ nodes, which stamps it one request later.
 What did change is the company: it now runs beside the wide test. That loosens no limit, but on a small machine it gets fewer
 operations done, and its pauses, which are reported and not judged, may be longer.
 
-## The operator of `TestReshaping` restocks
+## Every change to an existing test from 3b82a22 to 608a5c3
 
-Not yet checked by someone else. After healing, it replaces lost stores if their loss has narrowed the code that the stores
-allow (seed 820525). No fault, draw, checker or deadline changed, and a run is the same up to there. The other way, to forbid such a
-loss, would have taken away the seeds in which a drain meets one.
+Read by someone who made none of them, with the whole history of the simulation's operator. No limit, timeout or first seed changed, and
+`test/faults` is untouched. Renames and added checks are not listed.
+
+| change | verdict |
+|---|---|
+| The operator restocks: after healing, it replaces lost stores if their loss narrowed the code that the stores allow (seed 820525) | The test was at fault: the guarantees ask for a store more than the stripes are wide. No draw, checker or deadline changed, and it acts only where a loss met a replacement. It does step around a real limit: such stripes stay a fragment short until a store is added or the lost one is drained |
+| The operator resumes repacking when a change is still not over two minutes after the faults (c09f3ec) | **Not as strict, and restored.** A drain that narrows the code does need the repacker, which the test had paused for good. But it resumed for any change, so one that wrongly waited for the repacker would have passed. It now resumes only if a stripe is too wide for the stores that stay. Seeds 1 to 1,400 pass so; of the last 800, two waited that long and one needed the repacker |
+| An upload begins under an idempotency key | Stricter: all attempts must name one upload. A tenth are still abandoned. One begun without a key is no longer simulated |
+| `test/rig` takes `Racks`, and can restart, wipe and isolate a node | As strict: unless told, each store has its own rack, and a first start founds as before |
+| `catalog/invariants_test.go` | Unchanged. Its restored check for a key before the queue's start is there |
+| The simulation checks the racks of every stripe at the end | Stricter: the restoration named above |
+| `disk/claim_test.go` expects format 3 | As strict: the formats on either side are refused |
+| `patient/conn_test.go` uses the product's own server | As strict, with the product's limit on a stalled writer |
+| `test/testcluster` lists the program's sources | Stricter: Go no longer repeats a cached pass after the program has changed |

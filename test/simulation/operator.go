@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/node"
@@ -74,10 +75,24 @@ func (o *operator) insist(work func(members.Operator, context.Context) error) {
 	for o.command(work) != nil {
 		o.sleep(time.Second)
 		o.replaceLostStores()
-		if o.world.Elapsed() > o.end+2*time.Minute { // Stripes that have no place left are the repacker's to move.
-			_ = o.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.Resume(ctx) })
+		if o.world.Elapsed() > o.end+2*time.Minute {
+			_ = o.tell(o.resumeIfStranded)
 		}
 	}
+}
+
+// resumeIfStranded ends a pause of repacking if a stripe is too wide for the stores that
+// stay, as only the repacker can move that. Any other change must end without it.
+func (o *operator) resumeIfStranded(ctx context.Context, g *node.Gateway) error {
+	lasting := coldCode(slices.DeleteFunc(o.with(config.Store), func(m *machine) bool { return m.succeeded }))
+	return g.Meta.EachShard(func(shard uint32) error {
+		return g.Inspector.EachPage(ctx, shard, func(slabs []*catalog.Slab) error {
+			if !slices.ContainsFunc(slabs, func(slab *catalog.Slab) bool { return slab.Code > lasting }) {
+				return nil
+			}
+			return g.Repacker.Resume(ctx)
+		})
+	})
 }
 
 // add starts a node like another. It knows the founders, who may be gone, and the present meta nodes.
