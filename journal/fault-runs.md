@@ -130,3 +130,74 @@ client gives an attempt five seconds, which [explains both](bugs-found-on-cluste
 On 522a8b4 a store that was cut off cost 191 ms. One that was killed or paused cost 225 and 238 ms, over the aim. A rack cut off cost
 7.2 s and a paused one 5.1 s, again with a gateway in it. Killing a store that was being drained cost 2.4 s, and 3.4 s on 77504ff;
 there all appends of over 1.5 s that were looked at were in batches. Why they were slow is not known.
+
+## The wide workload on 25 machines
+
+Three racks, each with two meta nodes, four stores, a gateway and a repacker, and a client; each on a virtual machine of one to
+four cores, with TLS at both doors. Three meta nodes and nine stores founded the cluster, and the rest joined under load. The
+metadata went from three replicas to five and back, three stores and two meta nodes were removed (one of each dead), and the
+stripes narrowed from 6+3 to 4+2. There were 23 faults in 21 minutes. Power cuts drop what was not fsynced.
+
+| commit | operations | result |
+|---|---|---|
+| a7b529b | 874,118, of which 104,278 at the S3 door | passed: all 33 promises were exercised, and held; whole, and no orphan, within a minute of the last fault |
+
+None of the 90 answers of fsck counted a missing or short-lived chunk, and no node logged an error. All seven `quarry node`
+commands succeeded at their first try: six in 12 to 35 s, and the drain that narrowed the stripes in 155 s, through a power cut
+of everything. The removed nodes that were started again ended by themselves. Gateways and repackers warned 327 times of a copy
+that was "missing or too short", mostly in the minutes of drains and moves; that these were old addresses is a guess.
+
+How often each promise was exercised on a7b529b:
+
+| | | | | | |
+|---|--:|---|--:|---|--:|
+| `linearizable` | 4,542 | `appends` | 146,902 | `batch order` | 80,368 |
+| `saved` | 271,975 | `at most once` | 48,963 | `compressed reads` | 35,172 |
+| `one version` | 19,695 | `conditions` | 9,527 | `striped reads` | 14,135 |
+| `slow reader` | 23 | `not early` | 12,869 | `tiers` | 12,891 |
+| `chunks outlive` | 2,947 | `stays expired` | 561 | `spread` | 9,275 |
+| `made permanent` | 334 | `identity` | 4,814 | `rules` | 780 |
+| `repack unseen` | 6,583 | `follow` | 1,182 | `new keys` | 2,479 |
+| `repack refused` | 7,708 | `listing` | 5,731 | `rights` | 3,343 |
+| `writes pass repacks` | 25,168 | `errors` | 161,842 | `revoked keys` | 2,054 |
+| `no orphans` | 89 | `both doors` | 14,867 | `removed stores` | 10,714 |
+| `heals` | 23 | `uploads` | 535 | `keeps serving` | 17,152 |
+
+### The pauses on a7b529b
+
+In seconds, each from one fault. The machines' speed varies, and some meta nodes used nearly all of their two cores: **between
+the faults the slowest append took 0.66 s, and the 99th percentile 0.20 s.** So the aim for a store is missed, but this run
+cannot tell how much of that is the fault's doing. "Elsewhere" is the slowest answered attempt through the gateways that the fault
+spared; through the other, a client loses the five seconds that it gives an attempt.
+
+| fault | aim | slowest append | elsewhere | longest silence |
+|---|---|--:|--:|--:|
+| power cut: all, 14 s | | 18.00 | | 16.71 |
+| the same, on the way to five replicas | | 17.14 | | 15.94 |
+| each rack alone, 15 s, as a store joins | | 17.32 | | 15.81 |
+| power cut: all meta nodes, 8 s, on the way to three replicas | | 11.03 | | 10.15 |
+| power cut: all stores, 7 s | | 8.21 | | 7.63 |
+| a rack paused, 70 s | 3 | 6.40 | **3.07** | 4.75 |
+| a rack cut off and without power, five replicas | 3 | 5.32 | 1.62 | 1.22 |
+| a rack cut off, three replicas | 3 | 5.16 | 1.64 | 4.75 |
+| power cut: a rack, three replicas | 3 | 5.08 | 1.48 | 0.17 |
+| a gateway cut off, 70 s | | 5.60 | 0.98 | 4.62 |
+| a draining meta node cut off | 3 | 1.57 | | 0.05 |
+| power cut: two meta nodes of five | 3 | 1.40 | | 0.08 |
+| clock +5 h and power cut: a meta node | 3 | 1.38 | | 0.18 |
+| a meta node's machine is gone | 3 | 1.13 | | 0.08 |
+| power cut: a meta node that has just joined | 3 | 0.29 | | 0.06 |
+| a meta node deafened¹ | 3 | 0.27 | | 0.06 |
+| a store's machine is gone² | 0.2 | **0.90** | | 0.07 |
+| power cut: a draining store | 0.2 | **0.59** | | 0.05 |
+| power cut: two stores | 0.2 | **0.52** | | 0.05 |
+| power cut: a store that has just joined | 0.2 | **0.43** | | 0.04 |
+| a store at 20 IOPS | | 0.41 | | 0.04 |
+| 20 ms, 2 % loss, reordering and duplicates between two racks | | 0.81 | | 0.06 |
+| power cut: all repackers, as the stripes narrow | | 0.38 | | 0.07 |
+
+¹ Too short for an election, so it probably led nothing; this says nothing of a leader that cannot hear.
+² The client's machine was also checking the record so far, at low priority. That check judged half a record with no final
+read-back, so `saved`, `made permanent` and `no orphans` objected; on the whole record they hold.
+
+The 3.07 s was one batch, sent 0.8 s after the paused rack woke, not when it froze. Why it was slow is not known.
