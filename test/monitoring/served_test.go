@@ -1,6 +1,7 @@
 package monitoring_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -21,22 +22,30 @@ func TestAllThatRulesAndPanelsNameIsServed(t *testing.T) {
 	t.Parallel()
 	cluster := shared.Get(t)
 	cluster.WaitHealthy(t)
-	served := scrape(t, cluster)
-	for _, q := range slices.Concat(alertQueries(t), panelQueries(t)) {
+	queries := slices.Concat(alertQueries(t), panelQueries(t))
+	// Nodes are scraped one after another, so a leader's metrics are missed while the lead changes hands.
+	testcluster.Eventually(t, testcluster.Patience, func() error { return scrape(t, cluster).lacks(queries) })
+}
+
+// lacks names each metric and label value in the queries that is not among those scraped.
+func (s scraped) lacks(queries []query) error {
+	var missing []error
+	for _, q := range queries {
 		for _, selected := range selector.FindAllStringSubmatch(q.Expr, -1) {
 			name := selected[1]
-			if len(served[name]) == 0 {
-				t.Errorf("no node serves %s, which is in %s", name, q.Expr)
+			if len(s[name]) == 0 {
+				missing = append(missing, fmt.Errorf("no node serves %s, which is in %s", name, q.Expr))
 			}
 			for _, match := range matcher.FindAllStringSubmatch(selected[2], -1) {
 				for value := range strings.SplitSeq(match[2], "|") {
-					if !slices.ContainsFunc(served[name], func(s series) bool { return s.labels[match[1]] == value }) {
-						t.Errorf("no %s has %s=%q, which is in %s", name, match[1], value, q.Expr)
+					if !slices.ContainsFunc(s[name], func(one series) bool { return one.labels[match[1]] == value }) {
+						missing = append(missing, fmt.Errorf("no %s has %s=%q, which is in %s", name, match[1], value, q.Expr))
 					}
 				}
 			}
 		}
 	}
+	return errors.Join(missing...)
 }
 
 func TestEveryAlertHasAUnitTest(t *testing.T) {
