@@ -42,3 +42,6 @@ had a p99 of 87 ms: in nine of its ten worst seconds, the host withheld 1 to 12 
 64 shards it had six million objects, a collection took 1.4 s of CPU, and commits waited 50 to 180 ms for it. Headroom now
 follows what the last collections cost. At first it did so for small heaps too, and on an overloaded machine, where every
 collection looks dear, a gateway failed its test of bounded memory.
+
+**Fifteen minutes** at 50,000 a second were then settled, with a p99 of 36 ms. The meta nodes still cost more in a long run than in a
+short one, 123 µs against about 100. That was not profiled, nor were three bad ten-second windows in the thirteenth minute.

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/scaling.md from the tables in docs/scaling/. It needs matplotlib."""
+"""Draws the plots of docs/scaling.md and docs/performance.md from the tables in docs/plots/. It needs matplotlib."""
 import csv, pathlib
 
 import matplotlib.pyplot as plt
 
-FOLDER = pathlib.Path(__file__).parent.parent / "docs" / "scaling"
+FOLDER = pathlib.Path(__file__).parent.parent / "docs" / "plots"
 plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "quarry", "axes.grid": True, "grid.alpha": 0.3,
                      "axes.spines.top": False, "axes.spines.right": False})
 
@@ -46,6 +46,20 @@ def sizes():
     save(figure, "sizes")
 
 
+def latency():
+    t = table("latency")
+    figure, plot = plt.subplots(figsize=(7, 3.6))
+    for column, baseline, starved, style, label in (
+            ("p99_ms", 0, 0, "o-", "p99"), ("p50_ms", 0, 0, "o-", "p50"),
+            ("p99_ms", 0, 1, "x", "p99, with cores withheld by the host"), ("p99_ms", 1, 0, "s", "p99 of v0.1.0")):
+        runs = [i for i, kind in enumerate(zip(t["baseline"], t["starved"])) if kind == (baseline, starved)]
+        plot.semilogy([t["appends_per_s"][i] for i in runs], [t[column][i] for i in runs], style, label=label)
+    plot.axhline(50, color="grey", linestyle="--")
+    plot.set(xlabel="appends a second", ylabel="append latency, ms", xlim=0)
+    plot.legend(frameon=False, loc="upper left", fontsize=8)
+    save(figure, "latency")
+
+
 def timeline():
     t = table("timeline")
     minutes = [second / 60 for second in t["second"]]
@@ -65,3 +79,4 @@ def timeline():
 idle()
 sizes()
 timeline()
+latency()
