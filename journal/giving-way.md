@@ -60,7 +60,7 @@ One run each, on quiet machines, beside 5,000 appends a second:
 | files a sweep, least rest | files, within | p99 before, ms | p99 meanwhile, ms | swept after | space back after |
 |---|---|---|---|---|---|
 | 64, 5 ms (cec385d) | 2,000,000, 60 s | 9.6 | **26.8** | 72 s | 104 s |
-| 16, 40 ms (971d838) | 1,000,000, 30 s | 20.6 | 11.8 | 146 s | 187 s |
+| 16, 40 ms (about 2a5c59e) | 1,000,000, 30 s | 20.6 | 11.8 | 146 s | 187 s |
 
 *Wrong guess:* that a shard which sweeps a seventh of the time would not be noticed. At 28,000 files a second it was: the
 profile is cold reads of entries and names inside the commit, and compactions. Nothing needs that speed, as the files are
@@ -74,3 +74,5 @@ that outlives one postponement now gets no second.
 **Not done:** a partial truncation, and a move of the horizon, still walk their extents in one commit. The holds must be
 raised in the commit that moves the expiry. A truncation could leave its pages to sweeps as a delete does, but the entry
 counts its extents and staged bytes, and cannot know the new counts without the walk.
+
+"About 2a5c59e" is that change before it was rebased over others.

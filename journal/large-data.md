@@ -46,9 +46,9 @@ which shrinks on its way to the disk. Their "before" is from 586b17a, on a fourt
 | | before | after | |
 |---|---|---|---|
 | files of 100 × 4 KiB, a minute | 38,182 | 94,916 (cec385d) | 40,000 files in 25 s; 7.1 ms of server CPU each |
-| files of 1,000 × 4 KiB, a minute | 3,283 | 10,690 (971d838) | 5,000 files in 28 s; 73 ms each |
-| large get, MB/s | 3,553 (2c9e789) | 4,295, 4,377 (2ae28bd) | one machine; then 4,116 (971d838) on another |
-| large put, MB/s | 651 (2c9e789) | 656, 666 (2ae28bd) | that disk took three copies at 719; then 812 (971d838) on another |
+| files of 1,000 × 4 KiB, a minute | 3,283 | 10,690 (about 2a5c59e) | 5,000 files in 28 s; 73 ms each |
+| large get, MB/s | 3,553 (2c9e789) | 4,295, 4,377 (2ae28bd) | one machine; then 4,116 (about 2a5c59e) on another |
+| large put, MB/s | 651 (2c9e789) | 656, 666 (2ae28bd) | that disk took three copies at 719; then 812 (about 2a5c59e) on another |
 
 Both batches were sized to last 30 s and fell short. The put of 2ae28bd was no faster, but it lacked the dropping from the
 cache, and stood at its disk's limit anyway. The disk under the 812 was not measured, so no gain is shown for puts.
@@ -67,3 +67,5 @@ tiny files. Rounds are now 500 ms apart, unless files are waiting. In 15 s of th
 
 Considered and left: committing a file's review with its swap (one commit less a round, which now is little), and a cheaper
 digest (it did not show in the profile).
+
+"About 2a5c59e" is that change before it was rebased over others.
