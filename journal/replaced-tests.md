@@ -121,3 +121,25 @@ Read by someone who made none of them, with the whole history of the simulation'
 | `disk/claim_test.go` expects format 3 | As strict: the formats on either side are refused |
 | `patient/conn_test.go` uses the product's own server | As strict, with the product's limit on a stalled writer |
 | `test/testcluster` lists the program's sources | Stricter: Go no longer repeats a cached pass after the program has changed |
+
+## e5a7bff, the operator resumes repacking only for stranded stripes: accepted
+
+Read and tried by someone who wrote neither version. It is stricter than the one that it replaces: it resumes in fewer cases, an
+error leaves the pause in place, and no deadline, checker or fault changed. The stores that stay are the simulation's own count, not
+the product's word. Of seeds 601 to 1,400, which all pass, two had a change still open two minutes after the faults. Seed 618 resumed,
+and fails if it may not: its drain leaves five stores, and one copy cannot move. So the test was at fault. Seed 661 was
+not resumed and had to end by itself, which it did 273 s after the faults. Its last two copies lay still for over four minutes
+after moves had failed; that is within the limit, and why it took so long was not looked into.
+
+Against the version before c09f3ec, which never resumed, one allowance is left: while a stripe is stranded, a drain that also waited
+for the repacker for a wrong reason would pass. All other seeds would still catch that.
+
+## 2d03bc1, the served metrics are awaited: accepted
+
+The test was at fault. In the failed run only `quarry_cluster_nodes` was missing, which the root group's leader alone serves, and the
+logs do not show elections. So five new clusters were scraped for 20 s each, from the moment that they were healthy. In two the
+metric changed nodes within 0.3 s, and in a third the very first scrape lacked it and the next had it. The other 2,234 scrapes were whole.
+
+It is as strict about what it claims: the queries and both checks are the same, and one scrape must have everything, as scrapes
+are not added up. With a metric misspelt in a rule and a label's value in a panel, it fails and names both, though only after three minutes.
+It is looser about time: a metric that came late, or only now and then, would pass, where the old test might have met the gap.
