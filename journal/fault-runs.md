@@ -141,8 +141,9 @@ stripes narrowed from 6+3 to 4+2. There were 23 faults in 21 minutes. Power cuts
 | commit | operations | result |
 |---|---|---|
 | a7b529b | 874,118, of which 104,278 at the S3 door | passed: all 33 promises were exercised, and held; whole, and no orphan, within a minute of the last fault |
+| af2dfbe | 1,476,823, of which 183,696 at the S3 door | passed, with the same faults, clients and checkers: all 33 were exercised, and held ([below](#again-on-af2dfbe)) |
 
-None of the 90 answers of fsck counted a missing or short-lived chunk, and no node logged an error. All seven `quarry node`
+On a7b529b none of the 90 answers of fsck counted a missing or short-lived chunk, and no node logged an error. All seven `quarry node`
 commands succeeded at their first try: six in 12 to 35 s, and the drain that narrowed the stripes in 155 s, through a power cut
 of everything. The removed nodes that were started again ended by themselves. Gateways and repackers warned 327 times of a copy
 that was "missing or too short", mostly in the minutes of drains and moves; that these were old addresses is a guess.
@@ -201,3 +202,26 @@ spared; through the other, a client loses the five seconds that it gives an atte
 read-back, so `saved`, `made permanent` and `no orphans` objected; on the whole record they hold.
 
 The 3.07 s was one batch, sent 0.8 s after the paused rack woke, not when it froze. Why it was slow is not known.
+
+### Again on af2dfbe
+
+The repeat after the last fixes, run once, with nothing else on the client's machine. None of the 88 answers of fsck counted a missing
+or short-lived chunk, the last came 46 s after the last fault, and no node logged an error. All seven `quarry node` commands were done, in
+9 to 84 s. The warning of a copy "missing or too short" came 263 times. These were other machines, so the larger number of operations
+and the shorter pauses say nothing about the code.
+
+| fault | aim | slowest append, in seconds |
+|---|---|---|
+| a store's power cut, or its machine gone | 0.2 | 0.12 (two at once), 0.14, 0.18, and **0.21** for a draining one |
+| a meta node's power cut, gone or cut off; two of five | 3 | 1.04–1.57; 0.77 for one deafened, 0.15 for one that had just joined |
+| a rack without power, cut off or paused | 3 | 1.39–1.61 elsewhere; 5.04–5.13 through its own gateway |
+| a gateway cut off | | 0.24 elsewhere; 5.16 through it |
+| power cut: all, twice; all meta nodes; all stores | | 16.09 and 16.23; 9.61; 7.84 |
+| each rack alone, 15 s | | 16.97 |
+| a bad network between two racks; a store at 20 IOPS; no repackers | | 1.06; 0.27; 0.17 |
+| **none** | | **1.04**; the 99th percentile was 0.05 |
+
+The bad network (0.81 before) and no fault at all (0.66) were worse this time. Twice some 15 appends stood still for up to a second with every
+node up: about 19 s after the cluster's first start, and 25 s after its restart from the last power cut of everything. The logs name no cause, and none is known.
+The checker's table charges the second to the power cut of two stores, as 1.00 s, because it goes by planned times; it had ended 1.4 s before
+that cut was made. The 0.12 s above is from the real times.
