@@ -143,3 +143,5 @@ metric changed nodes within 0.3 s, and in a third the very first scrape lacked i
 It is as strict about what it claims: the queries and both checks are the same, and one scrape must have everything, as scrapes
 are not added up. With a metric misspelt in a rule and a label's value in a panel, it fails and names both, though only after three minutes.
 It is looser about time: a metric that came late, or only now and then, would pass, where the old test might have met the gap.
+
+The served-metrics test's wait was then cut from three minutes to 20 s.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -24,7 +25,7 @@ func TestAllThatRulesAndPanelsNameIsServed(t *testing.T) {
 	cluster.WaitHealthy(t)
 	queries := slices.Concat(alertQueries(t), panelQueries(t))
 	// Nodes are scraped one after another, so a leader's metrics are missed while the lead changes hands.
-	testcluster.Eventually(t, testcluster.Patience, func() error { return scrape(t, cluster).lacks(queries) })
+	testcluster.Eventually(t, 20*time.Second, func() error { return scrape(t, cluster).lacks(queries) })
 }
 
 // lacks names each metric and label value in the queries that is not among those scraped.
