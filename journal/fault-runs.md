@@ -225,3 +225,9 @@ The bad network (0.81 before) and no fault at all (0.66) were worse this time. T
 node up: about 19 s after the cluster's first start, and 25 s after its restart from the last power cut of everything. The logs name no cause, and none is known.
 The checker's table charges the second to the power cut of two stores, as 1.00 s, because it goes by planned times; it had ended 1.4 s before
 that cut was made. The 0.12 s above is from the real times.
+
+## Two tests that were run again
+
+Around bb1ceed, `TestRepackThatWakesAfterItsChunksAreGoneCommitsNothingBroken` and `TestStripesOutliveThreeStoresAndAreMended` failed once
+because their paused nodes died. They had been started in the background of a shell, like the void run of 5bacfbb above; that is the
+likely cause, not a proven one. They were run once more, unchanged and under `setsid`, and passed, as they did in two later runs of `make test`.
