@@ -103,7 +103,7 @@ func (s *Service) appendAll(ctx context.Context, appends []Append) []Appended {
 	task.Each(s.rt, len(detoured), batchDetours, func(i int) { s.escort(ctx, detoured[i]) })
 	results := make([]Appended, len(members))
 	for i := range members {
-		members[i].body.release()
+		members[i].body.releaseChunks()
 		results[i] = members[i].Appended
 	}
 	return results

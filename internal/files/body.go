@@ -10,21 +10,18 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
-	"fernhill.example/quarry/internal/rpc"
 )
 
 var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge, MaxAppendBytes)
-
-var smallBuffers rpc.BufferPool
 
 // body is a request's bytes.
 type body struct {
 	written     []chunks.Written
 	fingerprint uint64
 	// small is a body that is staged on its way to each commit that needs it.
-	small    []byte
-	buffer   *[]byte
-	memory   *budget
+	small  []byte
+	buffer *[]byte
+	// reserved is its share of the staging memory.
 	reserved int64
 }
 
@@ -43,14 +40,12 @@ func (b *body) releaseChunks() {
 	b.written = nil
 }
 
-func (b *body) release() {
+func (s *Service) releaseBody(b *body) {
 	b.releaseChunks()
 	if b.buffer != nil {
-		smallBuffers.Put(b.buffer)
+		s.buffers.Put(b.buffer)
 	}
-	if b.memory != nil {
-		b.memory.give(b.reserved)
-	}
+	s.stagingMemory.give(b.reserved)
 }
 
 func brokenBody(cause error) error {
@@ -62,21 +57,20 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 	if request.Length > stagedBytes {
 		return s.upload(ctx, request, request.Body, b)
 	}
-	b.memory = &s.stagingMemory
 	var data []byte
 	// A body of unknown length is given room in two steps, as most are small.
 	for _, most := range [...]int64{smallBytes, stagedBytes + 1} {
 		if request.Length >= 0 {
 			most = request.Length
 		}
-		if most > stagedBytes && b.memory.halfUsed() {
+		if most > stagedBytes && s.stagingMemory.halfUsed() {
 			return s.uploadAfter(ctx, request, data, b) // Slow ones must leave room for small writes.
 		}
-		if err := b.memory.take(ctx, s.rt, most-b.reserved); err != nil {
+		if err := s.stagingMemory.take(ctx, s.rt, most-b.reserved); err != nil {
 			return err
 		}
 		b.reserved = most
-		b.buffer = smallBuffers.Get(int(most))
+		b.buffer = s.buffers.Get(int(most))
 		buffer := *b.buffer
 		read, err := fill(buffer[copy(buffer, data):], request.Body)
 		if err != nil {
@@ -99,7 +93,7 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 // uploadAfter uploads a body whose start has been read. An upload takes that in at
 // once, so its memory is given back.
 func (s *Service) uploadAfter(ctx context.Context, request *Request, start []byte, b *body) error {
-	b.memory.give(b.reserved)
-	b.reserved = 0
+	s.stagingMemory.give(b.reserved)
+	b.reserved, b.buffer = 0, nil
 	return s.upload(ctx, request, io.MultiReader(bytes.NewReader(start), request.Body), b)
 }

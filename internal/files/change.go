@@ -58,7 +58,7 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info, err error) {
 	request.sender = keyring.From(ctx)
 	w := write{request: request, route: s.newRoute(&catalog.Target{Name: request.Name})}
-	defer w.body.release()
+	defer s.releaseBody(&w.body)
 	if request.Body != nil {
 		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
 			return nil, err

@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -39,6 +40,7 @@ type Service struct {
 	// No request depends on uploadMemory or readAheadMemory: they only make it faster.
 	readAheadMemory, uploadDisk budget
 	draining                    task.Slots
+	buffers                     rpc.BufferPool
 }
 
 // NewService returns a Service that keeps temporary files in scratch.

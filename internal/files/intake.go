@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
-	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -24,8 +22,6 @@ const (
 
 // errBodyEnded is not io.EOF, which a damaged temporary file would give too.
 var errBodyEnded = errors.New("the body has ended")
-
-var chunkBuffers = sync.Pool{New: func() any { return new([chunks.MaxLength]byte) }}
 
 // intake cuts a long body into chunks. A chunk gathers in memory if there is some
 // and the client is quick, and otherwise in a temporary file. So slow clients, however
@@ -75,12 +71,9 @@ func (in *intake) next(ctx context.Context) (arrival, error) {
 }
 
 func (in *intake) newArrival(giveBack func()) arrival {
-	if in.chunkLength < chunks.MaxLength {
-		return arrival{make([]byte, in.chunkLength), giveBack}
-	}
-	buffer := chunkBuffers.Get().(*[chunks.MaxLength]byte)
-	return arrival{buffer[:], func() {
-		chunkBuffers.Put(buffer)
+	buffer := in.buffers.Get(int(in.chunkLength))
+	return arrival{*buffer, func() {
+		in.buffers.Put(buffer)
 		giveBack()
 	}}
 }

@@ -114,7 +114,7 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 			return written, err
 		}
 		r.slow = r.service.rt.Elapsed()-began > slowClient
-		r.release(next, data)
+		r.release(next)
 		if err := r.fetchAhead(); err != nil {
 			return written, err
 		}

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"sync"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -12,11 +11,9 @@ import (
 // window is a part of a read on its way to the client.
 type window struct {
 	*task.Future[[]byte]
+	buffer   *[]byte
 	borrowed bool
 }
-
-// windowBuffers spares long reads the cost of clearing fresh memory.
-var windowBuffers = sync.Pool{New: func() any { return new([windowBytes]byte) }}
 
 // reserve finds memory for the next window, and returns its length or zero.
 func (r *Reader) reserve() int64 {
@@ -32,10 +29,8 @@ func (r *Reader) reserve() int64 {
 }
 
 // release gives the memory of a window back that the client has taken.
-func (r *Reader) release(w window, data []byte) {
-	if cap(data) == windowBytes {
-		windowBuffers.Put((*[windowBytes]byte)(data[:windowBytes]))
-	}
+func (r *Reader) release(w window) {
+	r.service.buffers.Put(w.buffer)
 	if w.borrowed {
 		r.borrowed--
 		r.service.readAheadMemory.give(windowBytes)
@@ -51,7 +46,8 @@ func (r *Reader) fetchAhead() error {
 		if length == 0 {
 			break
 		}
-		data, parts, err := r.nextWindow(length)
+		buffer := s.buffers.Get(int(min(length, r.Range.To-r.offset)))
+		data, parts, err := r.nextWindow(*buffer)
 		if err != nil {
 			return err
 		}
@@ -59,7 +55,7 @@ func (r *Reader) fetchAhead() error {
 		if !first {
 			wait = s.rightOfWay.book(s.rt.Elapsed(), len(data))
 		}
-		r.windows = append(r.windows, window{borrowed: length == windowBytes, Future: task.Start(s.rt, func() ([]byte, error) {
+		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(s.rt, func() ([]byte, error) {
 			if wait > 0 && !task.Sleep(r.ctx, s.rt, wait) {
 				return nil, r.ctx.Err()
 			}
@@ -69,14 +65,9 @@ func (r *Reader) fetchAhead() error {
 	return nil
 }
 
-// nextWindow returns a buffer whose holes are zeros, and the parts that fill the rest.
-func (r *Reader) nextWindow(length int64) (data []byte, parts []chunks.Part, err error) {
-	from, to := r.offset, min(r.offset+length, r.Range.To)
-	if to-from > ownWindowBytes {
-		data = windowBuffers.Get().(*[windowBytes]byte)[:to-from]
-	} else {
-		data = make([]byte, to-from)
-	}
+// nextWindow returns the start of a buffer with its holes cleared, and the parts that fill the rest.
+func (r *Reader) nextWindow(data []byte) (_ []byte, parts []chunks.Part, err error) {
+	from, to := r.offset, r.offset+int64(len(data))
 	for r.offset < to && len(parts) < catalog.MaxPage {
 		if len(r.extents) == 0 {
 			page, err := r.nextPage()
