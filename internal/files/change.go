@@ -23,9 +23,7 @@ type Request struct {
 	// Like any other it uses up the key, so that a repeat cannot delete a later file.
 	MayBeMissing bool
 	Conditions   *catalog.Conditions
-	// KeepDestination makes a rename fail if its destination exists.
-	KeepDestination bool
-	// DestinationConditions must hold for the file that a rename replaces, or for its absence.
+	// DestinationConditions must hold for the file that has a link's or a rename's new name, or for its absence.
 	DestinationConditions *catalog.Conditions
 	// Offset is where to overwrite, or to truncate.
 	Offset int64

@@ -15,7 +15,7 @@ type member struct {
 
 func (m *member) conclude(result *catalog.Result, err error) {
 	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
-		err = refusal(result.Outcome)
+		err = refusal(result)
 	}
 	m.Info, m.Err = result.GetInfo(), m.explain(err)
 }

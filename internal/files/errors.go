@@ -34,8 +34,8 @@ var (
 	ErrBucketName = fmt.Errorf("%w", ErrInvalid)
 )
 
-// UnmetError is the ErrConditionFailed of a single append. It has the file as the
-// refusing commit saw it, or nil, for a later look may find another.
+// UnmetError is an ErrConditionFailed with the file that the condition was held
+// against, or nil if the name was free. A later look may find another.
 type UnmetError struct{ Found *catalog.Info }
 
 func (*UnmetError) Error() string { return ErrConditionFailed.Error() }
@@ -45,12 +45,12 @@ func (*UnmetError) Unwrap() error { return ErrConditionFailed }
 // same write got no answer.
 var ErrUncertain = errors.New("the write may or may not have happened")
 
-func refusal(outcome catalog.Outcome) error {
-	switch outcome {
+func refusal(result *catalog.Result) error {
+	switch result.Outcome {
 	case catalog.Outcome_OUTCOME_NOT_FOUND:
 		return ErrNotFound
 	case catalog.Outcome_OUTCOME_CONDITION_FAILED:
-		return ErrConditionFailed
+		return &UnmetError{result.Info}
 	case catalog.Outcome_OUTCOME_NO_SUCH_PART:
 		return ErrNoSuchPart
 	case catalog.Outcome_OUTCOME_EXISTS:
@@ -66,6 +66,6 @@ func refusal(outcome catalog.Outcome) error {
 	case catalog.Outcome_OUTCOME_TOO_MANY_LINKS:
 		return fmt.Errorf("%w: a file has at most %d names", ErrInvalid, entry.MaxLinks)
 	default:
-		return fmt.Errorf("a shard answered %v", outcome)
+		return fmt.Errorf("a shard answered %v", result.Outcome)
 	}
 }

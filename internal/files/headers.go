@@ -58,3 +58,12 @@ func (r Range) ContentRange(size int64) string {
 	}
 	return fmt.Sprintf("bytes %d-%d/%d", r.From, r.To-1, size)
 }
+
+// ParseNumber reads a parameter or header that is a size, an offset or a count.
+func ParseNumber(what, text string) (int64, error) {
+	number, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %s must be a whole number, not %.80q", ErrInvalid, what, text)
+	}
+	return int64(number), nil
+}

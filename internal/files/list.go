@@ -26,22 +26,12 @@ type Listing struct {
 // Listed is one file, upload or group of a listing.
 type Listed struct {
 	// Key is, of a group, what its keys begin with.
-	Key  string `json:"key"`
-	Size int64  `json:"size"`
+	Key  string
+	Size int64
 	// Info is nil for a group.
-	Info *catalog.Info `json:"-"`
+	Info *catalog.Info
 	// Upload is an upload's id.
-	Upload string `json:"-"`
-}
-
-// List returns up to limit files whose keys have a prefix and come after a key,
-// in order, and the key to go on after if there are more.
-func (s *Service) List(ctx context.Context, bucket, prefix, after string, limit int) (listed []Listed, next string, err error) {
-	listed, more, err := s.Browse(ctx, Listing{Bucket: bucket, Prefix: prefix, After: after, Limit: limit})
-	if more {
-		next = listed[len(listed)-1].Key
-	}
-	return listed, next, err
+	Upload string
 }
 
 // Browse returns a page of files and groups in order, and whether there are more
@@ -63,7 +53,6 @@ func (s *Service) checkListing(ctx context.Context, l Listing) error {
 // list pages through the names that are a root and a key, from after a name on.
 func (s *Service) list(ctx context.Context, l Listing, root, after string) (listed []Listed, more bool, err error) {
 	limit, query := min(l.Limit, MaxListed), &catalog.List{Prefix: root + l.Prefix, Delimiter: l.Delimiter}
-	listed = []Listed{}
 	for cursor := query.Past(after); cursor != "" && len(listed) <= limit; {
 		wanted := limit + 1 - len(listed)
 		names, reached, err := s.mergeShards(ctx, query, cursor, wanted)

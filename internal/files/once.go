@@ -80,7 +80,7 @@ func (s *Service) checkRepeat(ctx context.Context) error {
 	case result.Outcome == catalog.Outcome_OUTCOME_DONE:
 		return errRepeat
 	default:
-		return refusal(result.Outcome)
+		return refusal(result)
 	}
 }
 
@@ -89,7 +89,7 @@ func (s *Service) remember(ctx context.Context, place receiptPlace, note string)
 	remember := &catalog.Remember{Key: place.key, Fingerprint: place.fingerprint, Note: note}
 	result, err := s.meta.Do(ctx, place.shard, &catalog.Command{Kind: &catalog.Command_Remember{Remember: remember}})
 	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
-		err = refusal(result.Outcome)
+		err = refusal(result)
 	}
 	return result.GetInfo().GetTag(), err
 }

@@ -59,7 +59,7 @@ func (s *Service) detour(ctx context.Context, r *route, result *catalog.Result) 
 	case catalog.Outcome_OUTCOME_NO_LEASE, catalog.Outcome_OUTCOME_FENCED:
 		return s.session.Refresh(ctx, s.shardOf(r.target))
 	default:
-		return refusal(result.Outcome)
+		return refusal(result)
 	}
 	next.Roster = s.vouch(next.Name)
 	r.target = next

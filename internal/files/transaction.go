@@ -25,7 +25,7 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 	if err != nil || locked.Outcome != catalog.Outcome_OUTCOME_DONE {
 		return locked, err
 	}
-	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource && !w.request.KeepDestination, Displaced: locked.Pointer.GetGeneration()}
+	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: locked.Pointer.GetGeneration()}
 	var replaced *catalog.Info
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer}
@@ -39,8 +39,12 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 	}
 	decide.Unmet, decide.Assembly = !w.request.DestinationConditions.Hold(replaced), w.request.assembly
 	result, err := w.take(s.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
-	if result.GetOutcome() == catalog.Outcome_OUTCOME_EXISTS && !t.KeepsSource {
-		return nil, ErrConditionFailed
+	switch {
+	case result.GetOutcome() != catalog.Outcome_OUTCOME_CONDITION_FAILED:
+		return result, err
+	case decide.Unmet:
+		return nil, &UnmetError{replaced}
+	default:
+		return nil, ErrConditionFailed // The source has changed since the transaction began.
 	}
-	return result, err
 }

@@ -79,9 +79,6 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 		if result.Outcome == catalog.Outcome_OUTCOME_DONE {
 			return result.Info, nil
 		}
-		if result.Outcome == catalog.Outcome_OUTCOME_CONDITION_FAILED && w.request.Verb == catalog.Verb_VERB_APPEND {
-			return nil, &UnmetError{result.Info}
-		}
 		if err := s.detour(ctx, &w.route, result); err != nil {
 			return nil, err
 		}

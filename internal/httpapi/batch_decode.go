@@ -56,7 +56,7 @@ func (d *batchDecoder) append() (a files.Append, err error) {
 	if a.Name, err = url.PathUnescape(name); err != nil || !found {
 		return a, invalid("it must begin with a percent-encoded BUCKET/KEY, a space and a length, not %.80q", line)
 	}
-	length, err := wholeNumber("its length", digits)
+	length, err := files.ParseNumber("its length", digits)
 	if err != nil {
 		return a, err
 	}

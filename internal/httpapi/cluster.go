@@ -1,6 +1,10 @@
 package httpapi
 
-import "net/http"
+import (
+	"net/http"
+
+	"fernhill.example/quarry/internal/files"
+)
 
 func (x *exchange) listNodes() error {
 	list, err := x.Members.List(x.r.Context())
@@ -24,7 +28,7 @@ func (x *exchange) changeNode() error {
 func (x *exchange) removeNode() error { return x.Members.Remove(x.r.Context(), x.name) }
 
 func (x *exchange) setReplicas() error {
-	count, err := wholeNumber("count", x.query.Get("count"))
+	count, err := files.ParseNumber("count", x.query.Get("count"))
 	if err != nil {
 		return err
 	}

@@ -7,9 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/files"
@@ -17,11 +15,9 @@ import (
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/metrics"
+	"fernhill.example/quarry/internal/patient"
 	"fernhill.example/quarry/internal/repack"
 )
-
-// maxRequests bounds the requests in progress, and so the memory that they hold.
-const maxRequests = 16 << 10
 
 // Config is what the door leads to.
 type Config struct {
@@ -36,7 +32,7 @@ type Config struct {
 
 type door struct {
 	Config
-	requests atomic.Int64
+	crowd patient.Crowd
 }
 
 // New returns the handler of everything under /v1/.
@@ -68,8 +64,8 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	began, x := time.Now(), &exchange{door: d, fields: fields(r.Header), w: w, r: r}
 	op, err := x.route()
 	if err == nil {
-		defer d.requests.Add(-1)
-		if err = files.ErrOverloaded; d.requests.Add(1) <= maxRequests {
+		if err = files.ErrOverloaded; d.crowd.Enter() {
+			defer d.crowd.Leave()
 			err = op.serve(x)
 		}
 	}
@@ -111,15 +107,7 @@ func (x *exchange) number(parameter string, otherwise int64) (int64, error) {
 	if !x.query.Has(parameter) {
 		return otherwise, nil
 	}
-	return wholeNumber(parameter, x.query.Get(parameter))
-}
-
-func wholeNumber(what, text string) (int64, error) {
-	number, err := strconv.ParseUint(text, 10, 63)
-	if err != nil {
-		return 0, invalid("%s must be a whole number, not %q", what, text)
-	}
-	return int64(number), nil
+	return files.ParseNumber(parameter, x.query.Get(parameter))
 }
 
 func (x *exchange) answerJSON(status int, value any) error {

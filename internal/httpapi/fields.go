@@ -32,7 +32,7 @@ func (f fields) conditions() (*catalog.Conditions, error) {
 	}
 	c := &catalog.Conditions{Match: match, NoneMatch: noneMatch}
 	if hasSize {
-		size, err := wholeNumber("Quarry-If-Size", sizeText)
+		size, err := files.ParseNumber("Quarry-If-Size", sizeText)
 		if err != nil {
 			return nil, err
 		}

@@ -7,22 +7,39 @@ import (
 	"fernhill.example/quarry/internal/files"
 )
 
+const usualPage = 1000
+
+type pageJSON struct {
+	Files []listedJSON `json:"files"`
+	Next  string       `json:"next"`
+}
+
+type listedJSON struct {
+	Key  string `json:"key"`
+	Size int64  `json:"size"`
+}
+
 func (x *exchange) list() error {
 	bucket, key, _ := strings.Cut(x.name, "/")
 	if key != "" {
 		return invalid("?list takes a bucket; give the start of the keys as prefix")
 	}
-	limit, err := x.number("limit", 1000)
+	limit, err := x.number("limit", usualPage)
 	if err != nil {
 		return err
 	}
-	var page struct {
-		Files []files.Listed `json:"files"`
-		Next  string         `json:"next"`
-	}
-	page.Files, page.Next, err = x.Files.List(x.r.Context(), bucket, x.query.Get("prefix"), x.query.Get("after"), int(min(limit, files.MaxListed)))
+	listed, more, err := x.Files.Browse(x.r.Context(), files.Listing{
+		Bucket: bucket, Prefix: x.query.Get("prefix"), After: x.query.Get("after"), Limit: int(min(limit, files.MaxListed)),
+	})
 	if err != nil {
 		return err
+	}
+	page := pageJSON{Files: make([]listedJSON, len(listed))}
+	for i, file := range listed {
+		page.Files[i] = listedJSON{file.Key, file.Size}
+	}
+	if more {
+		page.Next = listed[len(listed)-1].Key
 	}
 	return x.answerJSON(http.StatusOK, page)
 }

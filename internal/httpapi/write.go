@@ -20,8 +20,8 @@ func (x *exchange) change(request *files.Request) (err error) {
 	if request.Conditions, err = x.conditions(); err != nil {
 		return err
 	}
-	if c := request.Conditions; request.Destination != "" && slices.Contains(c.GetNoneMatch(), "*") {
-		request.KeepDestination, c.NoneMatch = true, nil
+	if c := request.Conditions; c != nil && request.Destination != "" {
+		request.DestinationConditions, c.NoneMatch = &catalog.Conditions{NoneMatch: c.NoneMatch}, nil
 	}
 	info, err := x.Files.Change(x.r.Context(), request)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 func (x *exchange) append() error {
-	offset, err := wholeNumber("x-amz-write-offset-bytes", x.header("X-Amz-Write-Offset-Bytes"))
+	offset, err := files.ParseNumber("x-amz-write-offset-bytes", x.header("X-Amz-Write-Offset-Bytes"))
 	if err != nil {
 		return err
 	}

@@ -29,14 +29,10 @@ func (x *exchange) judgeRead(prefix string, info *catalog.Info) (unchanged bool,
 	return err == nil && !at.After(since), nil
 }
 
-// explainCondition tells apart, after the fact, what S3 has different codes for.
-// Whichever it picks, nothing has changed.
-func (x *exchange) explainCondition(name string, c *catalog.Conditions, err error) error {
-	if !errors.Is(err, files.ErrConditionFailed) || len(c.Match) == 0 {
-		return err
-	}
-	if _, missing := x.Files.Stat(x.ctx, name); errors.Is(missing, files.ErrNotFound) {
-		return missing
+// explainCondition follows S3, where an If-Match that finds no object is a missing key.
+func explainCondition(c *catalog.Conditions, err error) error {
+	if unmet, ok := errors.AsType[*files.UnmetError](err); ok && unmet.Found == nil && len(c.Match) > 0 {
+		return files.ErrNotFound
 	}
 	return err
 }

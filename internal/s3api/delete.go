@@ -26,7 +26,7 @@ func (x *exchange) remove(key string, conditions *catalog.Conditions) error {
 func (x *exchange) delete() error {
 	conditions := x.conditions("")
 	if x.has("X-Amz-If-Match-Size") {
-		size, err := wholeNumber("x-amz-if-match-size", x.header("X-Amz-If-Match-Size"))
+		size, err := files.ParseNumber("x-amz-if-match-size", x.header("X-Amz-If-Match-Size"))
 		if err != nil {
 			return err
 		}

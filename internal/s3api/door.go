@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"time"
 
@@ -17,14 +16,11 @@ import (
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/metrics"
+	"fernhill.example/quarry/internal/patient"
 )
 
-const (
-	// maxRequests bounds the requests in progress, and so the memory that they hold.
-	maxRequests = 16 << 10
-	// documentMemory bounds the XML bodies that are in memory at once, and what they are decoded into.
-	documentMemory = 128 << 20
-)
+// documentMemory bounds the XML bodies that are in memory at once, and what they are decoded into.
+const documentMemory = 128 << 20
 
 // Config is what the door leads to.
 type Config struct {
@@ -36,12 +32,13 @@ type Config struct {
 
 type door struct {
 	Config
-	requests, documents *semaphore.Weighted
+	crowd     patient.Crowd
+	documents *semaphore.Weighted
 }
 
 // New returns the handler of a port that serves nothing but S3, with buckets in the path.
 func New(c Config) http.Handler {
-	return &door{c, semaphore.NewWeighted(maxRequests), semaphore.NewWeighted(documentMemory)}
+	return &door{Config: c, documents: semaphore.NewWeighted(documentMemory)}
 }
 
 // exchange is one request and its answer.
@@ -107,11 +104,11 @@ func (x *exchange) serve() (operation string, err error) {
 	if err := x.understand(route); err != nil {
 		return route.name, err
 	}
-	if !x.requests.TryAcquire(1) {
+	if !x.crowd.Enter() {
 		return route.name, files.ErrOverloaded
 	}
 	defer func() {
-		x.requests.Release(1)
+		x.crowd.Leave()
 		if x.reserved > 0 {
 			x.documents.Release(x.reserved)
 		}
@@ -135,13 +132,5 @@ func (x *exchange) number(parameter string, otherwise int64) (int64, error) {
 	if x.query.Get(parameter) == "" {
 		return otherwise, nil
 	}
-	return wholeNumber(parameter, x.query.Get(parameter))
-}
-
-func wholeNumber(what, text string) (int64, error) {
-	number, err := strconv.ParseUint(text, 10, 63)
-	if err != nil {
-		return 0, invalidArgument("%s must be a whole number, not %q", what, text)
-	}
-	return int64(number), nil
+	return files.ParseNumber(parameter, x.query.Get(parameter))
 }

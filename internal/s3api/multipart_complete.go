@@ -74,7 +74,7 @@ func (x *exchange) completeUpload() error {
 	request := files.Request{Name: x.name(), Conditions: x.conditions(""), IdempotencyKey: fmt.Sprint(c.Part)}
 	info, err := x.Files.CompleteUpload(x.ctx, request, x.uploadID(), chosen, label)
 	if err != nil {
-		return x.explainCondition(x.name(), request.Conditions, err)
+		return explainCondition(request.Conditions, err)
 	}
 	result := struct {
 		Location, Bucket, Key, ETag string

@@ -52,7 +52,7 @@ func (x *exchange) store(b *body, fields []*entry.Field, tier entry.Tier, condit
 	request.Tier, request.Conditions = tier, conditions
 	b.attach(request, func() *entry.Label { return b.label(fields) })
 	info, err := x.Files.Change(x.ctx, request)
-	return info, x.explainCondition(request.Name, conditions, b.explain(err))
+	return info, explainCondition(conditions, b.explain(err))
 }
 
 func (x *exchange) showWritten(info *catalog.Info) {

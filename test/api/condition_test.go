@@ -88,3 +88,13 @@ func TestConditionsOnReads(t *testing.T) {
 		file.Do(method, "", nil, "Range: bytes=5-", "If-Range: "+stale).Want(t, 200)
 	}
 }
+
+func TestIfNoneMatchOnALinkIsAboutTheNewName(t *testing.T) {
+	file, _ := begin(t)
+	before, taken := file.Put(tenBytes), file.Beside("-taken")
+	taken.Put(nil)
+	file.Do("POST", "?link="+taken.Argument(), nil, "If-None-Match: *").WantError(t, 412, "precondition_failed")
+	file.Do("POST", "?link="+taken.Argument(), nil).WantError(t, 409, "exists")
+	wantUntouched(file, before)
+	file.Post("?link="+file.Beside("-free").Argument(), "If-None-Match: *")
+}

@@ -76,7 +76,10 @@ func (h habits) draw(world *sim.World, family int) *operation {
 		r.Tier = oneOf(world, entry.Tier_TIER_HOT, entry.Tier_TIER_COLD)
 	case catalog.Verb_VERB_LINK, catalog.Verb_VERB_RENAME:
 		o.destination = (o.name + 1 + random.IntN(familyNames-1)) % familyNames
-		r.Destination, r.KeepDestination = fileName(family, o.destination), r.Verb == catalog.Verb_VERB_RENAME && world.Chance(0.2)
+		r.Destination = fileName(family, o.destination)
+		if r.Verb == catalog.Verb_VERB_RENAME && world.Chance(0.2) {
+			r.DestinationConditions = &catalog.Conditions{NoneMatch: []string{"*"}}
+		}
 	case catalog.Verb_VERB_DELETE:
 	}
 	return o

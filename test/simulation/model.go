@@ -125,7 +125,7 @@ func (s step) refusals(f family) (reasons []error) {
 	if !exists && !s.creates() {
 		reasons = append(reasons, files.ErrNotFound)
 	}
-	if exists && r.Conditions.GetNoneMatch() != nil || !exists && r.Conditions.GetMatch() != nil || r.KeepDestination && taken {
+	if exists && r.Conditions.GetNoneMatch() != nil || !exists && r.Conditions.GetMatch() != nil || r.DestinationConditions != nil && taken {
 		reasons = append(reasons, files.ErrConditionFailed)
 	}
 	if s.kind == kindChange && r.Verb == catalog.Verb_VERB_LINK && taken {
