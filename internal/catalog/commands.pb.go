@@ -131,6 +131,8 @@ const (
 	Outcome_OUTCOME_PAUSED      Outcome = 22
 	// The answer rests on a time that is not in the log yet.
 	Outcome_OUTCOME_TIME_UNCOMMITTED Outcome = 23
+	// It rests on the time, which the leader cannot tell.
+	Outcome_OUTCOME_TIME_UNKNOWN Outcome = 25
 	// The request is confined to a bucket, and the file belongs to another.
 	Outcome_OUTCOME_OTHER_BUCKET Outcome = 24
 )
@@ -162,6 +164,7 @@ var (
 		21: "OUTCOME_SHORT_LIVED",
 		22: "OUTCOME_PAUSED",
 		23: "OUTCOME_TIME_UNCOMMITTED",
+		25: "OUTCOME_TIME_UNKNOWN",
 		24: "OUTCOME_OTHER_BUCKET",
 	}
 	Outcome_value = map[string]int32{
@@ -189,6 +192,7 @@ var (
 		"OUTCOME_SHORT_LIVED":      21,
 		"OUTCOME_PAUSED":           22,
 		"OUTCOME_TIME_UNCOMMITTED": 23,
+		"OUTCOME_TIME_UNKNOWN":     25,
 		"OUTCOME_OTHER_BUCKET":     24,
 	}
 )
@@ -3156,7 +3160,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\rVERB_SET_TIER\x10\x06\x12\r\n" +
 	"\tVERB_LINK\x10\a\x12\x0f\n" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
-	"\rVERB_PUT_PART\x10\t*\xe1\x04\n" +
+	"\rVERB_PUT_PART\x10\t*\xfb\x04\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -3183,6 +3187,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x13OUTCOME_SHORT_LIVED\x10\x15\x12\x12\n" +
 	"\x0eOUTCOME_PAUSED\x10\x16\x12\x1c\n" +
 	"\x18OUTCOME_TIME_UNCOMMITTED\x10\x17\x12\x18\n" +
+	"\x14OUTCOME_TIME_UNKNOWN\x10\x19\x12\x18\n" +
 	"\x14OUTCOME_OTHER_BUCKET\x10\x18B*Z(fernhill.example/quarry/internal/catalogb\x06proto3"
 
 var (

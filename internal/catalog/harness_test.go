@@ -45,7 +45,7 @@ func (h *harness) apply(commands ...*Command) []*Result {
 
 func (h *harness) do(kind isCommand_Kind) *Result { return h.apply(&Command{Kind: kind})[0] }
 
-func (h *harness) view() *View { return NewView(h.settings, h.store, h.now) }
+func (h *harness) view() *View { return NewView(h.settings, h.store, h.now, h.now) }
 
 func (h *harness) ask(kind isQuery_Kind) *Answer { return h.view().Ask(&Query{Kind: kind}) }
 

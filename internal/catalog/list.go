@@ -43,7 +43,7 @@ func (v *View) list(q *List) *Answer {
 			a.LastName = string(key[1:])
 			v.bindings.remember(a.LastName, decode[Binding](key, value))
 			switch e, _, detour := v.locate(&Target{Name: a.LastName}); {
-			case detour != nil || e != nil && e.ExpiresAt() <= v.now:
+			case detour != nil || e != nil && e.ExpiresAt() <= v.latest:
 				a.Listed = append(a.Listed, &Listed{Name: a.LastName})
 			case e != nil:
 				info := describe(e)

@@ -26,7 +26,7 @@ func TestListingSeeksPastAGroup(t *testing.T) {
 	for i := range 1000 * groups {
 		h.change(&Change{Verb: Verb_VERB_PUT, Target: &Target{Name: fmt.Sprintf("b/%d/%d", i%groups, i)}})
 	}
-	a := NewView(h.settings, countingReader{h.store, &scanned}, h.now).list(&List{Prefix: "b/", Delimiter: "/", Limit: 100})
+	a := NewView(h.settings, countingReader{h.store, &scanned}, h.now, h.now).list(&List{Prefix: "b/", Delimiter: "/", Limit: 100})
 	if len(a.Listed) != groups || a.More || scanned != groups {
 		t.Errorf("scanned %d names for %v", scanned, a)
 	}

@@ -62,19 +62,36 @@ func NewShard(settings Settings, stored kv.Reader) *Shard {
 	return s
 }
 
-// Apply carries out one log entry.
+// Apply carries out one log entry. Its time is zero if the leader could not tell it.
 func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []*Result {
 	s.r, s.w, s.index = w, w, index
 	if now.Unix() > s.summary.Now/int64(time.Second) {
 		s.summary.RepacksFrom = s.oldestRepack(now.UnixNano())
 	}
-	s.summary.Now = max(s.summary.Now, now.UnixNano())
+	if !now.IsZero() {
+		s.summary.Now = max(s.summary.Now, now.UnixNano())
+	}
 	results := make([]*Result, len(batch.Commands))
 	for i, command := range batch.Commands {
-		results[i] = s.apply(command)
+		if now.IsZero() && command.needsTime() {
+			results[i] = ended(Outcome_OUTCOME_TIME_UNKNOWN)
+		} else {
+			results[i] = s.apply(command)
+		}
 	}
 	s.closeReceiptPage()
 	return results
+}
+
+// needsTime is true of the steps of a user's change. A file or a receipt that
+// was dated back would go early.
+func (c *Command) needsTime() bool {
+	switch c.GetKind().(type) {
+	case *Command_Change, *Command_Remember, *Command_Lock, *Command_Decide:
+		return true
+	default:
+		return false
+	}
 }
 
 // Flush writes back what the entries applied since the last Flush have changed,

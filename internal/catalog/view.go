@@ -18,12 +18,15 @@ type View struct {
 	state
 	// now is the leader's time, which may be ahead of the log's.
 	now int64
+	// latest is as late as it may be: now, unless the leader cannot tell the time.
+	latest int64
 }
 
 // NewView reads a snapshot of a shard's stored state.
-func NewView(settings Settings, snapshot kv.Reader, now time.Time) *View {
+func NewView(settings Settings, snapshot kv.Reader, now, latest time.Time) *View {
 	v := &View{state: newState(settings, snapshot)}
 	v.now = max(now.UnixNano(), v.summary.Now)
+	v.latest = min(max(latest.UnixNano(), v.now), entry.Never-1)
 	return v
 }
 
@@ -83,6 +86,8 @@ func (v *View) look(q *Look) *Answer {
 	case e.ExpiresAt() <= v.now:
 		// Saying "gone" now would let a leader with a slower clock bring it back.
 		return answered(Outcome_OUTCOME_TIME_UNCOMMITTED)
+	case e.ExpiresAt() <= v.latest:
+		return answered(Outcome_OUTCOME_TIME_UNKNOWN)
 	case q.ConfinedTo != "" && q.ConfinedTo != e.Bucket():
 		return answered(Outcome_OUTCOME_OTHER_BUCKET)
 	case q.Limit > 0 && v.leases.get(v.r, q.Reader) == nil:

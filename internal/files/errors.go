@@ -7,6 +7,7 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/meta"
 )
 
 // After each of these errors nothing has changed. After any other, a write may
@@ -65,6 +66,8 @@ func refusal(result *catalog.Result) error {
 		return fmt.Errorf("%w: a file has at most %d bytes", ErrTooLarge, entry.MaxSize)
 	case catalog.Outcome_OUTCOME_TOO_MANY_LINKS:
 		return fmt.Errorf("%w: a file has at most %d names", ErrInvalid, entry.MaxLinks)
+	case catalog.Outcome_OUTCOME_TIME_UNKNOWN:
+		return meta.ErrTimeUnknown
 	default:
 		return fmt.Errorf("a shard answered %v", result.Outcome)
 	}

@@ -240,8 +240,10 @@ type GroupReport struct {
 	Remainders []*Remainder `protobuf:"bytes,10,rep,name=remainders,proto3" json:"remainders,omitempty"`
 	// The last round of rebalancing of which the shard has done its part.
 	RebalancedRound uint64 `protobuf:"varint,11,opt,name=rebalanced_round,json=rebalancedRound,proto3" json:"rebalanced_round,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It cannot tell the time.
+	Timeless      bool `protobuf:"varint,20,opt,name=timeless,proto3" json:"timeless,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -351,6 +353,13 @@ func (x *GroupReport) GetRebalancedRound() uint64 {
 	return 0
 }
 
+func (x *GroupReport) GetTimeless() bool {
+	if x != nil {
+		return x.Timeless
+	}
+	return false
+}
+
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -432,7 +441,7 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xff\x02\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\x9b\x03\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -447,7 +456,8 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"remainders\x18\n" +
 	" \x03(\v2\x19.quarry.inspect.RemainderR\n" +
 	"remainders\x12)\n" +
-	"\x10rebalanced_round\x18\v \x01(\x04R\x0frebalancedRound\"X\n" +
+	"\x10rebalanced_round\x18\v \x01(\x04R\x0frebalancedRound\x12\x1a\n" +
+	"\btimeless\x18\x14 \x01(\bR\btimeless\"X\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

@@ -108,6 +108,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.EndangeredSlabs = m.EndangeredSlabs
 	r.UnreadableSlabs = m.UnreadableSlabs
 	r.RebalancedRound = m.RebalancedRound
+	r.Timeless = m.Timeless
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -325,6 +326,9 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		}
 	}
 	if this.RebalancedRound != that.RebalancedRound {
+		return false
+	}
+	if this.Timeless != that.Timeless {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -579,6 +583,18 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Timeless {
+		i--
+		if m.Timeless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.RebalancedRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebalancedRound))
@@ -853,6 +869,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.RebalancedRound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RebalancedRound))
+	}
+	if m.Timeless {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1729,6 +1748,26 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Timeless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2727,6 +2766,26 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Timeless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,7 @@ const justWait = "Nothing, unless this lasts: then read the meta nodes' logs."
 // problems lists the worst first.
 func (o observation) problems() []Problem {
 	problems := append([]Problem{}, o.shardProblems()...)
+	problems = append(problems, o.clockProblems()...)
 	problems = append(problems, o.slabProblems()...)
 	leaders := Leaders(o.reports)
 	for i, node := range o.roster.Nodes {
@@ -90,6 +91,23 @@ func (o observation) shardProblems() []Problem {
 			len(stopped), len(o.roster.Groups), cmp.Or(why, "they have no leader")),
 		"They wait for enough replicas, rather than risk forgetting a write.",
 		`Bring back the meta nodes that are down, with their disks if at all possible. For one that is gone for good, see "quarry node revive".`,
+	}}
+}
+
+func (o observation) clockProblems() []Problem {
+	timeless := 0
+	for _, leader := range Leaders(o.reports) {
+		if leader.Timeless {
+			timeless++
+		}
+	}
+	if timeless == 0 {
+		return nil
+	}
+	return []Problem{{
+		fmt.Sprintf("Metadata groups cannot tell the time (%d of %d): their nodes' clocks disagree, and the node that could settle it is missing.", timeless, len(o.roster.Groups)),
+		"They refuse writes, and reads of files that may have expired, rather than let a file expire early.",
+		"Set the meta nodes' clocks, or bring back the one that is down.",
 	}}
 }
 

@@ -31,6 +31,8 @@ var (
 	ErrOverloaded = errors.New("the metadata service is overloaded")
 	// ErrUnavailable means that no answer came. A command may still take effect.
 	ErrUnavailable = errors.New("the metadata service did not answer")
+	// ErrTimeUnknown refuses what rests on the time, while a group cannot tell it.
+	ErrTimeUnknown = errors.New("the clocks of the meta nodes disagree")
 )
 
 // Client talks to the leaders of all groups.

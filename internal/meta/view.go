@@ -16,7 +16,7 @@ type shardView struct {
 func (v shardView) Close() { v.snapshot.Close() }
 
 func (s *Server) view(shard uint32, snapshot *raftgroup.View) shardView {
-	return shardView{catalog.NewView(s.settings(shard), snapshot, snapshot.Now), snapshot}
+	return shardView{catalog.NewView(s.settings(shard), snapshot, snapshot.Now, snapshot.Latest), snapshot}
 }
 
 // peek returns a view of a shard that this node leads. It asks no other replica, and

@@ -42,7 +42,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 		for _, g := range server.Groups() {
 			health := repairer.Health(g.Group)
 			report.Groups = append(report.Groups, &inspect.GroupReport{
-				Group: g.Group, Term: g.Term, Waiting: g.Waiting, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
+				Group: g.Group, Term: g.Term, Waiting: g.Waiting, Timeless: g.Timeless, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
 				SurveyedEpoch: health.Epoch, EndangeredSlabs: health.Endangered, UnreadableSlabs: health.Unreadable,
 				Remainders: remainders(health), RebalancedRound: health.RebalancedRound,
 			})

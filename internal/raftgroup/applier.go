@@ -101,8 +101,7 @@ func (a *applier) apply(jobs []job) {
 			case kind == confirmationKind:
 				o.confirms = number == g.boot
 			case kind == commandKind:
-				a.state.NowUnixNanos = max(a.state.NowUnixNanos, int64(number))
-				o.result = a.machine.Apply(keys, o.index, time.Unix(0, a.state.NowUnixNanos), command)
+				o.result = a.machine.Apply(keys, o.index, a.advanceTime(int64(number)), command)
 				commands++
 			}
 			a.state.Index, a.state.Term = o.index, o.term
@@ -111,7 +110,6 @@ func (a *applier) apply(jobs []job) {
 	}
 	if commands > 0 {
 		a.machine.Flush(keys)
-		g.host.clocks.witness(a.state.NowUnixNanos)
 	}
 	writeState(batch, g.id, a.state)
 	batch.Commit()
@@ -119,6 +117,15 @@ func (a *applier) apply(jobs []job) {
 		a.machine.Committed()
 	}
 	g.do(func() { g.reportApplied(a.state, jobs, outcomes) })
+}
+
+// advanceTime returns the time of a command, which has none if it has no stamp.
+func (a *applier) advanceTime(stamp int64) time.Time {
+	if stamp == 0 {
+		return time.Time{}
+	}
+	a.state.NowUnixNanos = max(a.state.NowUnixNanos, stamp)
+	return time.Unix(0, a.state.NowUnixNanos)
 }
 
 func (g *group) reportApplied(state *State, jobs []job, outcomes []outcome) {

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,87 +22,113 @@ const (
 
 // clocks estimates the peers' wall clocks, so that no single clock that jumps
 // can move a group's time. Delay only makes an estimate earlier.
+//
+// A node that has just started may hear only two clocks that disagree. So leaders
+// pass on the time that they stamp, and every node carries that on by itself.
 type clocks struct {
 	self uint64
 	rt   task.Runtime
 
 	mu    sync.Mutex
 	peers map[uint64]reading
-	// agreedOffsetNanos is the time that a majority was last known to have reached,
-	// as an offset like a reading's. It is zero until there is one.
-	agreedOffsetNanos int64
+	// agreed is the time that this node last told, or was told by a leader.
+	agreed reading
+	// vouchesUntil is how long after telling the time itself this node passes it on.
+	vouchesUntil time.Duration
 }
 
-// reading is a peer's clock as an offset to the local one that never jumps.
+// reading is a clock as an offset to the local one that never jumps.
 type reading struct {
+	known       bool
 	offsetNanos int64
-	// heardAt is when the peer was last heard, with this reading or a rejected one.
+	// heardAt is when the clock was last heard, with this reading or a rejected one.
 	takenAt, heardAt time.Duration
+}
+
+// after returns the reading once the clock has been heard again.
+func (r reading) after(unixNanos int64, elapsed time.Duration) reading {
+	offset := unixNanos - int64(elapsed)
+	switch behind, silence := time.Duration(r.offsetNanos-offset), elapsed-r.heardAt; {
+	case r.known && behind > 0 && silence > clockMemory && behind <= silence+clockMemory:
+		// It may have waited all through the silence, as it does when this process is paused.
+		r.takenAt = elapsed
+	case !r.known || behind <= 0 || elapsed-r.takenAt > clockMemory:
+		r.offsetNanos, r.takenAt = offset, elapsed
+	}
+	r.known, r.heardAt = true, elapsed
+	return r
 }
 
 func newClocks(self uint64, rt task.Runtime) *clocks {
 	return &clocks{self: self, rt: rt, peers: map[uint64]reading{}}
 }
 
-func (c *clocks) hear(peer uint64, unixNanos int64) {
+// sign writes this node's times on an envelope, for its peer to hear.
+func (c *clocks) sign(e *Envelope) {
+	e.ClockUnixNanos = c.rt.Now().UnixNano()
 	elapsed := c.rt.Elapsed()
-	offset := unixNanos - int64(elapsed)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r, known := c.peers[peer]
-	if !known && len(c.peers) >= maxClocks {
-		return
+	if elapsed < c.vouchesUntil {
+		e.AgreedUnixNanos = int64(elapsed) + c.agreed.offsetNanos
 	}
-	switch behind, silence := time.Duration(r.offsetNanos-offset), elapsed-r.heardAt; {
-	case known && behind > 0 && silence > clockMemory && behind <= silence+clockMemory:
-		// It may have waited all through the silence, as it does when this process is paused.
-		r.takenAt = elapsed
-	case !known || behind <= 0 || elapsed-r.takenAt > clockMemory:
-		r.offsetNanos, r.takenAt = offset, elapsed
-	}
-	r.heardAt = elapsed
-	c.peers[peer] = r
 }
 
-// witness notes a time that a group has committed, and so one that has passed.
-func (c *clocks) witness(unixNanos int64) {
-	offset := unixNanos - int64(c.rt.Elapsed())
+func (c *clocks) hear(e *Envelope) {
+	elapsed := c.rt.Elapsed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.agreedOffsetNanos = max(c.agreedOffsetNanos, offset)
+	if r := c.peers[e.From]; r.known || len(c.peers) < maxClocks {
+		c.peers[e.From] = r.after(e.ClockUnixNanos, elapsed)
+	}
+	if e.AgreedUnixNanos != 0 {
+		c.agreed = c.agreed.after(e.AgreedUnixNanos, elapsed)
+	}
 }
 
-// stamp returns, in Unix nanoseconds, the latest time that a majority of the
-// voters' clocks has reached, or the local time if that is close to it.
-func (c *clocks) stamp(voters []uint64) int64 {
-	own, elapsed := c.rt.Now().UnixNano(), int64(c.rt.Elapsed())
+// tell returns the time by the voters' clocks, in Unix nanoseconds: the latest that a
+// majority has reached, or the local one if that is close to it. If it cannot tell,
+// now is zero and latest is as late as it may be. Otherwise the two are the same.
+func (c *clocks) tell(voters []uint64) (now, latest int64) {
+	own, elapsed := c.rt.Now().UnixNano(), c.rt.Elapsed()
 	times := make([]int64, 0, 8)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, node := range voters {
 		if node == c.self {
 			times = append(times, own)
-		} else if r, known := c.peers[node]; known {
-			times = append(times, elapsed+r.offsetNanos)
+		} else if r := c.peers[node]; r.known {
+			times = append(times, int64(elapsed)+r.offsetNanos)
 		}
 	}
 	majority := len(voters)/2 + 1
 	if len(times) < majority {
-		return 0 // The group's time stands still.
+		return 0, math.MaxInt64
 	}
 	slices.Sort(times)
-	reached := times[len(times)-majority]
-	if len(times) == len(voters) {
-		c.agreedOffsetNanos = reached - elapsed
-	}
 	// Clocks that were never heard might side with a slow one or with a fast one.
-	// Between those two answers, time goes on from where it was last agreed.
-	atMost := times[len(voters)-majority]
-	if carried := min(elapsed+c.agreedOffsetNanos, atMost); time.Duration(carried-reached) > clockTolerance {
-		return carried
+	reached, latest := times[len(times)-majority], times[len(voters)-majority]
+	switch {
+	case countNear(times, reached) >= majority:
+	case c.agreed.known:
+		reached = max(reached, int64(elapsed)+c.agreed.offsetNanos)
+	case time.Duration(latest-reached) > clockTolerance:
+		return 0, latest
 	}
+	c.agreed = reading{known: true, offsetNanos: reached - int64(elapsed), takenAt: elapsed, heardAt: elapsed}
+	c.vouchesUntil = elapsed + clockMemory
+	reached = min(reached, slices.Max(times)) // What was carried on cannot be ahead of every clock.
 	if time.Duration(own-reached).Abs() <= clockTolerance {
-		return own
+		return own, own
 	}
-	return reached
+	return reached, reached
+}
+
+func countNear(times []int64, to int64) (count int) {
+	for _, t := range times {
+		if time.Duration(t-to).Abs() <= clockTolerance {
+			count++
+		}
+	}
+	return count
 }

@@ -23,8 +23,8 @@ import (
 // Machine is one replica's state machine. One goroutine calls all its methods.
 type Machine interface {
 	// Apply carries out a command, deterministically, on the group's own keys.
-	// now is the leader's stamp, raised so that it never falls. The result goes
-	// to the proposer. The command may be kept, but not changed.
+	// now is the leader's stamp, raised so that it never falls, or zero if the leader
+	// could not tell the time. The result goes to the proposer. The command may be kept, but not changed.
 	Apply(w kv.Writer, index uint64, now time.Time, command []byte) any
 	// Flush writes back cached state after a run of Apply calls, before their
 	// batch commits.

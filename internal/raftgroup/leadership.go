@@ -13,6 +13,8 @@ type leadership struct {
 	reads     reads
 	// changeIndex is where the latest change of members stands in the log.
 	changeIndex uint64
+	// timeless is set if it could not tell the time at the last tick.
+	timeless bool
 }
 
 // follower is what one boot of a member has said in this term.
@@ -87,6 +89,8 @@ func (g *group) tickLeadership() {
 	case g.writes.pending > 0 && g.ticks-g.writes.movedTick > stalledTicks:
 		g.resign("the disk has stalled", raftpb.MsgHeartbeatResp)
 	default:
+		now, _ := g.host.clocks.tell(g.known.members.voters) // The heartbeats pass it on.
+		g.lead.timeless = now == 0
 		g.proposeConfirmations()
 		g.node.Tick()
 	}

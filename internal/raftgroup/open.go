@@ -30,15 +30,16 @@ func Open(config Config) (*Host, error) {
 		}
 	}
 
+	clocks := newClocks(config.ID, config.Runtime)
 	h := &Host{
 		config:   config,
 		rt:       config.Runtime,
-		clocks:   newClocks(config.ID, config.Runtime),
+		clocks:   clocks,
 		sendings: task.NewSlots(config.Runtime, maxSendings),
 		retired:  map[uint32]bool{},
 		idle:     task.NewSignal(),
 	}
-	h.outbox = newOutbox(config)
+	h.outbox = newOutbox(config, clocks)
 	h.writer = newLogWriter(h)
 	for _, id := range slices.Sorted(maps.Keys(states)) {
 		h.recoverGroup(id, cmp.Or(logs[id], &replicaLog{}), states[id])

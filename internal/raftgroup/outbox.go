@@ -19,6 +19,7 @@ const (
 // outbox gathers all groups' messages into an envelope for each peer.
 type outbox struct {
 	config Config
+	clocks *clocks
 	wake   task.Signal
 
 	mu        sync.Mutex
@@ -33,7 +34,9 @@ type parcel struct {
 	sizeBytes int
 }
 
-func newOutbox(config Config) *outbox { return &outbox{config: config, wake: task.NewSignal()} }
+func newOutbox(config Config, clocks *clocks) *outbox {
+	return &outbox{config: config, clocks: clocks, wake: task.NewSignal()}
+}
 
 func (o *outbox) post(to uint64, m *Message) {
 	size := m.SizeVT()
@@ -86,7 +89,8 @@ func (o *outbox) send(p parcel) {
 	if address == "" {
 		return
 	}
-	envelope := &Envelope{From: o.config.ID, ClockUnixNanos: o.config.Runtime.Now().UnixNano(), Messages: p.messages}
+	envelope := &Envelope{From: o.config.ID, Messages: p.messages}
+	o.clocks.sign(envelope)
 	// An envelope that is refused is one more that was lost.
 	_ = o.config.Network.Send(address, rpc.Route{Name: envelopeRoute, Lane: rpc.Express}, envelope)
 }

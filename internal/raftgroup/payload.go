@@ -5,7 +5,7 @@ import "encoding/binary"
 // An ordinary entry's data is empty, or a kind, a little-endian number and,
 // for a command, the command.
 const (
-	commandKind      = 1 // the number is the leader's stamp, in Unix nanoseconds
+	commandKind      = 1 // the number is the leader's stamp, in Unix nanoseconds, or zero
 	confirmationKind = 2 // the number is the boot that is confirmed
 
 	payloadHeaderBytes = 9

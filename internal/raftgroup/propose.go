@@ -38,7 +38,7 @@ func (h *Host) Propose(ctx context.Context, group uint32, command []byte) (any, 
 	g := h.group(group)
 	if !g.do(func() {
 		p, err = g.propose(func() error {
-			stamp := h.clocks.stamp(g.known.members.voters)
+			stamp, _ := h.clocks.tell(g.known.members.voters)
 			return g.node.Propose(encodePayload(commandKind, uint64(stamp), command))
 		})
 	}) {

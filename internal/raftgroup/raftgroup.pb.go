@@ -27,8 +27,10 @@ type Envelope struct {
 	From           uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	ClockUnixNanos int64                  `protobuf:"fixed64,2,opt,name=clock_unix_nanos,json=clockUnixNanos,proto3" json:"clock_unix_nanos,omitempty"`
 	Messages       []*Message             `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time by a majority of clocks, if the sender leads a group and can tell.
+	AgreedUnixNanos int64 `protobuf:"fixed64,4,opt,name=agreed_unix_nanos,json=agreedUnixNanos,proto3" json:"agreed_unix_nanos,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -80,6 +82,13 @@ func (x *Envelope) GetMessages() []*Message {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *Envelope) GetAgreedUnixNanos() int64 {
+	if x != nil {
+		return x.AgreedUnixNanos
+	}
+	return 0
 }
 
 // Message mirrors the Raft library's, whose own encoding needs reflection.
@@ -793,11 +802,12 @@ var File_internal_raftgroup_raftgroup_proto protoreflect.FileDescriptor
 
 const file_internal_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\x7f\n" +
+	"\"internal/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\xab\x01\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
-	"\bmessages\x18\x03 \x03(\v2\x19.quarry.raftgroup.MessageR\bmessages\"\x9d\x03\n" +
+	"\bmessages\x18\x03 \x03(\v2\x19.quarry.raftgroup.MessageR\bmessages\x12*\n" +
+	"\x11agreed_unix_nanos\x18\x04 \x01(\x10R\x0fagreedUnixNanos\"\x9d\x03\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1a\n" +

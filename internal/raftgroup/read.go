@@ -13,8 +13,9 @@ import (
 type View struct {
 	kv.Snapshot
 	Index uint64
-	// Now is the time that a command proposed at this moment would be given.
-	Now time.Time
+	// Now is a time that has been reached, and Latest one that has not been passed.
+	// They differ only while the leader cannot tell the time.
+	Now, Latest time.Time
 }
 
 // Read returns a view that holds every command committed before the call.
@@ -61,9 +62,11 @@ func (h *Host) view(group uint32) (*View, error) {
 		snapshot.Close()
 		return nil, &NotLeaderError{}
 	}
+	now, latest := h.clocks.tell(state.Voters)
 	return &View{
 		Snapshot: kv.SnapshotWithin(snapshot, slotPrefix(group, state.Slot)),
 		Index:    state.Index,
-		Now:      time.Unix(0, max(state.NowUnixNanos, h.clocks.stamp(state.Voters))),
+		Now:      time.Unix(0, max(state.NowUnixNanos, now)),
+		Latest:   time.Unix(0, max(state.NowUnixNanos, latest)),
 	}, nil
 }

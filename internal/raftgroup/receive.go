@@ -33,7 +33,7 @@ func (h *Host) receiveEnvelope(request []byte) error {
 	if !h.isPeer(envelope.From) {
 		return nil
 	}
-	h.clocks.hear(envelope.From, envelope.ClockUnixNanos)
+	h.clocks.hear(&envelope)
 	for _, m := range envelope.Messages {
 		if !m.wellFormed() {
 			continue

@@ -22,6 +22,8 @@ type GroupStatus struct {
 	// Waiting tells an operator why the group cannot elect or commit. It is
 	// empty while it can.
 	Waiting string
+	// Timeless is set on a leader that cannot tell the time.
+	Timeless bool
 }
 
 // contact is the last word from a member, in whatever term.
@@ -48,7 +50,7 @@ func (g *group) status() GroupStatus {
 	return GroupStatus{
 		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, Standing: g.standing,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
-		CaughtUp: g.caughtUp(k.members.all()), Waiting: g.waiting(),
+		CaughtUp: g.caughtUp(k.members.all()), Waiting: g.waiting(), Timeless: g.established() && g.lead.timeless,
 	}
 }
 
