@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Starts a cluster with many stores on this machine, and measures it at rest (Linux only).
 
-usage: scripts/idle.py QUARRY FOLDER PORT STORES
+usage: scripts/idle.py QUARRY FOLDER PORT STORES [MORE FLAGS FOR "quarry up"]
 
 It prints one line of JSON. A message is a write to a socket or file, as the kernel counts them.
 """
@@ -45,10 +45,10 @@ def measure(quarry, cluster):
     return result
 
 
-def main(quarry, folder, port, stores):
+def main(quarry, folder, port, stores, *flags):
     os.mkdir(folder)
     began = time.time()
-    up = subprocess.Popen([quarry, "up", "--dir", folder, "--listen", f"127.0.0.1:{port}", "--store", stores], stdout=subprocess.PIPE, text=True)
+    up = subprocess.Popen([quarry, "up", "--dir", folder, "--listen", f"127.0.0.1:{port}", "--store", stores, *flags], stdout=subprocess.PIPE, text=True)
     try:
         if not any(line.startswith("ready") for line in up.stdout):
             sys.exit("the cluster did not start")
@@ -60,6 +60,6 @@ def main(quarry, folder, port, stores):
         shutil.rmtree(folder)
 
 
-if len(sys.argv) != 5:
+if len(sys.argv) < 5:
     sys.exit(__doc__)
 main(*sys.argv[1:])

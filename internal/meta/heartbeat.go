@@ -12,7 +12,10 @@ import (
 // fresh, until ctx ends.
 func (c *Client) Heartbeat(ctx context.Context, describe func() *roster.Node) {
 	task.Every(ctx, c.rt, heartbeatPause, func() {
-		_ = c.fetchRoster(ctx, describe()) // The next beat is the retry.
+		// Only the leader can record a change, such as that the node is not down after all.
+		if account := describe(); !c.beatThroughRelay(ctx, account) || !c.Roster().Reflects(account) {
+			_ = c.fetchRoster(ctx, account) // The next beat is the retry.
+		}
 	})
 }
 

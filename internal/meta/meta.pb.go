@@ -81,7 +81,7 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=quarry.meta.Status" json:"status,omitempty"`
-	// With NOT_LEADER, if known.
+	// With NOT_LEADER, if known; and with the answer to a relayed heartbeat.
 	Leader  uint64            `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Results []*catalog.Result `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	Answers []*catalog.Answer `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -463,12 +463,15 @@ func (x *ClaimRequest) GetLimit() int32 {
 	return 0
 }
 
-// RosterRequest asks for the roster. With a node it is also that node's heartbeat,
-// and the answer may be a little stale; without, it is linearizable.
+// RosterRequest asks for the roster. If it holds a heartbeat, the answer may be a
+// little stale; otherwise it is linearizable.
 type RosterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Node          *roster.Node           `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The sender's heartbeat, with its account of itself.
+	Node *roster.Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The heartbeats of nodes that have nothing new to say, by their ids.
+	Alive         []uint64 `protobuf:"varint,3,rep,packed,name=alive,proto3" json:"alive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +520,13 @@ func (x *RosterRequest) GetNode() *roster.Node {
 	return nil
 }
 
+func (x *RosterRequest) GetAlive() []uint64 {
+	if x != nil {
+		return x.Alive
+	}
+	return nil
+}
+
 var File_internal_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_meta_meta_proto_rawDesc = "" +
@@ -548,10 +558,11 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"\x04look\x18\x03 \x01(\v2\x14.quarry.catalog.LookR\x04look\":\n" +
 	"\fClaimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x05R\x05limit\"R\n" +
+	"\x05limit\x18\x02 \x01(\x05R\x05limit\"h\n" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node*_\n" +
+	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
+	"\x05alive\x18\x03 \x03(\x04R\x05alive*_\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_ANSWERED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +

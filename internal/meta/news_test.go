@@ -29,7 +29,9 @@ func TestNewsBringAnyVersionUpToDate(t *testing.T) {
 		}
 		latest = latest.follow(history[len(history)-1])
 		for _, known := range history {
-			response := latest.since(known.Version).CloneVT()
+			// A relay asks for all its nodes at once, with the oldest of their versions.
+			asked := rapid.Uint64Range(min(1, known.Version), known.Version).Draw(t, "asked")
+			response := latest.since(asked).CloneVT()
 			if complete := response.completeRoster(known); complete && !response.Roster.EqualVT(latest.Roster) {
 				t.Fatalf("from %v a node came to %v, not %v", known, response.Roster, latest.Roster)
 			} else if !complete && known.Version >= removedAt {

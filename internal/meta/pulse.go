@@ -25,10 +25,12 @@ type pulses struct {
 	missed map[uint64]int
 }
 
-func (p *pulses) heard(node uint64) {
+func (p *pulses) heard(nodes ...uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.missed, node)
+	for _, node := range nodes {
+		delete(p.missed, node)
+	}
 }
 
 // check returns the nodes that have just been silent for too long.
@@ -71,7 +73,7 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 	s.relocations.hear(request.Node, s.client.Roster())
 	var view *raftgroup.View
 	var err error
-	if request.Node == nil {
+	if request.Node == nil && len(request.Alive) == 0 {
 		view, err = s.host.Read(ctx, roster.RootGroup)
 	} else {
 		view, err = s.host.Peek(roster.RootGroup)
@@ -80,6 +82,7 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 		return nil, err
 	}
 	defer view.Close()
+	s.pulses.heard(request.Alive...)
 	if node := request.Node; node != nil {
 		if s.pulses.heard(node.Id); !s.applied.Load().Reflects(node) {
 			if err := s.record(ctx, node); err != nil {

@@ -12,4 +12,5 @@ var (
 	scanRoute    = rpc.Route{Name: "meta.scan", Lane: rpc.Bulk}
 	claimRoute   = rpc.Route{Name: "meta.claim"}
 	rosterRoute  = rpc.Route{Name: "meta.roster"}
+	relayRoute   = rpc.Route{Name: "meta.relay"}
 )

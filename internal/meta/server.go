@@ -55,6 +55,7 @@ type Server struct {
 	watchers    watchers
 	scans       scans
 	claims      claims
+	beats       *task.Batcher[*relayedBeat]
 	pulses      pulses
 	relocations relocations
 }
@@ -63,6 +64,7 @@ type Server struct {
 func Open(c Config) (*Server, error) {
 	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, rt: c.Runtime, client: c.Client, logger: c.Logger}
 	s.merger = s.newMerger()
+	s.beats = task.NewBatcher(s.rt, relayLimits, s.passOn)
 	var founding map[uint32][]uint64
 	if c.Founding {
 		founding = map[uint32][]uint64{}
@@ -90,6 +92,7 @@ func (s *Server) Register(mux rpc.Mux) {
 	handle(s, mux, scanRoute, s.scan)
 	handle(s, mux, claimRoute, s.claim)
 	handle(s, mux, rosterRoute, s.roster)
+	handle(s, mux, relayRoute, s.relay)
 }
 
 // handle registers a handler whose errors come from the Raft host.

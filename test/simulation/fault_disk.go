@@ -78,6 +78,7 @@ func (n *nemesis) forgetfulMajority() bool {
 func (n *nemesis) takeAway(machines []*machine) (bringBack func()) {
 	var undo []func()
 	for _, m := range machines {
+		m.touched = true
 		switch out, in := n.around(m); n.world.Rand().IntN(3) {
 		case 0:
 			undo = append(undo, n.freeze(m))

@@ -17,7 +17,11 @@ func (n *nemesis) cut(directions []direction) (mend func()) {
 		n.note("cut %s to %s", d.from.Name, d.to.Name)
 		n.network.Cut(d.from.Address, d.to.Address)
 	}
+	n.cuts++
 	return func() {
+		if n.cuts--; n.cuts > 0 {
+			n.touchAll() // This may give an isolated leader its quorum back, and nothing else.
+		}
 		n.note("mend %d cuts", len(directions))
 		for _, d := range directions {
 			n.network.Mend(d.from.Address, d.to.Address)
@@ -67,6 +71,7 @@ func (n *nemesis) degradeNetwork() bool {
 		Loss:         sometimes(), LostAnswers: 2 * sometimes(), Duplicates: sometimes(),
 		Stragglers: sometimes(), StragglerDelay: longestDelay,
 	}
+	n.touchAll()
 	n.note("network: %+v", n.network.Conditions)
 	n.endure()
 	n.network.Conditions = sim.Calm()

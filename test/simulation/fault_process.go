@@ -39,6 +39,7 @@ func (n *nemesis) pause() bool {
 
 func (n *nemesis) freeze(m *machine) (thaw func()) {
 	process := m.process
+	m.touched = true
 	n.note("%s pauses", m.Name)
 	process.Pause()
 	return func() {

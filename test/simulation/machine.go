@@ -33,12 +33,15 @@ type machine struct {
 	ailing int
 	// lost is set once it is gone for good.
 	lost bool
+	// touched is set once a fault may have kept it from being heard.
+	touched bool
 	// The operator keeps it from starting; has added its successor; has asked for
 	// its removal; and has seen that done.
 	held, succeeded, dismissed, removed bool
 	contacts                            []string
 
 	process *sim.Process
+	node    *node.Node
 	gateway *node.Gateway
 }
 
@@ -56,6 +59,7 @@ func (m *machine) start() {
 	m.process.Go(func() {
 		n, err := m.assemble()
 		if err == nil {
+			m.node = n
 			c.network.Serve(m.process, m.Address, n.Mux)
 			err = n.Run(context.Background())
 		}
@@ -105,7 +109,7 @@ func (m *machine) kill() {
 	}
 	m.cluster.note("%s dies", m.Name)
 	m.process.Kill()
-	m.gateway = nil
+	m.node, m.gateway, m.touched = nil, nil, true
 	if m.state = m.state.Clone(); m.cluster.world.Chance(0.25) {
 		m.state.Flush()
 	}

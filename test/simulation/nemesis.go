@@ -20,7 +20,9 @@ type nemesis struct {
 	staleMeta *machine
 	// storeLosses counts the times that a store has lost data.
 	storeLosses int
-	traps       []*trap
+	// cuts counts the faults that are cutting the network now.
+	cuts  int
+	traps []*trap
 }
 
 // fault inflicts something, and undoes it before it returns. It reports false
@@ -97,7 +99,7 @@ func (n *nemesis) endure() {
 func (n *nemesis) disturb(cutOff ...*machine) (over func()) {
 	d := &disturbance{during: interval{n.world.Elapsed(), never}}
 	for _, m := range cutOff {
-		d.cutOff = append(d.cutOff, m.Name)
+		d.cutOff, m.touched = append(d.cutOff, m.Name), true
 	}
 	n.record.disturbances = append(n.record.disturbances, d)
 	return func() { d.during.to = n.world.Elapsed() }

@@ -61,6 +61,9 @@ func plantedBugs() []plantedBug {
 		{"leases forgotten at failover", `lost its data`, []edit{
 			{"reclaim/timers.go", "if silent[key] >= lease.Length {", "if silent[key] >= lease.Length || term != t.term {"},
 		}},
+		{"a silent relay is trusted", `taken for down`, []edit{
+			{"meta/relay.go", "if err != nil || response.Status != Status_STATUS_ANSWERED || !response.completeRoster(known) {", "if err != nil { return true }; if !response.completeRoster(known) {"},
+		}},
 		{"pins ignored", `lost its data`, []edit{
 			{"catalog/hold.go", " || l.pinned(hold.Slab)", ""},
 		}},

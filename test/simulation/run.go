@@ -68,6 +68,7 @@ func direct(c *cluster, endure ordeal) error {
 		return err
 	}
 	c.director.Go(c.watchForStorms)
+	c.director.Go(c.watchForFalseDeaths)
 	end := c.world.Elapsed() + c.world.Between(30*time.Second, 120*time.Second)
 	load := newLoad(c, end)
 	c.director.Go(load.run)
