@@ -25,7 +25,7 @@ func TestAFileIsStillUnderAllItsNamesWhileOneIsReplaced(t *testing.T) {
 	if got := h.ask(&Query_Look{&Look{Target: &Target{Name: "a"}}}).Outcome(); got != Outcome_OUTCOME_BLOCKED {
 		t.Errorf("a look through the other name ended with %v", got)
 	}
-	if got := h.transact(link).Outcome; got != Outcome_OUTCOME_BLOCKED {
+	if got := h.transact(link, nil).Outcome; got != Outcome_OUTCOME_BLOCKED {
 		t.Errorf("a link to the name that the rename freed ended with %v", got)
 	}
 }

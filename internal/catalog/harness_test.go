@@ -13,13 +13,15 @@ import (
 // harness is a cluster of one shard, with stores and writers played by numbers.
 type harness struct {
 	settings Settings
-	store    *kv.Memory
+	store    kv.Store
 	shard    *Shard
 	index    uint64
 	now      time.Time
 	// slabEnds is how much has been written to each slab.
 	slabEnds map[uint64]int64
 	keys     uint64
+	// longestCommit is for benchmarks.
+	longestCommit time.Duration
 }
 
 func newHarness(granularity time.Duration) *harness {
@@ -36,10 +38,11 @@ func (h *harness) restart() { h.shard = NewShard(h.settings, h.store) }
 
 func (h *harness) apply(commands ...*Command) []*Result {
 	h.index++
-	batch := h.store.NewBatch()
+	began, batch := time.Now(), h.store.NewBatch()
 	results := h.shard.Apply(batch, h.index, h.now, (&Batch{Commands: commands}).CloneVT())
 	h.shard.Flush(batch, func(uint64) {})
 	batch.Commit()
+	h.longestCommit = max(h.longestCommit, time.Since(began))
 	return results
 }
 
@@ -84,9 +87,9 @@ func (h *harness) prepare(e *entry.Entry, extents []*entry.Extent, into *Slab) *
 }
 
 // transact takes a link or a rename that has begun through all its steps.
-func (h *harness) transact(t *Transaction) *Result {
+func (h *harness) transact(t *Transaction, assembly *Assembly) *Result {
 	pointer := h.do(&Command_Lock{&Lock{Transaction: t.Id, Name: t.Destination}}).Pointer
-	decide := &Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: pointer.GetGeneration()}
+	decide := &Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: pointer.GetGeneration(), Assembly: assembly}
 	if pointer != nil && h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer}}).Outcome == Outcome_OUTCOME_DONE {
 		decide.Replaced = pointer
 	}
@@ -104,7 +107,7 @@ func (h *harness) change(c *Change) *Result {
 	}
 	result := h.do(&Command_Change{c})
 	if result.Transaction != nil {
-		return h.transact(result.Transaction)
+		return h.transact(result.Transaction, nil)
 	}
 	return result
 }
