@@ -71,8 +71,6 @@ start at 10 to 13. The slower sweep was not run with two million files, and the 
 A file whose fixed expiry was always moved to less than 30 s ahead was never repacked, being always about to expire. A file
 that outlives one postponement now gets no second.
 
-**Not done:** a partial truncation, and a move of the horizon, still walk their extents in one commit. The holds must be
-raised in the commit that moves the expiry. A truncation could leave its pages to sweeps as a delete does, but the entry
-counts its extents and staged bytes, and cannot know the new counts without the walk.
+Truncations and moves of the horizon came [later](long-files.md).
 
 "About 2a5c59e" is that change before it was rebased over others.

@@ -39,6 +39,9 @@ func (s *Shard) change(c *Change) *Result {
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
 		return s.begin(c, e, link)
 	}
+	if s.raiseAhead(e, c) {
+		return ended(Outcome_OUTCOME_RAISING_HOLDS)
+	}
 
 	if e == nil {
 		e = s.create(c.Target.Name, s.expiryOf(c, c.Target.Name))
@@ -61,7 +64,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		offset = e.Size
 		s.write(e, offset, c)
 	case Verb_VERB_PUT:
-		s.dropLayout(e)
+		s.empty(e)
 		e.CreatedAt, e.Expiry, e.Horizon = s.summary.Now, s.expiryOf(c, c.Target.Name), 0
 		s.markRewritten(e, 0)
 		s.write(e, 0, c)
@@ -69,9 +72,6 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		s.markRewritten(e, min(c.Offset, e.Size))
 		s.write(e, c.Offset, c)
 	case Verb_VERB_TRUNCATE:
-		if c.Offset == 0 {
-			s.dropLayout(e)
-		}
 		s.cut(e, c.Offset)
 		s.markRewritten(e, min(c.Offset, e.Size))
 		s.resize(e, c.Offset)

@@ -135,6 +135,8 @@ const (
 	Outcome_OUTCOME_TIME_UNKNOWN Outcome = 25
 	// The request is confined to a bucket, and the file belongs to another.
 	Outcome_OUTCOME_OTHER_BUCKET Outcome = 24
+	// Some of a long file's holds have been raised for the change: ask again.
+	Outcome_OUTCOME_RAISING_HOLDS Outcome = 30
 )
 
 // Enum value maps for Outcome.
@@ -166,6 +168,7 @@ var (
 		23: "OUTCOME_TIME_UNCOMMITTED",
 		25: "OUTCOME_TIME_UNKNOWN",
 		24: "OUTCOME_OTHER_BUCKET",
+		30: "OUTCOME_RAISING_HOLDS",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_DONE":             0,
@@ -194,6 +197,7 @@ var (
 		"OUTCOME_TIME_UNCOMMITTED": 23,
 		"OUTCOME_TIME_UNKNOWN":     25,
 		"OUTCOME_OTHER_BUCKET":     24,
+		"OUTCOME_RAISING_HOLDS":    30,
 	}
 )
 
@@ -3160,7 +3164,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\rVERB_SET_TIER\x10\x06\x12\r\n" +
 	"\tVERB_LINK\x10\a\x12\x0f\n" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
-	"\rVERB_PUT_PART\x10\t*\xfb\x04\n" +
+	"\rVERB_PUT_PART\x10\t*\x96\x05\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -3188,7 +3192,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x0eOUTCOME_PAUSED\x10\x16\x12\x1c\n" +
 	"\x18OUTCOME_TIME_UNCOMMITTED\x10\x17\x12\x18\n" +
 	"\x14OUTCOME_TIME_UNKNOWN\x10\x19\x12\x18\n" +
-	"\x14OUTCOME_OTHER_BUCKET\x10\x18B*Z(fernhill.example/quarry/internal/catalogb\x06proto3"
+	"\x14OUTCOME_OTHER_BUCKET\x10\x18\x12\x19\n" +
+	"\x15OUTCOME_RAISING_HOLDS\x10\x1eB*Z(fernhill.example/quarry/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_commands_proto_rawDescOnce sync.Once

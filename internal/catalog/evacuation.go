@@ -82,18 +82,7 @@ func (s *Shard) evacuate(slab uint64, limit int) int {
 		return len(tenants) < limit
 	})
 	for _, tenant := range tenants {
-		e := s.liveEntry(tenant.File)
-		if e == nil {
-			continue
-		}
-		inSlab := func(x *entry.Extent) bool { return x.Chunk.Slab == slab }
-		if slices.ContainsFunc(s.extentsIn(e, tenant.FileOffset, tenant.FileOffset+tenant.Length), inSlab) {
-			markDirty(e, tenant.FileOffset)
-			if e.Progress.Due == 0 {
-				s.scheduleRepack(e, s.summary.Now) // The watch was its time to gather.
-			}
-			s.entries.put(e.Id, e)
-		}
+		s.evict(slab, tenant)
 	}
 	if len(tenants) < limit {
 		s.w.Delete(key)
@@ -101,4 +90,24 @@ func (s *Shard) evacuate(slab uint64, limit int) int {
 		s.saveOffset(key, tenants[limit-1].End)
 	}
 	return len(tenants)
+}
+
+// evict queues a tenant's file for a repack, unless it has certainly left the slab.
+func (s *Shard) evict(slab uint64, tenant *Tenant) {
+	inSlab := func(x *entry.Extent) bool { return x.Chunk.Slab == slab }
+	e := s.liveEntry(tenant.File)
+	switch {
+	case e == nil:
+		return
+	case e.Assembled:
+		markDirty(e, 0)
+	case slices.ContainsFunc(s.extentsIn(e, tenant.FileOffset, tenant.FileOffset+tenant.Length), inSlab):
+		markDirty(e, tenant.FileOffset)
+	default:
+		return
+	}
+	if e.Progress.Due == 0 {
+		s.scheduleRepack(e, s.summary.Now) // The watch was its time to gather.
+	}
+	s.entries.put(e.Id, e)
 }

@@ -2,17 +2,11 @@ package catalog
 
 import "fernhill.example/quarry/internal/entry"
 
-// coverExpiry follows every change that may have moved a file's expiry. If that
-// has passed the horizon, it raises the holds on all the file's chunks, in the
-// same commit.
+// coverExpiry follows every change that may have moved a file's expiry.
 func (s *Shard) coverExpiry(e *entry.Entry) {
 	expiry := e.ExpiresAt()
 	if expiry > e.Horizon {
-		e.Horizon = e.NextHorizon(s.Granularity)
-		s.scanExtents(e, 0, e.Size, func(x *entry.Extent) bool {
-			s.extendHold(x.Chunk.Slab, e.Horizon)
-			return true
-		})
+		s.moveHorizon(e)
 	}
 	// A check that comes too early only schedules the next, so an expiry that
 	// slides away costs its writes nothing.

@@ -101,11 +101,15 @@ func (h *harness) transact(t *Transaction, assembly *Assembly) *Result {
 	return result
 }
 
+// change takes a change to its end, as a gateway does.
 func (h *harness) change(c *Change) *Result {
 	if c.Key == nil {
 		c.Key = h.key("")
 	}
 	result := h.do(&Command_Change{c})
+	for result.Outcome == Outcome_OUTCOME_RAISING_HOLDS {
+		result = h.do(&Command_Change{c})
+	}
 	if result.Transaction != nil {
 		return h.transact(result.Transaction, nil)
 	}

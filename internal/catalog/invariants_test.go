@@ -62,7 +62,7 @@ func TestHoldsCoverTheirFiles(t *testing.T) {
 	})
 }
 
-func checkInvariants(t *rapid.T, v *View, slabs []*Slab) {
+func checkInvariants(t rapid.TB, v *View, slabs []*Slab) {
 	live, saved, want := map[uint64]int64{}, map[uint64]int64{}, Summary{}
 	count := func(extents []*entry.Extent) bool {
 		for _, x := range extents {

@@ -2,13 +2,10 @@ package catalog
 
 import (
 	"slices"
+	"sort"
 
 	"fernhill.example/quarry/internal/entry"
 )
-
-// inlineDropExtents is the longest layout that a delete lets go of in its own
-// commit. Longer ones are left to sweeps, so that no commit is long.
-const inlineDropExtents = 64
 
 func totalLength(chunks []*NewChunk) (length int64) {
 	for _, c := range chunks {
@@ -58,22 +55,36 @@ func (s *Shard) splice(e *entry.Entry, w window, laid []*entry.Extent) {
 	for _, x := range w.inside {
 		countExtent(e, x, -1)
 		s.loseBytes(x.Clip(w.from, w.to))
-		if x.Offset < w.from {
-			countExtent(e, x.Clip(0, w.from), +1)
-			laid = slices.Insert(laid, 0, x.Clip(0, w.from))
-		}
-		if x.End() > w.to {
-			countExtent(e, x.Clip(w.to, x.End()), +1)
-			laid = append(laid, x.Clip(w.to, x.End()))
-		}
 	}
-	s.rewrite(e, w, laid)
+	left, right := w.overhangs()
+	countExtents(e, left, +1)
+	countExtents(e, right, +1)
+	s.rewrite(e, w, slices.Concat(left, laid, right))
 }
 
-// cut removes a file's extents from an offset on.
-func (s *Shard) cut(e *entry.Entry, from int64) {
-	if from < e.Size {
-		s.splice(e, s.window(e, from, entry.MaxSize), nil)
+// punch makes a gap of a range.
+func (s *Shard) punch(e *entry.Entry, from, to int64) {
+	if from < min(to, e.Size) {
+		s.splice(e, s.window(e, from, to), nil)
+	}
+}
+
+// clipped returns the parts of some extents that lie in [from, to).
+func clipped(extents []*entry.Extent, from, to int64) (parts []*entry.Extent) {
+	first := sort.Search(len(extents), func(i int) bool { return extents[i].End() > from })
+	for _, x := range extents[first:] {
+		part := x.Clip(from, to)
+		if part == nil {
+			break
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+func countExtents(e *entry.Entry, extents []*entry.Extent, sign int64) {
+	for _, x := range extents {
+		countExtent(e, x, sign)
 	}
 }
 
@@ -82,46 +93,5 @@ func countExtent(e *entry.Entry, x *entry.Extent, sign int64) {
 	if x.Chunk.Staged {
 		e.Progress.StagedExtents += sign
 		e.Progress.StagedBytes += sign * x.Length
-	}
-}
-
-// dropLayout empties a file.
-func (s *Shard) dropLayout(e *entry.Entry) {
-	if e.Extents > inlineDropExtents {
-		if len(e.LastPage) > 0 {
-			s.closeLastPage(e, e.Size)
-		}
-		s.w.Set(droppedQueue.key(e.Id, e.Layout), nil)
-		e.Layout, e.LastPageFrom = e.Layout+1, 0
-		e.Extents, e.Progress.StagedExtents, e.Progress.StagedBytes = 0, 0, 0
-	} else {
-		s.cut(e, 0)
-	}
-	s.resize(e, 0)
-}
-
-// sweepLayout lets go of about limit extents of a dropped layout, and returns how many.
-func (s *Shard) sweepLayout(file, layout uint64, limit int) (swept int) {
-	key := droppedQueue.key(file, layout)
-	from := s.loadOffset(key)
-	s.scanPages(file, layout, from, func(end int64, extents []*entry.Extent) bool {
-		for _, x := range extents {
-			s.loseBytes(x)
-		}
-		s.w.Delete(pageKey(file, layout, end))
-		from, swept = end, swept+len(extents)
-		return swept < limit
-	})
-	if swept < limit {
-		s.w.Delete(key)
-	} else {
-		s.saveOffset(key, from)
-	}
-	return swept
-}
-
-func (s *Shard) punch(e *entry.Entry, from, to int64) {
-	if from < to {
-		s.splice(e, s.window(e, from, to), nil)
 	}
 }

@@ -125,7 +125,7 @@ func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 		s.entries.put(e.Id, e)
 		return
 	}
-	s.dropLayout(e)
+	s.empty(e)
 	s.scheduleRepack(e, 0)
 	s.await(e, entry.Code_CODE_COPIES)
 	s.scheduleExpiry(e, entry.Never)

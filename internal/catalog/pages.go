@@ -76,6 +76,11 @@ func (s *state) window(e *entry.Entry, from, to int64) window {
 	return w
 }
 
+// overhangs returns what the extents inside a window have to the left and to the right of its range.
+func (w window) overhangs() (left, right []*entry.Extent) {
+	return clipped(w.inside, 0, w.from), clipped(w.inside, w.to, entry.MaxSize)
+}
+
 // rewrite stores a window again, with other extents in place of those inside it.
 func (s *Shard) rewrite(e *entry.Entry, w window, inside []*entry.Extent) {
 	for _, end := range w.pageEnds {

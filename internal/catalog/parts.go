@@ -32,17 +32,18 @@ func (s *Shard) forgetParts(e *entry.Entry) {
 	}
 }
 
-// hasParts reports whether an assembly, if there is one, can be made.
-func (s *state) hasParts(e *entry.Entry, a *Assembly) bool {
-	var previous int64
-	for _, chosen := range a.GetParts() {
-		part := load[Part](s.r, partKey(e, chosen.Number))
-		if part == nil || part.Label.GetTag() != chosen.Tag || chosen.Number <= previous {
-			return false
-		}
-		previous = chosen.Number
+// chosenParts returns the parts of an assembly, if there is one, and whether it can be made.
+func (s *state) chosenParts(e *entry.Entry, a *Assembly) (parts []*Part, complete bool) {
+	wanted := a.GetParts()
+	if len(wanted) > 0 {
+		s.r.Scan(partKey(e, 1), partSpace.key(e.Id+1), func(key, value []byte) bool {
+			if part := decode[Part](key, value); part.Number == wanted[0].Number && part.Label.GetTag() == wanted[0].Tag {
+				parts, wanted = append(parts, part), wanted[1:]
+			}
+			return len(wanted) > 0
+		})
 	}
-	return true
+	return parts, len(wanted) == 0
 }
 
 // keepOnly cuts out all that lies between some parts: other parts, and the zeros with
@@ -56,53 +57,27 @@ func (s *Shard) keepOnly(e *entry.Entry, parts []*Part) {
 	s.cut(e, end)
 }
 
-// assemble leaves a file with just the chosen parts, in order. No byte moves.
-func (s *Shard) assemble(e *entry.Entry, a *Assembly, name string) {
-	parts := make([]*Part, len(a.Parts))
-	for i, chosen := range a.Parts {
-		parts[i] = load[Part](s.r, partKey(e, chosen.Number))
-	}
+// assemble leaves a file with just these parts, in order. No byte moves.
+func (s *Shard) assemble(e *entry.Entry, parts []*Part, label *entry.Label, name string) {
 	s.keepOnly(e, parts)
-	var extents []*entry.Extent
-	var size int64
+	all := s.window(e, 0, entry.MaxSize)
+	extents, size := make([]*entry.Extent, 0, len(all.inside)), int64(0)
 	for _, part := range parts {
 		// A repack may have joined the part with a neighbour.
-		for _, x := range s.extentsIn(e, part.Offset, part.Offset+part.Length) {
-			x = x.Clip(part.Offset, part.Offset+part.Length)
+		for _, x := range clipped(all.inside, part.Offset, part.Offset+part.Length) {
 			x.Offset += size - part.Offset
 			extents = append(extents, x)
 		}
 		size += part.Length
 	}
-	all := s.window(e, 0, entry.MaxSize)
-	for _, x := range all.inside {
-		countExtent(e, x, -1)
-	}
-	for _, x := range extents {
-		countExtent(e, x, +1)
-	}
+	countExtents(e, all.inside, -1)
+	countExtents(e, extents, +1)
 	s.rewrite(e, all, extents)
-	s.moveTenants(extents)
 	s.resize(e, size)
-	e.CreatedAt, e.Expiry, e.Horizon = s.summary.Now, s.rules().DefaultExpiry(name), 0
+	e.CreatedAt, e.Expiry, e.Horizon, e.Assembled = s.summary.Now, s.rules().DefaultExpiry(name), 0, true
 	s.markRewritten(e, 0)
 	s.write(e, size, &Change{})
-	e.Label = a.Label
-}
-
-// moveTenants has each chunk's tenant span all the extents that now point into it.
-func (s *Shard) moveTenants(extents []*entry.Extent) {
-	begins := map[string]int64{}
-	for _, x := range slices.DeleteFunc(slices.Clone(extents), func(x *entry.Extent) bool { return x.Chunk.Staged }) {
-		key := tenantSpace.key(x.Chunk.Slab, uint64(x.Chunk.Offset))
-		if _, seen := begins[string(key)]; !seen {
-			begins[string(key)] = x.Offset
-		}
-		tenant := load[Tenant](s.r, key)
-		tenant.FileOffset = begins[string(key)]
-		tenant.Length = x.End() - tenant.FileOffset
-		save(s.w, key, tenant)
-	}
+	e.Label = label
 }
 
 func (v *View) listParts(q *ListParts) *Answer {

@@ -80,9 +80,14 @@ func TestAnUploadBecomesItsChosenParts(t *testing.T) {
 			t.Fatalf("the file is %v, want %v", got, want)
 		}
 		for _, x := range extents {
+			if x.Chunk.Staged {
+				continue
+			}
+			evicted, batch := h.shard.liveEntry(file), h.store.NewBatch()
+			evicted.Progress.DirtyFrom, h.shard.r, h.shard.w = entry.MaxSize, batch, batch
 			tenant := load[Tenant](v.r, tenantSpace.key(x.Chunk.Slab, uint64(x.Chunk.Offset)))
-			if !x.Chunk.Staged && (tenant.FileOffset > x.Offset || tenant.FileOffset+tenant.Length < x.End()) {
-				t.Fatalf("%v lies outside its tenant %v", x, tenant)
+			if h.shard.evict(x.Chunk.Slab, tenant); evicted.Progress.DirtyFrom > x.Offset {
+				t.Fatalf("%v is not found from its tenant %v", x, tenant)
 			}
 		}
 		if checkInvariants(t, v, slabs); len(v.queued(partSpace, 1)) > 0 {

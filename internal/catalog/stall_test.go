@@ -51,18 +51,22 @@ func longFile(b *testing.B, of shape, pieces int) (*harness, *Target, *Assembly)
 // all others. Run it with -benchtime 1x.
 func BenchmarkLongestCommit(b *testing.B) {
 	for _, of := range []shape{{"log", SlabKind_SLAB_KIND_STAGING, 100, 1000}, {"upload", SlabKind_SLAB_KIND_UPLOAD, 8 << 20, 16}} {
-		for _, verb := range []string{"halve", "expiry", "complete"} {
+		for _, request := range []string{"keep1000", "halve", "expiry", "complete"} {
 			for _, pieces := range []int{10_000, 100_000, 1_000_000} {
-				b.Run(fmt.Sprintf("%s/%s/%d", of.name, verb, pieces), func(b *testing.B) {
+				b.Run(fmt.Sprintf("%s/%s/%d", of.name, request, pieces), func(b *testing.B) {
 					h, target, assembly := longFile(b, of, pieces)
 					h.longestCommit = 0
-					result := h.do(&Command_Change{map[string]*Change{
-						"halve":    {Verb: Verb_VERB_TRUNCATE, Key: h.key(""), Target: target, Offset: int64(pieces) * of.pieceBytes / 2},
-						"expiry":   {Verb: Verb_VERB_SET_EXPIRY, Key: h.key(""), Target: target},
-						"complete": {Verb: Verb_VERB_RENAME, Key: h.key(""), Target: target, Destination: "f"},
-					}[verb]})
-					if result.Transaction != nil {
-						result = h.transact(result.Transaction, assembly)
+					var result *Result
+					switch request {
+					case "keep1000":
+						result = h.change(&Change{Verb: Verb_VERB_TRUNCATE, Target: target, Offset: 1000 * of.pieceBytes})
+					case "halve":
+						result = h.change(&Change{Verb: Verb_VERB_TRUNCATE, Target: target, Offset: int64(pieces) * of.pieceBytes / 2})
+					case "expiry":
+						result = h.change(&Change{Verb: Verb_VERB_SET_EXPIRY, Target: target})
+					case "complete":
+						rename := &Change{Verb: Verb_VERB_RENAME, Key: h.key(""), Target: target, Destination: "f"}
+						result = h.transact(h.do(&Command_Change{rename}).Transaction, assembly)
 					}
 					if result.Outcome != Outcome_OUTCOME_DONE {
 						b.Fatal(result)

@@ -84,6 +84,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return nil
 	}
 	source, detour := e.Link(t.Source.Generation), frozen(e, t.Id)
+	parts, hasParts := s.chosenParts(e, c.Assembly)
 	switch {
 	case source == nil:
 		return nil
@@ -97,7 +98,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return s.issueReceipt(t.Key, t.Fingerprint, describe(e)) // A rename onto itself changes nothing.
 	case t.KeepsSource && len(e.Links) >= entry.MaxLinks:
 		return ended(Outcome_OUTCOME_TOO_MANY_LINKS)
-	case !s.hasParts(e, c.Assembly):
+	case !hasParts:
 		return ended(Outcome_OUTCOME_NO_SUCH_PART)
 	}
 	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
@@ -105,7 +106,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	e.Links = append(e.Links, link)
 	e.Version++
 	if c.Assembly != nil {
-		s.assemble(e, c.Assembly, t.Destination)
+		s.assemble(e, parts, c.Assembly.Label, t.Destination)
 	}
 	s.entries.put(e.Id, e)
 	if !t.KeepsSource {

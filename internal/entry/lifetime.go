@@ -40,14 +40,13 @@ func (x *Expiry) Deadline(createdAt, modifiedAt int64) int64 {
 // Slides reports whether each change of content moves the expiry.
 func (x *Expiry) Slides() bool { return x.GetAt() == 0 && x.GetAnchor() == Anchor_ANCHOR_MODIFIED }
 
-// NextHorizon is the horizon to set once the expiry has passed the old one. A
+// NextHorizon is the horizon to set once the deadline has passed the old one. A
 // sliding expiry gets slack, so that few of its writes have to raise holds.
-func (e *Entry) NextHorizon(granularity time.Duration) int64 {
-	expiry := e.ExpiresAt()
-	if e.Expiry.Slides() {
-		expiry = later(expiry, max(e.Expiry.Ttl/4, int64(leastSlack)))
+func (x *Expiry) NextHorizon(deadline int64, granularity time.Duration) int64 {
+	if x.Slides() {
+		deadline = later(deadline, max(x.Ttl/4, int64(leastSlack)))
 	}
-	return Lifetime(expiry, granularity)
+	return Lifetime(deadline, granularity)
 }
 
 // Lifetime is how long a chunk must be kept for a file that expires at the

@@ -34,7 +34,7 @@ func TestHorizonCoversEveryKindOfExpiry(t *testing.T) {
 		ttl := rapid.Int64Range(1, int64(MaxTTL)).Draw(t, "ttl")
 		e.Expiry = rapid.SampledFrom([]*Expiry{nil, {At: ttl}, {Ttl: ttl}, {Ttl: ttl, Anchor: Anchor_ANCHOR_MODIFIED}}).Draw(t, "expiry")
 		granularity := time.Duration(rapid.Int64Range(1, int64(24*time.Hour)).Draw(t, "granularity"))
-		if horizon := e.NextHorizon(granularity); horizon < e.ExpiresAt() {
+		if horizon := e.Expiry.NextHorizon(e.ExpiresAt(), granularity); horizon < e.ExpiresAt() {
 			t.Fatalf("the horizon %d is before the expiry %d", horizon, e.ExpiresAt())
 		}
 	})

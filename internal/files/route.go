@@ -54,6 +54,8 @@ func (s *Service) detour(ctx context.Context, r *route, result *catalog.Result) 
 		if err := s.keepBucket(ctx, next.Name); err != nil {
 			return err
 		}
+	case catalog.Outcome_OUTCOME_RAISING_HOLDS:
+		return nil
 	case catalog.Outcome_OUTCOME_ABORTED:
 		r.backoff.Sleep(ctx, s.rt)
 	case catalog.Outcome_OUTCOME_NO_LEASE, catalog.Outcome_OUTCOME_FENCED:
@@ -70,7 +72,7 @@ func isDetour(outcome catalog.Outcome) bool {
 	switch outcome {
 	case catalog.Outcome_OUTCOME_ELSEWHERE, catalog.Outcome_OUTCOME_RETIRED, catalog.Outcome_OUTCOME_CHECK_FORMERS,
 		catalog.Outcome_OUTCOME_BLOCKED, catalog.Outcome_OUTCOME_ABORTED, catalog.Outcome_OUTCOME_FENCED, catalog.Outcome_OUTCOME_NO_LEASE,
-		catalog.Outcome_OUTCOME_STALE_ROSTER:
+		catalog.Outcome_OUTCOME_STALE_ROSTER, catalog.Outcome_OUTCOME_RAISING_HOLDS:
 		return true
 	default:
 		return false

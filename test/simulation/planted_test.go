@@ -36,7 +36,7 @@ func plantedBugs() []plantedBug {
 			{"entry/lifetime.go", "later(padded, (unit-padded%unit)%unit)", "max(padded-padded%unit, expiry/Never*Never)"},
 		}},
 		{"holds not raised with the expiry", `does not cover its file`, []edit{
-			{"catalog/expiry.go", "s.extendHold(x.Chunk.Slab, e.Horizon)", ""},
+			{"catalog/horizon.go", "s.extendHold(x.Chunk.Slab, raise.Until)", ""},
 		}},
 		{"extents dropped from the digest", wrongAnswer + `|wrong verdict`, []edit{
 			{"entry/digest.go", "d.extents.Sum(nil)", "nil"},
