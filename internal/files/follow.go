@@ -27,7 +27,7 @@ const (
 // Follow writes a file's bytes from an offset on, and then each append as it
 // commits. It calls begin once the file is found. It stays with the file through
 // renames, and ends when the name is deleted or bytes already there may have changed.
-func (s *Service) Follow(ctx context.Context, name string, from int64, begin func(*catalog.Info), w io.Writer) (FollowEnd, error) {
+func (s *Service) Follow(ctx context.Context, name string, from int64, begin func(*catalog.Info) error, w io.Writer) (FollowEnd, error) {
 	r, err := s.Open(ctx, name, Range{from, entry.MaxSize})
 	if err != nil {
 		return "", err
@@ -41,7 +41,10 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 		look.ConfinedTo = confinement(ctx, name)
 		return s.meta.Watch(ctx, look, last.Version)
 	}
-	begin(last)
+	if err := begin(last); err != nil {
+		r.Close()
+		return "", err
+	}
 	for {
 		_, err := r.WriteTo(w)
 		r.Close()

@@ -16,7 +16,7 @@ type Piece struct {
 
 // Layout shows how one version of a file is stored. It calls begin once the file
 // is found, then visit for each extent, and returns the digest of the whole.
-func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.Info, *entry.Entry), visit func(Piece) error) (entry.Digest, error) {
+func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.Info, *entry.Entry) error, visit func(Piece) error) (entry.Digest, error) {
 	if err := s.checkName(ctx, name); err != nil {
 		return nil, err
 	}
@@ -36,7 +36,9 @@ func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.I
 			return nil, err
 		}
 		if page == v.first {
-			begin(page.Result.Info, page.Entry)
+			if err := begin(page.Result.Info, page.Entry); err != nil {
+				return nil, err
+			}
 		}
 		slabs := map[uint64]Piece{}
 		for _, hold := range page.Holds {

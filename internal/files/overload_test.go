@@ -45,7 +45,7 @@ func TestAFollowerOutwaitsAShortageOfMemory(t *testing.T) {
 		c.Must(c.Append("default/log", []byte("a")))
 		var followed bytes.Buffer
 		following := task.Start(c.Runtime, func() (files.FollowEnd, error) {
-			return c.Files.Follow(ctx, "default/log", 0, func(*catalog.Info) {}, &followed)
+			return c.Files.Follow(ctx, "default/log", 0, func(*catalog.Info) error { return nil }, &followed)
 		})
 		c.Until("the first byte", time.Minute, func() bool { return followed.Len() == 1 })
 

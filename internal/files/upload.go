@@ -18,9 +18,11 @@ import (
 const (
 	// uploadLanes is how many chunks of a long body are on their way at once.
 	uploadLanes = 3
-	// maxUploadChunks keeps one commit within one message. It allows 2 TiB.
-	maxUploadChunks = 1 << 18
+	// maxBodyBytes, 2 TiB, keeps the chunks of one commit within one message.
+	maxBodyBytes int64 = chunks.MaxLength << 18
 )
+
+var errLongBody = fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, maxBodyBytes)
 
 // uploadLane is a lane, with the chunk that it is writing.
 type uploadLane struct {
@@ -50,6 +52,9 @@ func (l *uploadLane) collect(b *body) error {
 
 // upload streams a large body into slabs of its own, in bounded memory.
 func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, b *body) (err error) {
+	if request.Length > maxBodyBytes {
+		return errLongBody
+	}
 	chunkLength, lanes := int64(chunks.MaxLength), make([]uploadLane, uploadLanes)
 	if request.Length >= 0 && request.Length <= 2*chunkLength {
 		chunkLength, lanes = min(chunkLength, request.Length), lanes[:1]
@@ -87,7 +92,7 @@ func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, 
 			return err
 		}
 		total += int64(len(chunk.data))
-		if err := checkLength(request, total, turn); err != nil {
+		if err := checkLength(request, total); err != nil {
 			chunk.release()
 			return err
 		}
@@ -99,12 +104,12 @@ func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, 
 	}
 }
 
-func checkLength(request *Request, total int64, turn int) error {
+func checkLength(request *Request, total int64) error {
 	switch {
 	case request.Verb == catalog.Verb_VERB_APPEND && total > MaxAppendBytes:
 		return errLongAppend
-	case turn == maxUploadChunks:
-		return fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, int64(maxUploadChunks*chunks.MaxLength))
+	case total > maxBodyBytes:
+		return errLongBody
 	}
 	return nil
 }

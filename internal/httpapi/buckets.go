@@ -2,16 +2,12 @@ package httpapi
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
-	"fernhill.example/quarry/internal/patient"
 )
 
 // maxBucketBytes has room for the most rules, with the longest prefixes.
@@ -33,10 +29,8 @@ type ruleJSON struct {
 
 func (x *exchange) putBucket() error {
 	var settings bucketJSON
-	decoder := json.NewDecoder(io.LimitReader(patient.Body(x.r), maxBucketBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&settings); err != nil && !errors.Is(err, io.EOF) {
-		return invalid("the bucket's settings cannot be read: %v", err)
+	if err := x.readJSON(&settings, maxBucketBytes); err != nil {
+		return err
 	}
 	rules := make([]*entry.Rule, len(settings.Rules))
 	for i, r := range settings.Rules {
@@ -52,9 +46,6 @@ func (x *exchange) putBucket() error {
 	}
 	if err := files.CheckRules(rules); err != nil {
 		return err
-	}
-	if err := x.caller.Check(x.r.Context()); err != nil {
-		return err // The body may have been kept open past a revocation.
 	}
 	call := files.Call{Action: "put", Name: x.name, Rules: rules}
 	call.IdempotencyKey, _ = x.header(keyHeader)

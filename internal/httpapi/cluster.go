@@ -1,10 +1,6 @@
 package httpapi
 
-import (
-	"net/http"
-
-	"fernhill.example/quarry/internal/files"
-)
+import "net/http"
 
 func (x *exchange) listNodes() error {
 	list, err := x.Members.List(x.r.Context())
@@ -14,21 +10,12 @@ func (x *exchange) listNodes() error {
 	return x.answerJSON(http.StatusOK, list)
 }
 
-func (x *exchange) changeNode() error {
-	switch x.r.URL.RawQuery {
-	case "drain":
-		return x.Members.Drain(x.r.Context(), x.name)
-	case "undrain":
-		return x.Members.Undrain(x.r.Context(), x.name)
-	default:
-		return invalid("a node takes ?drain or ?undrain")
-	}
-}
-
-func (x *exchange) removeNode() error { return x.Members.Remove(x.r.Context(), x.name) }
+func (x *exchange) drainNode() error   { return x.Members.Drain(x.r.Context(), x.name) }
+func (x *exchange) undrainNode() error { return x.Members.Undrain(x.r.Context(), x.name) }
+func (x *exchange) removeNode() error  { return x.Members.Remove(x.r.Context(), x.name) }
 
 func (x *exchange) setReplicas() error {
-	count, err := files.ParseNumber("count", x.query.Get("count"))
+	count, err := x.number("count", 0)
 	if err != nil {
 		return err
 	}

@@ -3,11 +3,9 @@
 package httpapi
 
 import (
-	"encoding/json"
 	"log/slog"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/files"
@@ -54,26 +52,14 @@ type exchange struct {
 	answering bool
 }
 
-// operation is one thing that can be asked for.
-type operation struct {
-	name  string
-	serve func(*exchange) error
-}
-
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	began, x := time.Now(), &exchange{door: d, fields: fields(r.Header), w: w, r: r}
-	op, err := x.route()
-	if err == nil {
-		if err = files.ErrOverloaded; d.crowd.Enter() {
-			defer d.crowd.Leave()
-			err = op.serve(x)
-		}
-	}
+	operation, err := x.serve()
 	status := http.StatusOK
 	if err != nil {
 		status = x.fail(err)
 	}
-	d.Metrics.Served(r.Context(), op.name, status, time.Since(began))
+	d.Metrics.Served(r.Context(), operation, status, time.Since(began))
 	if err != nil && x.answering {
 		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
 	}
@@ -82,24 +68,28 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // appendQuery is nearly every request's, and is parsed once. Nothing changes a query.
 var appendQuery = url.Values{"append": {""}}
 
-// route returns what the request asks for, if its key allows that.
-func (x *exchange) route() (op operation, err error) {
+// serve does what the request asks for, if its key allows that.
+func (x *exchange) serve() (operation string, err error) {
 	if err := x.authenticate(); err != nil {
-		return op, err
+		return "", err
 	}
 	if x.r.URL.RawQuery == "append" {
 		x.query = appendQuery
 	} else if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
-		return op, invalid("the query cannot be read: %v", err)
+		return "", invalid("the query cannot be read: %v", err)
 	}
-	var isFile bool
-	if x.name, isFile = strings.CutPrefix(x.r.URL.Path, "/v1/files/"); isFile {
-		return x.routeFile()
+	route, err := x.findRoute()
+	if err != nil {
+		return "", err
 	}
-	if x.r.URL.Path == "/v1/appends" {
-		return x.routeBatch()
+	if err := route.allow(x.caller, x.name); err != nil {
+		return route.name, err
 	}
-	return x.routeCluster()
+	if !x.crowd.Enter() {
+		return route.name, files.ErrOverloaded
+	}
+	defer x.crowd.Leave()
+	return route.name, route.serve(x)
 }
 
 // number returns a parameter that is a whole number, or otherwise if it is absent.
@@ -108,11 +98,4 @@ func (x *exchange) number(parameter string, otherwise int64) (int64, error) {
 		return otherwise, nil
 	}
 	return files.ParseNumber(parameter, x.query.Get(parameter))
-}
-
-func (x *exchange) answerJSON(status int, value any) error {
-	x.w.Header().Set("Content-Type", "application/json")
-	x.w.WriteHeader(status)
-	x.answering = true
-	return json.NewEncoder(x.w).Encode(value)
 }

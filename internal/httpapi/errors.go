@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
 
 	"fernhill.example/quarry/internal/chunks"
@@ -39,6 +40,10 @@ func problemOf(err error) *problem.Problem { return problem.Of(err, knownErrors,
 
 // fail answers with an error if it still can, and returns the error's status.
 func (x *exchange) fail(err error) int {
+	if errors.Is(err, errNotModified) {
+		x.w.WriteHeader(http.StatusNotModified)
+		return http.StatusNotModified
+	}
 	p := problemOf(err)
 	if x.answering {
 		if x.r.Context().Err() == nil {
@@ -46,6 +51,7 @@ func (x *exchange) fail(err error) int {
 		}
 		return p.Status
 	}
+	x.w.Header().Set("Quarry-Error", p.Code) // The answer to HEAD has no body.
 	switch p.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		x.w.Header().Set("Retry-After", "1")

@@ -1,13 +1,15 @@
 package httpapi
 
+import "slices"
+
 // Operations names everything that can be asked for.
 func Operations() []string {
-	names := []string{batchOperation.name}
-	for _, route := range fileRoutes {
-		names = append(names, route.name)
+	var names []string
+	for _, offered := range routes {
+		for _, route := range offered {
+			names = append(names, route.name)
+		}
 	}
-	for _, route := range clusterRoutes {
-		names = append(names, route.name)
-	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
 }

@@ -15,12 +15,15 @@ func (x *exchange) follow() error {
 		return err
 	}
 	ctx, out := x.r.Context(), flushing{x.w}
-	end, err := x.Files.Follow(ctx, x.name, min(from, entry.MaxSize), func(info *catalog.Info) {
-		x.showVersion(info)
+	end, err := x.Files.Follow(ctx, x.name, min(from, entry.MaxSize), func(info *catalog.Info) error {
+		if err := x.admitRead(info); err != nil {
+			return err
+		}
 		x.w.Header().Set("Content-Type", "application/octet-stream")
 		x.w.Header().Set("Trailer", "Quarry-Follow-End")
 		x.answering = true
-		_, _ = out.Write(nil) // A client that has gone cancels ctx.
+		_, err := out.Write(nil)
+		return err
 	}, out)
 	if x.answering && patient.Stopping(ctx) {
 		err, end = nil, cmp.Or(end, "shutdown")

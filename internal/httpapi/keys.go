@@ -1,13 +1,10 @@
 package httpapi
 
 import (
-	"encoding/json"
-	"io"
 	"net/http"
 	"time"
 
 	"fernhill.example/quarry/internal/keyring"
-	"fernhill.example/quarry/internal/patient"
 	"fernhill.example/quarry/internal/roster"
 )
 
@@ -33,18 +30,13 @@ func listKey(record *roster.Key) listedKey {
 }
 
 func (x *exchange) createKey() error {
-	decoder := json.NewDecoder(io.LimitReader(patient.Body(x.r), maxKeyRequestBytes))
-	decoder.DisallowUnknownFields() // A misspelt "buckets" must not make a key for all of them.
 	var scope keyScope
-	if err := decoder.Decode(&scope); err != nil {
-		return invalid(`the body must be {"name", "right", "buckets"}: %v`, err)
+	if err := x.readJSON(&scope, maxKeyRequestBytes); err != nil {
+		return err
 	}
 	right, err := keyring.ParseRight(scope.Right)
 	if err != nil {
 		return err
-	}
-	if err := x.caller.Check(x.r.Context()); err != nil {
-		return err // Or a body kept open would let a revoked key make its successor.
 	}
 	record, key, err := x.Keys.Create(x.r.Context(), scope.Name, right, scope.Buckets)
 	if err != nil {

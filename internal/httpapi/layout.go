@@ -27,12 +27,14 @@ type extentJSON struct {
 // layout streams its JSON, as a layout may have millions of extents.
 func (x *exchange) layout() error {
 	encoder, separator := json.NewEncoder(x.w), ""
-	digest, err := x.Files.Layout(x.r.Context(), x.name, func(info *catalog.Info, e *entry.Entry) {
-		x.showVersion(info)
+	digest, err := x.Files.Layout(x.r.Context(), x.name, func(info *catalog.Info, e *entry.Entry) error {
+		if err := x.admitRead(info); err != nil {
+			return err
+		}
 		x.w.Header().Set("Content-Type", "application/json")
 		x.answering = true
-		// A failed write fails the later ones too.
-		_, _ = fmt.Fprintf(x.w, `{"tier":%q,"links":%d,"extents":[`, tierNames[e.Tier], len(e.Links))
+		_, err := fmt.Fprintf(x.w, `{"tier":%q,"links":%d,"extents":[`, tierNames[e.Tier], len(e.Links))
+		return err
 	}, func(piece files.Piece) error {
 		line := extentJSON{
 			Offset: piece.Offset, Length: piece.Length, Chunk: fmt.Sprintf("%x-%x", piece.Chunk.Slab, piece.Chunk.Offset),
@@ -45,7 +47,7 @@ func (x *exchange) layout() error {
 		if piece.Until != entry.Never {
 			line.Expires = new(formatTime(piece.Until))
 		}
-		_, _ = io.WriteString(x.w, separator)
+		_, _ = io.WriteString(x.w, separator) // A failed write fails the next too.
 		separator = ","
 		return encoder.Encode(line)
 	})

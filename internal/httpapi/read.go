@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/files"
@@ -31,7 +33,7 @@ func (x *exchange) get() error {
 	if partial {
 		served = &reader.Range
 	}
-	if hasBody, err := x.beginRead(reader.Info, served); !hasBody {
+	if err := x.beginRead(reader.Info, served); err != nil {
 		return err
 	}
 	_, err = reader.WriteTo(x.w)
@@ -47,35 +49,47 @@ func (x *exchange) head() error {
 	if part, partial := files.ParseRange(x.r.Header.Get("Range")); partial && !x.rangeIsStale(info) {
 		served = new(part.Within(info.Size))
 	}
-	_, err = x.beginRead(info, served)
-	return err
+	return x.beginRead(info, served)
 }
 
-// beginRead sends the head of the answer to a read of a part, or with nil of the
-// whole, and reports whether the bytes are to follow.
-func (x *exchange) beginRead(info *catalog.Info, part *files.Range) (bool, error) {
+// errNotModified ends a read with 304, which is no failure.
+var errNotModified = errors.New("not modified")
+
+// admitRead holds a read's conditions against its version, and describes that.
+func (x *exchange) admitRead(info *catalog.Info) error {
 	conditions, err := x.conditions()
 	if err != nil {
-		return false, err
+		return err
 	}
-	unchanged := &catalog.Conditions{}
+	changed := &catalog.Conditions{}
 	if conditions != nil {
-		unchanged.NoneMatch, conditions.NoneMatch = conditions.NoneMatch, nil
+		for _, tag := range conditions.NoneMatch {
+			changed.NoneMatch = append(changed.NoneMatch, strings.TrimPrefix(tag, "W/")) // A proxy that compresses weakens it.
+		}
+		conditions.NoneMatch = nil
 	}
 	if !conditions.Hold(info) {
-		return false, files.ErrConditionFailed
+		return files.ErrConditionFailed
 	}
 	x.showVersion(info)
+	x.w.Header().Set("Quarry-Extents", strconv.FormatInt(info.Extents, 10))
+	if !changed.Hold(info) {
+		return errNotModified
+	}
+	return nil
+}
+
+// beginRead sends the head of the answer to a read of a part, or with nil of the whole.
+func (x *exchange) beginRead(info *catalog.Info, part *files.Range) error {
+	if err := x.admitRead(info); err != nil {
+		return err
+	}
 	header, status, length := x.w.Header(), http.StatusOK, info.Size
-	header.Set("Quarry-Extents", strconv.FormatInt(info.Extents, 10))
 	header.Set("Accept-Ranges", "bytes")
 	switch {
-	case !unchanged.Hold(info):
-		x.w.WriteHeader(http.StatusNotModified)
-		return false, nil
 	case part != nil && part.From >= part.To:
 		header.Set("Content-Range", part.ContentRange(info.Size))
-		return false, problem.New(http.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", "the file has %d bytes", info.Size)
+		return problem.New(http.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", "the file has %d bytes", info.Size)
 	case part != nil:
 		header.Set("Content-Range", part.ContentRange(info.Size))
 		status, length = http.StatusPartialContent, part.To-part.From
@@ -84,5 +98,5 @@ func (x *exchange) beginRead(info *catalog.Info, part *files.Range) (bool, error
 	header.Set("Content-Length", strconv.FormatInt(length, 10))
 	x.w.WriteHeader(status)
 	x.answering = true
-	return true, nil
+	return nil
 }

@@ -10,104 +10,107 @@ import (
 	"fernhill.example/quarry/internal/problem"
 )
 
-// fileRoute is a method and a query parameter that together ask for an operation.
-type fileRoute struct {
+// route is one thing that can be asked of a path, by a method and perhaps a parameter.
+type route struct {
+	name              string
 	method, parameter string
 	// options are the other parameters that it takes.
 	options []string
-	// right is what it takes in the file's bucket.
-	right keyring.Right
-	operation
+	allow   func(caller *keyring.Key, name string) error
+	serve   func(*exchange) error
 }
 
-var fileRoutes = []fileRoute{
-	{http.MethodPost, "append", nil, keyring.Append, operation{"append", (*exchange).append}},
-	{http.MethodPut, "", nil, keyring.Write, operation{"put", (*exchange).put}},
-	{http.MethodPatch, "offset", nil, keyring.Write, operation{"overwrite", (*exchange).overwrite}},
-	{http.MethodPost, "truncate", nil, keyring.Write, operation{"truncate", (*exchange).truncate}},
-	{http.MethodDelete, "", nil, keyring.Write, operation{"delete", (*exchange).delete}},
-	{http.MethodPost, "expiry", nil, keyring.Write, operation{"expiry", (*exchange).setExpiry}},
-	{http.MethodPost, "tier", nil, keyring.Write, operation{"tier", (*exchange).setTier}},
-	{http.MethodPost, "link", nil, keyring.Write, operation{"link", (*exchange).link}},
-	{http.MethodPost, "rename", nil, keyring.Write, operation{"rename", (*exchange).rename}},
-	{http.MethodPost, "repack", nil, keyring.Write, operation{"repack", (*exchange).repack}},
-	{http.MethodGet, "", nil, keyring.Read, operation{"get", (*exchange).get}},
-	{http.MethodHead, "", nil, keyring.Read, operation{"head", (*exchange).head}},
-	{http.MethodGet, "follow", []string{"from"}, keyring.Read, operation{"follow", (*exchange).follow}},
-	{http.MethodGet, "layout", nil, keyring.Read, operation{"layout", (*exchange).layout}},
-	{http.MethodGet, "list", []string{"prefix", "after", "limit"}, keyring.Read, operation{"list", (*exchange).list}},
+// routes has those of each path. A path that ends in a slash is followed by a name.
+var routes = map[string][]route{
+	"/v1/files/": {
+		{"append", "POST", "append", nil, needs(keyring.Append), (*exchange).append},
+		{"put", "PUT", "", nil, needs(keyring.Write), (*exchange).put},
+		{"overwrite", "PATCH", "offset", nil, needs(keyring.Write), (*exchange).overwrite},
+		{"truncate", "POST", "truncate", nil, needs(keyring.Write), (*exchange).truncate},
+		{"delete", "DELETE", "", nil, needs(keyring.Write), (*exchange).delete},
+		{"expiry", "POST", "expiry", nil, needs(keyring.Write), (*exchange).setExpiry},
+		{"tier", "POST", "tier", nil, needs(keyring.Write), (*exchange).setTier},
+		{"link", "POST", "link", nil, needs(keyring.Write), (*exchange).link},
+		{"rename", "POST", "rename", nil, needs(keyring.Write), (*exchange).rename},
+		{"repack", "POST", "repack", nil, needs(keyring.Write), (*exchange).repack},
+		{"get", "GET", "", nil, needs(keyring.Read), (*exchange).get},
+		{"head", "HEAD", "", nil, needs(keyring.Read), (*exchange).head},
+		{"follow", "GET", "follow", []string{"from"}, needs(keyring.Read), (*exchange).follow},
+		{"layout", "GET", "layout", nil, needs(keyring.Read), (*exchange).layout},
+		{"list", "GET", "list", []string{"prefix", "after", "limit"}, needs(keyring.Read), (*exchange).list},
+	},
+	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},
+	"/v1/buckets/": {
+		{"create_bucket", "PUT", "", nil, runsTheBucket, (*exchange).putBucket},
+		{"get_bucket", "GET", "", nil, runsTheBucket, (*exchange).getBucket},
+	},
+	"/v1/status":        {{"status", "GET", "", nil, runsTheCluster, (*exchange).status}},
+	"/v1/fsck":          {{"fsck", "POST", "", nil, runsTheCluster, (*exchange).fsck}},
+	"/v1/repack/pause":  {{"pause", "POST", "", nil, runsTheCluster, (*exchange).pauseRepacking}},
+	"/v1/repack/resume": {{"resume", "POST", "", nil, runsTheCluster, (*exchange).resumeRepacking}},
+	"/v1/keys": {
+		{"create_key", "POST", "", nil, runsTheCluster, (*exchange).createKey},
+		{"list_keys", "GET", "", nil, runsTheCluster, (*exchange).listKeys},
+	},
+	"/v1/keys/": {{"revoke_key", "DELETE", "", nil, runsTheCluster, (*exchange).revokeKey}},
+	"/v1/nodes": {{"list_nodes", "GET", "", nil, runsTheCluster, (*exchange).listNodes}},
+	"/v1/nodes/": {
+		{"change_node", "POST", "drain", nil, runsTheCluster, (*exchange).drainNode},
+		{"change_node", "POST", "undrain", nil, runsTheCluster, (*exchange).undrainNode},
+		{"remove_node", "DELETE", "", nil, runsTheCluster, (*exchange).removeNode},
+	},
+	"/v1/replicas": {{"set_replicas", "PUT", "count", nil, runsTheCluster, (*exchange).setReplicas}},
 }
 
-// routeFile ignores no parameter: a misspelt ?append must not become something else.
-func (x *exchange) routeFile() (operation, error) {
-	for _, route := range fileRoutes {
-		if route.method == x.r.Method && x.asksFor(route) {
-			return route.operation, x.caller.Allow(route.right, entry.BucketOf(x.name))
+func needs(right keyring.Right) func(*keyring.Key, string) error {
+	return func(caller *keyring.Key, name string) error { return caller.Allow(right, entry.BucketOf(name)) }
+}
+
+func appendsSomewhere(caller *keyring.Key, _ string) error {
+	return caller.AllowSomewhere(keyring.Append)
+}
+func runsTheBucket(caller *keyring.Key, name string) error { return caller.Allow(keyring.Admin, name) }
+func runsTheCluster(caller *keyring.Key, _ string) error   { return caller.AllowCluster() }
+
+// findRoute ignores no parameter: a misspelt ?append must not become something else,
+// nor a ?dry-run the real thing.
+func (x *exchange) findRoute() (*route, error) {
+	var offered []route
+	offered, x.name = routesOf(x.r.URL.Path)
+	for i := range offered {
+		if r := &offered[i]; r.method == x.r.Method && x.asksFor(r) {
+			return r, nil
 		}
 	}
-	if !slices.ContainsFunc(fileRoutes, func(route fileRoute) bool { return route.method == x.r.Method }) {
-		return operation{}, problem.New(http.StatusMethodNotAllowed, "bad_request", "files do not take %s", x.r.Method)
+	var methods []string
+	for _, r := range offered {
+		methods = append(methods, r.method)
 	}
-	return operation{}, invalid("%s ?%s asks for nothing that a file does", x.r.Method, x.r.URL.RawQuery)
+	switch {
+	case offered == nil:
+		return nil, problem.New(http.StatusNotFound, "not_found", "there is no %s", x.r.URL.Path)
+	case slices.Contains(methods, x.r.Method):
+		return nil, invalid("%s ?%s has a parameter too many or too few", x.r.Method, x.r.URL.RawQuery)
+	}
+	slices.Sort(methods)
+	allowed := strings.Join(slices.Compact(methods), ", ")
+	x.w.Header().Set("Allow", allowed)
+	return nil, problem.New(http.StatusMethodNotAllowed, "bad_request", "this takes %s, not %s", allowed, x.r.Method)
 }
 
-func (x *exchange) asksFor(route fileRoute) bool {
+func routesOf(path string) (offered []route, name string) {
+	_, name, _ = strings.Cut(strings.TrimPrefix(path, "/v1/"), "/")
+	if offered = routes[path[:len(path)-len(name)]]; offered != nil {
+		return offered, name
+	}
+	return routes[path], ""
+}
+
+func (x *exchange) asksFor(r *route) bool {
 	for parameter, values := range x.query {
-		if len(values) > 1 || parameter != route.parameter && !slices.Contains(route.options, parameter) {
+		if len(values) > 1 || parameter == "" || parameter != r.parameter && !slices.Contains(r.options, parameter) {
 			return false
 		}
 	}
-	return route.parameter == "" || x.query.Has(route.parameter)
-}
-
-var batchOperation = operation{"batch", (*exchange).batch}
-
-func (x *exchange) routeBatch() (operation, error) {
-	switch {
-	case x.r.Method != http.MethodPost:
-		return operation{}, problem.New(http.StatusMethodNotAllowed, "bad_request", "a batch is sent with POST")
-	case len(x.query) > 0:
-		return operation{}, invalid("a batch takes no parameters")
-	}
-	return batchOperation, x.caller.AllowSomewhere(keyring.Append)
-}
-
-// clusterRoute is a request that is not about a file. A path that ends in a slash
-// is followed by a name.
-type clusterRoute struct {
-	method, path string
-	operation
-}
-
-// bucketsPath is for the admin of the bucket. All other paths are for the admin of the cluster.
-const bucketsPath = "/v1/buckets/"
-
-var clusterRoutes = []clusterRoute{
-	{http.MethodPut, bucketsPath, operation{"create_bucket", (*exchange).putBucket}},
-	{http.MethodGet, bucketsPath, operation{"get_bucket", (*exchange).getBucket}},
-	{http.MethodGet, "/v1/status", operation{"status", (*exchange).status}},
-	{http.MethodPost, "/v1/fsck", operation{"fsck", (*exchange).fsck}},
-	{http.MethodPost, "/v1/repack/pause", operation{"pause", (*exchange).pauseRepacking}},
-	{http.MethodPost, "/v1/repack/resume", operation{"resume", (*exchange).resumeRepacking}},
-	{http.MethodPost, "/v1/keys", operation{"create_key", (*exchange).createKey}},
-	{http.MethodGet, "/v1/keys", operation{"list_keys", (*exchange).listKeys}},
-	{http.MethodDelete, "/v1/keys/", operation{"revoke_key", (*exchange).revokeKey}},
-	{http.MethodGet, "/v1/nodes", operation{"list_nodes", (*exchange).listNodes}},
-	{http.MethodPost, "/v1/nodes/", operation{"change_node", (*exchange).changeNode}},
-	{http.MethodDelete, "/v1/nodes/", operation{"remove_node", (*exchange).removeNode}},
-	{http.MethodPut, "/v1/replicas", operation{"set_replicas", (*exchange).setReplicas}},
-}
-
-func (x *exchange) routeCluster() (operation, error) {
-	for _, route := range clusterRoutes {
-		name, found := strings.CutPrefix(x.r.URL.Path, route.path)
-		if !found || route.method != x.r.Method || name != "" && !strings.HasSuffix(route.path, "/") {
-			continue
-		}
-		if x.name = name; route.path == bucketsPath {
-			return route.operation, x.caller.Allow(keyring.Admin, name)
-		}
-		return route.operation, x.caller.AllowCluster()
-	}
-	return operation{}, problem.New(http.StatusNotFound, "not_found", "there is no %s %s", x.r.Method, x.r.URL.Path)
+	return r.parameter == "" || x.query.Has(r.parameter)
 }

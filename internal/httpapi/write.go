@@ -11,10 +11,14 @@ import (
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/patient"
+	"fernhill.example/quarry/internal/problem"
 )
 
 // change completes a request from what all writes share, and carries it out.
 func (x *exchange) change(request *files.Request) (err error) {
+	if _, given := x.header("If-Unmodified-Since"); given {
+		return problem.New(http.StatusNotImplemented, "not_implemented", "a time cannot tell versions apart: use If-Match")
+	}
 	request.Name = x.name
 	request.IdempotencyKey, _ = x.header(keyHeader)
 	if request.Conditions, err = x.conditions(); err != nil {

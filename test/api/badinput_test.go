@@ -19,7 +19,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		"PATCH ", "PATCH ?offset=", "PATCH ?offset=-1", "PATCH ?offset=x", "PATCH ?offset=1.5", "PATCH ?offset=99999999999999999999",
 		"POST ", "POST ?truncate", "POST ?truncate=-1", "POST ?truncate=x", "POST ?tier=", "POST ?tier=warm",
 		"POST ?link=", "POST ?link=default", "POST ?rename=", "POST ?rename=default", "POST ?append&truncate=0",
-		"GET ?follow&from=-1", "GET ?follow&from=x",
+		"PUT ?=1", "GET ?follow&from=-1", "GET ?follow&from=x",
 		"POST ?expiry",
 		"POST ?expiry|Quarry-TTL: -1", "POST ?expiry|Quarry-TTL: soon", "POST ?expiry|Quarry-TTL: 99999999999999999999",
 		"PUT |Quarry-TTL: 9223372036854775807", "PUT |Quarry-TTL: 60|Quarry-TTL-Anchor: read", "PUT |Quarry-Expires-At: tomorrow",
@@ -57,6 +57,20 @@ func TestDoubtfulRequestsAreRefused(t *testing.T) {
 func TestUnknownPathIsAnErrorLikeAnyOther(t *testing.T) {
 	file, _ := begin(t)
 	file.Gateway.Do(t, "GET", "/v1/nothing", nil).WantError(t, 404, "not_found")
+}
+
+func TestBodyThatSaysItIsTooLongIsRefusedUnread(t *testing.T) {
+	file, _ := begin(t)
+	connection, err := net.Dial("tcp", strings.TrimPrefix(file.Gateway.URL, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	_ = connection.SetDeadline(time.Now().Add(testcluster.Patience))
+	_, _ = fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: quarry\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", file.Path(), file.Gateway.Token, 2<<40+1)
+	if status, err := bufio.NewReader(connection).ReadString('\n'); !strings.Contains(status, " 413 ") {
+		t.Errorf("got %q, %v", status, err)
+	}
 }
 
 func TestBodyThatBreaksOffChangesNothing(t *testing.T) {

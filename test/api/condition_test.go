@@ -98,3 +98,22 @@ func TestIfNoneMatchOnALinkIsAboutTheNewName(t *testing.T) {
 	wantUntouched(file, before)
 	file.Post("?link="+file.Beside("-free").Argument(), "If-None-Match: *")
 }
+
+func TestConditionsOnFollowAndLayout(t *testing.T) {
+	file, _ := begin(t)
+	gone := file.Put(nil)
+	file.Delete()
+	current := file.Put(tenBytes).Header.Get("ETag")
+	for _, query := range []string{"?layout", "?follow"} {
+		file.Do("GET", query, nil, "Quarry-If-File-Id: "+gone.Header.Get("Quarry-File-Id")).WantError(t, 412, "precondition_failed")
+		file.Do("GET", query, nil, "If-None-Match: W/"+current).Want(t, 304)
+	}
+	wantHeader(t, file.Do("GET", "?layout", nil, "If-Match: "+current).Want(t, 200), "Quarry-Extents", "1")
+}
+
+func TestAConditionOnTheTimeIsNotIgnored(t *testing.T) {
+	file, _ := begin(t)
+	before := file.Put(tenBytes)
+	file.Do("PUT", "", nil, "If-Unmodified-Since: Mon, 01 Jan 2001 00:00:00 GMT").WantError(t, 501, "not_implemented")
+	wantUntouched(file, before)
+}

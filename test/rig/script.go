@@ -69,7 +69,7 @@ func (c *Cluster) Read(name string) []byte {
 
 // Stores returns where the last piece of a file is.
 func (c *Cluster) Stores(name string) (stores []string) {
-	_, err := c.Files.Layout(context.Background(), name, func(*catalog.Info, *entry.Entry) {}, func(piece files.Piece) error {
+	_, err := c.Files.Layout(context.Background(), name, func(*catalog.Info, *entry.Entry) error { return nil }, func(piece files.Piece) error {
 		stores = piece.Stores
 		return nil
 	})

@@ -88,7 +88,7 @@ func (c *cluster) serve(ctx context.Context, g *node.Gateway, o *operation) (a a
 	case kindRead:
 		return c.read(ctx, g, o.request.Name, o.dawdled)
 	case kindLayout:
-		_, err = g.Files.Layout(ctx, o.request.Name, func(info *catalog.Info, e *entry.Entry) { a.info, a.tier = info, e.Tier },
+		_, err = g.Files.Layout(ctx, o.request.Name, func(info *catalog.Info, e *entry.Entry) error { a.info, a.tier = info, e.Tier; return nil },
 			func(piece files.Piece) error {
 				c.checkRacks(piece.Chunk.Code, piece.Stores)
 				a.pieces = append(a.pieces, piece)

@@ -42,7 +42,7 @@ func (l *load) cooled() error {
 	return l.tell(func(ctx context.Context, g *node.Gateway) error {
 		for i := range familyNames {
 			name, tier := fileName(cooledFamily, i), entry.Tier_TIER_HOT
-			_, err := g.Files.Layout(ctx, name, func(_ *catalog.Info, e *entry.Entry) { tier = e.Tier }, func(files.Piece) error { return nil })
+			_, err := g.Files.Layout(ctx, name, func(_ *catalog.Info, e *entry.Entry) error { tier = e.Tier; return nil }, func(files.Piece) error { return nil })
 			switch {
 			case errors.Is(err, files.ErrNotFound):
 			case err != nil:

@@ -65,7 +65,7 @@ func (l *load) follow(from int64) []byte {
 		ctx, cancel := g.Runtime.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
 		var streamed bytes.Buffer
-		_, err := g.Files.Follow(ctx, logName, from, func(*catalog.Info) {}, &streamed)
+		_, err := g.Files.Follow(ctx, logName, from, func(*catalog.Info) error { return nil }, &streamed)
 		return streamed.Bytes(), err
 	})
 	return streamed
