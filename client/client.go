@@ -1,9 +1,10 @@
 // Package client reads and writes files in a Quarry cluster.
 //
 // Every request is repeated, on another gateway if there is one, until it has
-// an answer or the client's patience ends. Writes carry an idempotency key, so
-// a repeat is applied at most once. An error that is [ErrUnknownOutcome] leaves
-// open whether a write happened; after any other, nothing changed.
+// an answer or the client's patience ends. Writes to files and buckets carry an
+// idempotency key, so a repeat is applied at most once. An error that is
+// [ErrUnknownOutcome] leaves open whether such a write happened; after any other,
+// nothing changed. After a failed change of keys or nodes, list them to see.
 package client
 
 import (

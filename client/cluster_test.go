@@ -92,6 +92,28 @@ func TestEachChangeReachesTheFile(t *testing.T) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
+	if _, err := c.File("nowhere", "a").Stat(ctx); !errors.Is(err, client.ErrNoSuchBucket) {
+		t.Errorf("stat in a missing bucket: %v", err)
+	}
+}
+
+func TestAKeyLetsAnotherClientRepeatAWrite(t *testing.T) {
+	ctx, cluster := t.Context(), sharedCluster(t)
+	first, second := connect(t, cluster, client.Options{}), connect(t, cluster, client.Options{})
+	bucket, key := freshBucket(t, first), client.WithIdempotencyKey("line 1")
+	file := second.File(bucket, "a")
+	made := must(first.File(bucket, "a").Append(ctx, []byte("one"), key))
+	must(file.Append(ctx, []byte("two")))
+	if again := must(file.Append(ctx, []byte("one"), key)); again != made {
+		t.Errorf("the repeat got %+v, and the first %+v", again, made)
+	}
+	if again := must(second.Batcher().Append(ctx, file, []byte("one"), key)); again.Version != made.Version {
+		t.Errorf("in a batch, the repeat got %+v", again)
+	}
+	if _, err := file.Append(ctx, []byte("other"), key); !errors.Is(err, client.ErrIdempotencyConflict) {
+		t.Errorf("with another body: %v", err)
+	}
+	wantContent(t, file, "onetwo")
 }
 
 func TestReaderKeepsToOneVersion(t *testing.T) {

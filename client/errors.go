@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -82,13 +83,16 @@ func (e *Error) passing() bool {
 	return e.Status == http.StatusTooManyRequests || e.Status >= http.StatusInternalServerError
 }
 
-// readError consumes a refusal. The answer to HEAD has no body and a proxy's no
-// JSON, so the status stands in for the code.
+// readError consumes a refusal. The answer to HEAD has only its code, and a proxy's
+// only its status.
 func readError(response *http.Response) *Error {
 	defer response.Body.Close()
 	refusal := &Error{Status: response.StatusCode}
 	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(refusal) != nil || refusal.Code == "" {
 		refusal.Code, refusal.Message = codeOf(response.StatusCode), response.Status
+		if code := response.Header.Get("Quarry-Error"); code != "" {
+			refusal.Code, refusal.Message = Code(code), strings.ReplaceAll(code, "_", " ")
+		}
 	}
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {
 		refusal.retryAfter = time.Duration(seconds) * time.Second

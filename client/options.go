@@ -2,6 +2,7 @@ package client
 
 import (
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -29,8 +30,14 @@ func IfSize(size int64) WriteOption { return withHeader("Quarry-If-Size", strcon
 func IfFileID(id string) WriteOption { return withHeader("Quarry-If-File-Id", id) }
 
 // WithIdempotencyKey replaces the random key of one write, so that it can be
-// repeated within ten minutes by another call or another process.
-func WithIdempotencyKey(key string) WriteOption { return withHeader(idempotencyHeader, key) }
+// repeated within ten minutes by another call or another process. An empty key
+// leaves the random one, without which the client's own repeats would not be safe.
+func WithIdempotencyKey(key string) WriteOption {
+	if strings.TrimSpace(key) == "" {
+		return func(*request) {}
+	}
+	return withHeader(idempotencyHeader, key)
+}
 
 // WithProgress reports how much of the body has been sent, from another
 // goroutine. The count starts over with each attempt.

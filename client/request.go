@@ -1,12 +1,16 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strings"
 	"sync/atomic"
 )
 
@@ -24,6 +28,8 @@ type request struct {
 	progress func(sentBytes int64)
 	// slowAnswer and quietBody say where silence is no sign of a stalled gateway.
 	slowAnswer, quietBody bool
+	// wholeAnswer has an attempt last until all of its answer is in memory.
+	wholeAnswer bool
 }
 
 // outcome is the end of one attempt.
@@ -46,15 +52,16 @@ func (c *Client) attempt(parent context.Context, gateway string, r *request) out
 	}})
 	target := url.URL{Path: r.path, RawQuery: r.query}
 	message, err := http.NewRequestWithContext(ctx, r.method, gateway+target.RequestURI(), http.NoBody)
+	if err == nil {
+		message.Header, err = r.headers()
+	}
 	if err != nil {
 		watch.end()
 		return outcome{err: err}
 	}
-	message.Header = r.header.Clone()
-	message.Header.Set("Authorization", "Bearer "+r.token)
 	if r.body.size != 0 {
 		message.ContentLength = r.body.size
-		message.Body = &upload{source: r.body.open(), watch: watch, progress: r.progress}
+		message.Body = &sentBody{source: r.body.open(), watch: watch, progress: r.progress}
 	}
 
 	response, err := c.options.Transport.RoundTrip(message)
@@ -72,8 +79,28 @@ func (c *Client) attempt(parent context.Context, gateway string, r *request) out
 		return outcome{err: refusal, passing: repeatable && refusal.passing(), inDoubt: inDoubt}
 	}
 	watch.rest()
-	response.Body = &download{body: response.Body, watch: watch, quiet: r.quietBody}
+	response.Body = &receivedBody{body: response.Body, watch: watch, quiet: r.quietBody}
+	if r.wholeAnswer {
+		defer response.Body.Close()
+		answer, err := io.ReadAll(response.Body)
+		if err != nil {
+			return outcome{err: fmt.Errorf("read the answer to %s: %w", r.path, err), passing: parent.Err() == nil, inDoubt: true}
+		}
+		response.Body = io.NopCloser(bytes.NewReader(answer))
+	}
 	return outcome{response: response}
+}
+
+// headers refuses what HTTP cannot carry, which would otherwise pass for a gateway's failure.
+func (r *request) headers() (http.Header, error) {
+	header := r.header.Clone()
+	header.Set("Authorization", "Bearer "+r.token)
+	for name, values := range header {
+		if strings.ContainsFunc(values[0], func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }) {
+			return nil, fmt.Errorf("%w: %s has a control character", ErrBadRequest, name)
+		}
+	}
+	return header, nil
 }
 
 // hopeless reports whether a failure lies on this side, where no repeat helps.

@@ -62,6 +62,7 @@ func (c *Client) confirm(ctx context.Context, r *request) error {
 // decode does a request whose answer is JSON.
 func decode[T any](ctx context.Context, c *Client, r *request) (T, error) {
 	var value T
+	r.wholeAnswer = true
 	response, err := c.do(ctx, r)
 	if err != nil {
 		return value, err

@@ -109,6 +109,52 @@ func TestErrorsSayWhetherAWriteMayHaveHappened(t *testing.T) {
 	}
 }
 
+func TestAllAttemptsAtAWriteShareOneKey(t *testing.T) {
+	t.Parallel()
+	for name, write := range map[string]func(*client.Client) error{
+		"an empty key": func(c *client.Client) error {
+			return c.File("default", "a").Delete(t.Context(), client.WithIdempotencyKey(""))
+		},
+		"a bucket": func(c *client.Client) error { return c.CreateBucket(t.Context(), "logs") },
+		"rules":    func(c *client.Client) error { return c.SetBucketRules(t.Context(), "logs", nil) },
+	} {
+		keys := make(chan string, 2)
+		noting := func(step http.HandlerFunc) http.HandlerFunc {
+			return func(w http.ResponseWriter, r *http.Request) {
+				keys <- r.Header.Get("Idempotency-Key")
+				step(w, r)
+			}
+		}
+		gateway := script(t, noting(hangUp), noting(accept))
+		if err := write(connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{})); err != nil {
+			t.Fatal(err)
+		}
+		if first, second := <-keys, <-keys; first == "" || first != second {
+			t.Errorf("%s: %q, then %q", name, first, second)
+		}
+	}
+}
+
+func TestAHeaderThatCannotBeSentIsTheCallersMistake(t *testing.T) {
+	t.Parallel()
+	err := script(t, accept).file(t, client.Options{RetryFor: time.Second}).Delete(t.Context(), client.WithIdempotencyKey("a\nb"))
+	if !errors.Is(err, client.ErrBadRequest) || errors.Is(err, client.ErrUnavailable) {
+		t.Error(err)
+	}
+}
+
+func TestAnAnswerThatBreaksOffIsAskedForAgain(t *testing.T) {
+	t.Parallel()
+	half := func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "100")
+		fmt.Fprint(w, `{"links": `)
+	}
+	whole := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"links": 2}`) }
+	if layout, err := script(t, half, whole).file(t, client.Options{}).Layout(t.Context()); layout.Links != 2 {
+		t.Errorf("got %+v, %v", layout, err)
+	}
+}
+
 func TestRetryAfterIsObeyed(t *testing.T) {
 	t.Parallel()
 	began := time.Now()

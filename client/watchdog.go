@@ -36,20 +36,20 @@ type sourceError struct{ error }
 
 func (e *sourceError) Unwrap() error { return e.error }
 
-// upload is a request's body. The gateway is waited for between its reads.
-type upload struct {
+// sentBody is a request's body. The gateway is waited for between its reads.
+type sentBody struct {
 	source   io.Reader
 	watch    *watchdog
 	progress func(sentBytes int64)
 	sent     int64
 }
 
-func (u *upload) Read(buffer []byte) (int, error) {
-	u.watch.rest()
-	defer u.watch.watch()
-	n, err := u.source.Read(buffer)
-	if u.sent += int64(n); u.progress != nil {
-		u.progress(u.sent)
+func (b *sentBody) Read(buffer []byte) (int, error) {
+	b.watch.rest()
+	defer b.watch.watch()
+	n, err := b.source.Read(buffer)
+	if b.sent += int64(n); b.progress != nil {
+		b.progress(b.sent)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = &sourceError{err}
@@ -57,24 +57,24 @@ func (u *upload) Read(buffer []byte) (int, error) {
 	return n, err
 }
 
-func (u *upload) Close() error { return nil }
+func (b *sentBody) Close() error { return nil }
 
-// download is a response's body. The gateway is waited for during its reads.
-type download struct {
+// receivedBody is a response's body. The gateway is waited for during its reads.
+type receivedBody struct {
 	body  io.ReadCloser
 	watch *watchdog
 	quiet bool
 }
 
-func (d *download) Read(buffer []byte) (int, error) {
-	if !d.quiet {
-		d.watch.watch()
-		defer d.watch.rest()
+func (b *receivedBody) Read(buffer []byte) (int, error) {
+	if !b.quiet {
+		b.watch.watch()
+		defer b.watch.rest()
 	}
-	return d.body.Read(buffer)
+	return b.body.Read(buffer)
 }
 
-func (d *download) Close() error {
-	defer d.watch.end()
-	return d.body.Close()
+func (b *receivedBody) Close() error {
+	defer b.watch.end()
+	return b.body.Close()
 }
