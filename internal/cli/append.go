@@ -42,31 +42,41 @@ a tab and a text; the text goes to the file NAME followed by that key.`,
 				})
 			}
 			return a.withFiles(args[:1], func(file client.File) error {
-				var bar progress
-				if size > 0 && !a.json {
-					bar = transferProgress(cmd, file.String(), size)
-					defer bar.finish()
-				}
-				send := func(batch []byte) error {
-					appended, err := file.Append(cmd.Context(), batch, client.WithExpiry(expiry))
-					if err != nil {
-						return err
-					}
-					return a.print(cmd, appended, nil)
-				}
-				content := io.TeeReader(source, bar)
-				if size <= 0 || size > client.MaxAppendBytes {
-					return batchLines(content, send)
-				}
-				whole, err := io.ReadAll(io.LimitReader(content, size))
-				if err != nil {
-					return err
-				}
-				return send(whole)
+				return a.appendFrom(cmd, file, source, size, client.WithExpiry(expiry))
 			})
 		},
 	}
 	lifetime.register(cmd)
 	cmd.Flags().BoolVar(&split, "split", false, "append each line to the file that the key before its first tab names")
 	return cmd
+}
+
+// appendFrom takes a size of zero for a stream's, as the files of /proc have it.
+func (a *app) appendFrom(cmd *cobra.Command, file client.File, source io.Reader, size int64, expiry client.WriteOption) error {
+	var bar progress
+	if size > 0 && !a.json {
+		bar = transferProgress(cmd, file.String(), size)
+		defer bar.finish()
+	}
+	sent := false
+	send := func(data []byte) error {
+		sent = true
+		appended, err := file.Append(cmd.Context(), data, expiry)
+		if err != nil {
+			return err
+		}
+		return a.print(cmd, appended, nil)
+	}
+	content := io.TeeReader(source, bar)
+	if size > 0 && size <= client.MaxAppendBytes {
+		whole, err := io.ReadAll(io.LimitReader(content, size))
+		if err != nil {
+			return err
+		}
+		return send(whole)
+	}
+	if err := batchLines(content, send); err != nil || sent {
+		return err
+	}
+	return send(nil) // Even nothing creates the file, or finds that it cannot be.
 }

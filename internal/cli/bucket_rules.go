@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -62,7 +62,7 @@ func ruleSeconds(flag, text string) (int64, error) {
 	if err != nil || span <= 0 {
 		return 0, usagef("%s %q is not a time like 90s, 12h or 30d", flag, text)
 	}
-	return int64((span + time.Second - 1) / time.Second), nil
+	return int64(math.Ceil(span.Seconds())), nil
 }
 
 func (a *app) bucketRulesCommand() *cobra.Command {

@@ -48,7 +48,7 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 	case errors.As(err, new(usageError)):
 		return exitUsage, fmt.Sprintf("See %q.", cmd.CommandPath()+" --help")
 	case is(client.ErrUnknownOutcome):
-		return exitUnknownOutcome, `Look with "quarry stat" before you repeat it.`
+		return exitUnknownOutcome, `Look at what is there, as with "quarry stat", before you repeat it.`
 	case is(client.ErrNoSuchBucket):
 		return exitNotFound, `A name's first part is its bucket: begin it with "default/", or run "quarry bucket create".`
 	case is(client.ErrNotFound):

@@ -34,7 +34,7 @@ func (a *app) putCommand() *cobra.Command {
 				options = append(options, client.IfAbsent())
 			}
 			if ifMatch != "" {
-				options = append(options, client.IfMatch(`"`+strings.Trim(ifMatch, `"`)+`"`))
+				options = append(options, client.IfMatch(ifMatch))
 			}
 			source, size, err := openSource(local)
 			if err != nil {

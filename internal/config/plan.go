@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net"
 	"os"
@@ -65,7 +66,7 @@ func ReadPlan(path string) (Plan, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
 	var plan Plan
-	if err := decoder.Decode(&plan); err != nil {
+	if err := decoder.Decode(&plan); err != nil && !errors.Is(err, io.EOF) { // Validate says what an empty plan lacks.
 		return Plan{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return plan, nil
