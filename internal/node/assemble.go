@@ -19,47 +19,66 @@ import (
 type doors struct{ native, s3 http.Handler }
 
 // assemble returns a node on real disks, and its doors.
-func assemble(w World, identity *config.Identity, path string, registry *prometheus.Registry) (n *Node, door doors, err error) {
-	door.native = http.NotFoundHandler()
-	if w.Config.Role == config.Repacker {
-		return NewRepacker(w), door, nil
-	}
-	dir, err := openPart(w.Config, path, map[config.Role]string{config.Meta: "log", config.Store: "slabs", config.Gateway: "scratch"}[w.Config.Role])
-	if err != nil {
-		return nil, door, err
-	}
-	dir = metrics.MeasureDisk(registry, dir)
+func assemble(w World, identity *config.Identity, path string, registry prometheus.Registerer) (n *Node, _ doors, err error) {
 	switch w.Config.Role {
 	case config.Meta:
-		if _, err := openPart(w.Config, path, "state"); err != nil {
-			return nil, door, err
-		}
-		state, err := kv.OpenPebble(filepath.Join(path, "state"), w.Logger)
-		if err != nil {
-			return nil, door, err
-		}
-		if n, err = NewMeta(w, MetaDisk{Log: dir, Store: state, Founding: identity.Founding()}); err == nil && identity.Founding() {
-			err = identity.Founded()
-		}
-		return n, door, err
+		n, err = assembleMeta(w, identity, path, registry)
 	case config.Store:
-		n, err = NewStore(w, dir)
-		return n, door, err
+		n, err = assembleStore(w, path, registry)
 	case config.Gateway:
-		g, err := NewGateway(w, dir)
-		if err != nil {
-			return nil, door, err
-		}
-		requests := g.measureRequests(registry)
-		door.s3 = s3api.New(s3api.Config{Files: g.Files, Keys: g.Keys, Metrics: requests.Door("s3"), Logger: w.Logger})
-		door.native = httpapi.New(httpapi.Config{
+		return assembleGateway(w, path, registry)
+	case config.Repacker:
+		n = NewRepacker(w)
+	default:
+		err = fmt.Errorf("%q is not a role", w.Config.Role)
+	}
+	return n, doors{native: http.NotFoundHandler()}, err
+}
+
+func assembleMeta(w World, identity *config.Identity, path string, registry prometheus.Registerer) (*Node, error) {
+	log, err := openPart(w.Config, path, "log")
+	if err != nil {
+		return nil, err
+	}
+	if _, err := openPart(w.Config, path, "state"); err != nil {
+		return nil, err
+	}
+	state, err := kv.OpenPebble(filepath.Join(path, "state"), w.Logger)
+	if err != nil {
+		return nil, err
+	}
+	n, err := NewMeta(w, MetaDisk{Log: metrics.MeasureDisk(registry, log), Store: state, Founding: identity.Founding()})
+	if err == nil && identity.Founding() {
+		err = identity.Founded()
+	}
+	return n, err
+}
+
+func assembleStore(w World, path string, registry prometheus.Registerer) (*Node, error) {
+	slabs, err := openPart(w.Config, path, "slabs")
+	if err != nil {
+		return nil, err
+	}
+	return NewStore(w, metrics.MeasureDisk(registry, slabs))
+}
+
+func assembleGateway(w World, path string, registry prometheus.Registerer) (*Node, doors, error) {
+	scratch, err := openPart(w.Config, path, "scratch")
+	if err != nil {
+		return nil, doors{}, err
+	}
+	g, err := NewGateway(w, metrics.MeasureDisk(registry, scratch))
+	if err != nil {
+		return nil, doors{}, err
+	}
+	requests := g.measureRequests(registry)
+	return g.Node, doors{
+		native: httpapi.New(httpapi.Config{
 			Files: g.Files, Repacker: g.Repacker, Inspector: g.Inspector, Members: g.Operator(),
 			Keys: g.Keys, Metrics: requests.Door("http"), Logger: w.Logger,
-		})
-		return g.Node, door, nil
-	default:
-		return nil, door, fmt.Errorf("%q is not a role", w.Config.Role)
-	}
+		}),
+		s3: s3api.New(s3api.Config{Files: g.Files, Keys: g.Keys, Metrics: requests.Door("s3"), Logger: w.Logger}),
+	}, nil
 }
 
 // openPart opens a folder of a node's directory. It has a mark of its own, because it

@@ -2,50 +2,24 @@ package node
 
 import (
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/pprof"
 	"os"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/console"
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/metrics"
 )
 
-// withMetrics serves /metrics and /healthz, and on a gateway the console, in front of a
-// door. With QUARRY_PPROF set it serves Go's profiles too, to anyone who can reach the port.
-func (n *Node) withMetrics(door http.Handler, registry *prometheus.Registry) http.Handler {
+// measureProcess registers the role's metrics, and those that only a real process has.
+func (n *Node) measureProcess(registry prometheus.Registerer) {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(n.collectors...)
 	registry.MustRegister(counts("quarry_node_info", "Who this node is.", []string{"node", "role", "rack"},
 		func(yield func(int64, ...string)) { yield(1, n.Config.Name, string(n.Config.Role), n.Config.Rack) }))
-
-	own := http.NewServeMux()
-	own.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	own.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
-	if n.Config.Role == config.Gateway {
-		console.Register(own)
-	}
-	if os.Getenv("QUARRY_PPROF") != "" {
-		own.HandleFunc("/debug/pprof/", pprof.Index)
-		own.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		own.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, "/v1/") {
-			door.ServeHTTP(w, r) // Not through a ServeMux, which would tidy the keys.
-		} else {
-			own.ServeHTTP(w, r)
-		}
-	})
+	n.reporters = append(n.reporters, reportProcess)
 }
 
 // counts is a table of one column.

@@ -47,7 +47,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	if err != nil {
 		return err
 	}
-	n.reporters = append(n.reporters, reportProcess)
+	n.measureProcess(registry)
 
 	peers, err := net.Listen("tcp", c.Listen)
 	if err != nil {
@@ -57,7 +57,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
 		return rpc.Serve(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Mux))
 	})
-	for address, handler := range map[string]http.Handler{c.HTTPListen: n.withMetrics(doors.native, registry), c.S3Listen: doors.s3} {
+	for address, handler := range map[string]http.Handler{c.HTTPListen: n.withPages(doors.native, registry), c.S3Listen: doors.s3} {
 		if address == "" {
 			continue
 		}

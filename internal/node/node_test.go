@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/task"
+)
+
+func TestOneFailedJobEndsTheOthers(t *testing.T) {
+	broken := errors.New("the disk is broken")
+	n := &Node{World: World{Runtime: task.System()}}
+	n.always(func(ctx context.Context) { <-ctx.Done() })
+	n.jobs = append(n.jobs, func(context.Context) error { return broken })
+	if err := n.Run(t.Context()); !errors.Is(err, broken) {
+		t.Errorf("the node ended with %v", err)
+	}
+}
+
+func TestPagesLeaveTheDoorItsPaths(t *testing.T) {
+	t.Setenv("QUARRY_PPROF", "")
+	door := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.Path) })
+	get := func(role config.Role, path string) *httptest.ResponseRecorder {
+		n, answer := &Node{World: World{Config: config.Node{Role: role}}}, httptest.NewRecorder()
+		n.withPages(door, prometheus.NewRegistry()).ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+		return answer
+	}
+	const untidy = "/v1/files/default/a//../b"
+	if got := get(config.Gateway, untidy).Body.String(); got != untidy {
+		t.Errorf("the door saw %q", got)
+	}
+	for _, want := range []struct {
+		role   config.Role
+		path   string
+		status int
+	}{
+		{config.Store, "/healthz", 200}, {config.Store, "/metrics", 200}, {config.Store, "/console/", 404},
+		{config.Gateway, "/console/", 200}, {config.Gateway, "/debug/pprof/", 404},
+	} {
+		if got := get(want.role, want.path).Code; got != want.status {
+			t.Errorf("%s of a %s: %d, want %d", want.path, want.role, got, want.status)
+		}
+	}
+}
+
+func TestADiskMountedInTheWrongPlaceIsRefused(t *testing.T) {
+	own, other := config.Node{Name: "store-1", Cluster: config.Cluster{ID: "a"}}, config.Node{Name: "store-2", Cluster: config.Cluster{ID: "a"}}
+	path := t.TempDir()
+	for range 2 {
+		if _, err := openPart(own, path, "slabs"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := openPart(other, path, "slabs"); err == nil {
+		t.Error("another store took the slabs")
+	}
+	if err := os.Rename(filepath.Join(path, "slabs"), filepath.Join(path, "log")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := openPart(own, path, "log"); err == nil {
+		t.Error("slabs were taken for a log")
+	}
+}
