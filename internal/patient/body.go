@@ -31,13 +31,15 @@ func connWithBody(r *http.Request) *conn {
 func (c *conn) awaitBody() { _ = c.SetReadDeadline(time.Now().Add(c.writerStall)) }
 
 // Body returns a request's body, which fails when its sender stands still. Once a body
-// of known length is in, its request is no longer cancelled if the client hangs up.
+// of known length is in, its request need no longer be cancelled if the client hangs up.
 func Body(r *http.Request) io.Reader {
 	c := connWithBody(r)
 	if c == nil {
 		return r.Body
 	}
-	c.unwatched.Store(r.ContentLength > 0)
+	if r.ContentLength > 0 {
+		c.watch.forgo()
+	}
 	return &body{c, r.Body}
 }
 

@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -53,8 +52,7 @@ type socket interface {
 type conn struct {
 	socket
 	check, writerStall time.Duration
-	// unwatched is set from the start of a body to the start of its answer.
-	unwatched atomic.Bool
+	watch              hangUpWatch
 
 	mu     sync.Mutex
 	readBy time.Time
@@ -79,9 +77,7 @@ func (c *conn) readOn() bool {
 }
 
 func (c *conn) Read(buffer []byte) (int, error) {
-	// After a request's body, net/http waits for one byte, to learn if the client hangs
-	// up. Calling that off again costs a system call and two wake-ups.
-	if len(buffer) == 1 && c.unwatched.Swap(false) {
+	if c.watch.dismisses(buffer) {
 		return 0, nil
 	}
 	for {
@@ -98,7 +94,7 @@ func (*conn) SetWriteDeadline(time.Time) error { return nil }
 // Write times the client's stalls, not the write: one window of a file may take
 // a slow reader an hour.
 func (c *conn) Write(data []byte) (written int, err error) {
-	c.unwatched.Store(false)
+	c.watch.allow()
 	for stalled := -c.check; stalled < readerStall; stalled += c.check {
 		var count int
 		count, err = c.socket.Write(data[written:])

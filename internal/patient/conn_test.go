@@ -78,6 +78,24 @@ func TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies(t *testing.T) {
 	<-cancelled
 }
 
+// This fails if net/http comes to watch in another way, which would cost every append unseen.
+func TestTheWatchAfterABodyIsRecognised(t *testing.T) {
+	l, client := listen(t)
+	server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.ReadAll(Body(r))
+		for watch := &connWithBody(r).watch; watch.unwanted.Load() && t.Context().Err() == nil; {
+			time.Sleep(time.Millisecond)
+		}
+	}))
+	go func() { _ = server.Serve(l) }()
+	defer server.Close()
+	_ = client.SetDeadline(time.Now().Add(10 * time.Second))
+	_, _ = io.WriteString(client, "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\nab")
+	if _, err := bufio.NewReader(client).ReadString('\n'); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestAStalledBodyEndsItsConnection(t *testing.T) {
 	certified := httptest.NewTLSServer(nil)
 	defer certified.Close()
