@@ -75,7 +75,7 @@ func (a *app) appendFrom(cmd *cobra.Command, file client.File, source io.Reader,
 		}
 		return send(whole)
 	}
-	if err := batchLines(content, send); err != nil || sent {
+	if err := relayLines(content, send); err != nil || sent {
 		return err
 	}
 	return send(nil) // Even nothing creates the file, or finds that it cannot be.

@@ -8,16 +8,16 @@ import (
 )
 
 const (
-	readBytes     = 64 << 10
-	maxBatchBytes = 4 << 20
+	readBytes       = 64 << 10
+	maxPortionBytes = 4 << 20
 	// lineWait is how long the start of a line is held back for its end.
 	lineWait = time.Second
 )
 
-// batchLines passes all of source to send, promptly. What arrives during one
-// send makes up the next, so a fast producer gets large batches and a slow one
-// no delay. Batches end at a newline, unless the line is very long or very late.
-func batchLines(source io.Reader, send func([]byte) error) error {
+// relayLines passes all of source to send, promptly. What arrives during one
+// send makes up the next, so a fast producer gets large portions and a slow one
+// no delay. Portions end at a newline, unless the line is very long or very late.
+func relayLines(source io.Reader, send func([]byte) error) error {
 	stop := make(chan struct{})
 	defer close(stop)
 	reads := readAhead(source, stop)
@@ -31,12 +31,12 @@ func batchLines(source io.Reader, send func([]byte) error) error {
 		case read := <-reads:
 			pending = append(pending, read.data...)
 			if read.err != nil {
-				return finishBatches(pending, read.err, send)
+				return relayRest(pending, read.err, send)
 			}
-			if len(reads) > 0 && len(pending) < maxBatchBytes {
+			if len(reads) > 0 && len(pending) < maxPortionBytes {
 				continue
 			}
-			if cut = bytes.LastIndexByte(pending, '\n') + 1; cut == 0 && len(pending) >= maxBatchBytes {
+			if cut = bytes.LastIndexByte(pending, '\n') + 1; cut == 0 && len(pending) >= maxPortionBytes {
 				cut = len(pending)
 			}
 		}
@@ -52,7 +52,7 @@ func batchLines(source io.Reader, send func([]byte) error) error {
 	}
 }
 
-func finishBatches(pending []byte, cause error, send func([]byte) error) error {
+func relayRest(pending []byte, cause error, send func([]byte) error) error {
 	if errors.Is(cause, io.EOF) {
 		cause = nil
 	}
@@ -67,9 +67,9 @@ type read struct {
 	err  error
 }
 
-// readAhead reads up to one batch ahead, until an error or until stop is closed.
+// readAhead reads up to one portion ahead, until an error or until stop is closed.
 func readAhead(source io.Reader, stop <-chan struct{}) <-chan read {
-	reads := make(chan read, maxBatchBytes/readBytes)
+	reads := make(chan read, maxPortionBytes/readBytes)
 	go func() {
 		buffer := make([]byte, readBytes)
 		for {

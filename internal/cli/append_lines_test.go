@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-func TestBatchesAreWholeLinesUnlessLate(t *testing.T) {
+func TestPortionsAreWholeLinesUnlessLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, producer := io.Pipe()
 		go func() {
@@ -25,26 +25,26 @@ func TestBatchesAreWholeLinesUnlessLate(t *testing.T) {
 			}
 			_ = producer.Close()
 		}()
-		var batches []string
-		err := batchLines(source, func(batch []byte) error {
-			batches = append(batches, string(batch))
+		var portions []string
+		err := relayLines(source, func(portion []byte) error {
+			portions = append(portions, string(portion))
 			return nil
 		})
-		if want := []string{"one\n", "two\n", "prompt> ", "end"}; err != nil || !slices.Equal(batches, want) {
-			t.Errorf("got %q, %v; want %q", batches, err, want)
+		if want := []string{"one\n", "two\n", "prompt> ", "end"}; err != nil || !slices.Equal(portions, want) {
+			t.Errorf("got %q, %v; want %q", portions, err, want)
 		}
 	})
 }
 
-func TestBatchesAreBoundedAndLoseNothing(t *testing.T) {
+func TestPortionsAreBoundedAndLoseNothing(t *testing.T) {
 	broken := errors.New("broken pipe")
-	content := "first\n" + strings.Repeat("x", 3*maxBatchBytes) + strings.Repeat("line\n", maxBatchBytes/2) + "rest"
+	content := "first\n" + strings.Repeat("x", 3*maxPortionBytes) + strings.Repeat("line\n", maxPortionBytes/2) + "rest"
 	var sent bytes.Buffer
-	err := batchLines(io.MultiReader(strings.NewReader(content), iotest.ErrReader(broken)), func(batch []byte) error {
-		if len(batch) > maxBatchBytes+2*readBytes {
-			t.Errorf("a batch of %d bytes", len(batch))
+	err := relayLines(io.MultiReader(strings.NewReader(content), iotest.ErrReader(broken)), func(portion []byte) error {
+		if len(portion) > maxPortionBytes+2*readBytes {
+			t.Errorf("a portion of %d bytes", len(portion))
 		}
-		sent.Write(batch)
+		sent.Write(portion)
 		return nil
 	})
 	if !errors.Is(err, broken) || sent.String() != content {

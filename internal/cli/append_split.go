@@ -36,13 +36,13 @@ func (a *app) appendSplit(cmd *cobra.Command, c *client.Client, prefix string, s
 	}
 	// The end of a line says nothing of its file, so a line's start waits for it.
 	var unfinished []byte
-	err := batchLines(source, func(batch []byte) error {
-		batch = append(unfinished, batch...)
-		cut := bytes.LastIndexByte(batch, '\n') + 1
-		if unfinished = batch[cut:]; len(unfinished) > maxBatchBytes {
-			return fmt.Errorf("a line is longer than %s", formatBytes(maxBatchBytes))
+	err := relayLines(source, func(portion []byte) error {
+		portion = append(unfinished, portion...)
+		cut := bytes.LastIndexByte(portion, '\n') + 1
+		if unfinished = portion[cut:]; len(unfinished) > maxPortionBytes {
+			return fmt.Errorf("a line is longer than %s", formatBytes(maxPortionBytes))
 		}
-		return send(batch[:cut])
+		return send(portion[:cut])
 	})
 	if err != nil {
 		return err

@@ -73,7 +73,7 @@ func startOfLastLines(ctx context.Context, file client.File, size int64, lines i
 	}
 	// The last byte is left out: a newline there begins no line.
 	end, windowBytes := size-1, int64(firstWindowBytes)
-	for ; end > 0; windowBytes = min(2*windowBytes, maxBatchBytes) {
+	for ; end > 0; windowBytes = min(2*windowBytes, maxPortionBytes) {
 		window := make([]byte, min(windowBytes, end))
 		end -= int64(len(window))
 		if err := readWindow(ctx, file, end, window); err != nil {

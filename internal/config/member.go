@@ -76,15 +76,15 @@ func (p Plan) place(members []Member) ([]Member, error) {
 		role Role
 	}
 	members = slices.Clone(members)
-	unclaimed, numbers := map[slot]int{}, map[Role]int{}
+	unmatched, numbers := map[slot]int{}, map[Role]int{}
 	for _, member := range members {
-		unclaimed[slot{member.Host, member.Role}]++
+		unmatched[slot{member.Host, member.Role}]++
 		numbers[member.Role]++
 	}
 	for _, host := range p.Hosts {
 		for _, role := range host.Roles {
-			if at := (slot{host.Host, role}); unclaimed[at] > 0 {
-				unclaimed[at]--
+			if at := (slot{host.Host, role}); unmatched[at] > 0 {
+				unmatched[at]--
 				continue
 			}
 			numbers[role]++

@@ -55,7 +55,7 @@ func brokenBody(cause error) error {
 // receive reads a small body into memory, and a large one onto the stores.
 func (s *Service) receive(ctx context.Context, request *Request, b *body) error {
 	if request.Length > stagedBytes {
-		return s.upload(ctx, request, request.Body, b)
+		return s.stream(ctx, request, request.Body, b)
 	}
 	var data []byte
 	// A body of unknown length is given room in two steps, as most are small.
@@ -64,7 +64,7 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 			most = request.Length
 		}
 		if most > stagedBytes && s.stagingMemory.halfUsed() {
-			return s.uploadAfter(ctx, request, data, b) // Slow ones must leave room for small writes.
+			return s.streamAfter(ctx, request, data, b) // Slow ones must leave room for small writes.
 		}
 		if err := s.stagingMemory.take(ctx, s.rt, most-b.reserved); err != nil {
 			return err
@@ -84,16 +84,16 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 	case int64(len(data)) < request.Length:
 		return brokenBody(io.ErrUnexpectedEOF)
 	case len(data) > stagedBytes:
-		return s.uploadAfter(ctx, request, data, b)
+		return s.streamAfter(ctx, request, data, b)
 	}
 	b.small, b.fingerprint = data, xxhash.Sum64(data)
 	return nil
 }
 
-// uploadAfter uploads a body whose start has been read. An upload takes that in at
+// streamAfter streams a body whose start has been read. A stream takes that in at
 // once, so its memory is given back.
-func (s *Service) uploadAfter(ctx context.Context, request *Request, start []byte, b *body) error {
+func (s *Service) streamAfter(ctx context.Context, request *Request, start []byte, b *body) error {
 	s.stagingMemory.give(b.reserved)
 	b.reserved, b.buffer = 0, nil
-	return s.upload(ctx, request, io.MultiReader(bytes.NewReader(start), request.Body), b)
+	return s.stream(ctx, request, io.MultiReader(bytes.NewReader(start), request.Body), b)
 }

@@ -72,7 +72,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		if err := request.sender.Check(ctx); err != nil {
 			return nil, err // A body can be kept open for longer than a revocation may take.
 		}
-		w.route = s.newRoute(w.route.target) // An upload's time is not the commit's.
+		w.route = s.newRoute(w.route.target) // A long body's time is not the commit's.
 	}
 	w.key = s.hashKey(request)
 	info, err := s.commit(ctx, &w)

@@ -30,15 +30,15 @@ type Service struct {
 	meta    *meta.Client
 	session *lease.Session
 	chunks  *chunks.Client
-	// scratch holds layouts that are too long for memory, and the chunks of slow uploads.
+	// scratch holds layouts that are too long for memory, and the chunks of slow bodies.
 	scratch disk.Dir
 
 	smallWrites, mediumWrites *task.Batcher[*parcel]
 	rightOfWay                rightOfWay
 	// Each kind of request has memory of its own, so that none can starve another.
-	stagingMemory, batchMemory, uploadMemory, readMemory budget
-	// No request depends on uploadMemory or readAheadMemory: they only make it faster.
-	readAheadMemory, uploadDisk budget
+	stagingMemory, batchMemory, streamMemory, readMemory budget
+	// No request depends on streamMemory or readAheadMemory: they only make it faster.
+	readAheadMemory, streamDisk budget
 	draining                    task.Slots
 	buffers                     rpc.BufferPool
 }
@@ -50,7 +50,7 @@ func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, 
 	paced.Pace = s.smallPace
 	s.smallWrites, s.mediumWrites = s.newStager(paced), s.newStager(mediumLimits)
 	s.stagingMemory.limit, s.batchMemory.limit, s.readAheadMemory.limit = 256<<20, 256<<20, 256<<20
-	s.uploadMemory.limit, s.readMemory.limit, s.uploadDisk.limit = 512<<20, 512<<20, 16<<30
+	s.streamMemory.limit, s.readMemory.limit, s.streamDisk.limit = 512<<20, 512<<20, 16<<30
 	s.draining = task.NewSlots(rt, drainedAtOnce)
 	return s, removeScratchFiles(scratch)
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// slowClient is how long a chunk or a window may take a client that gets memory for the next.
 	slowClient = 2 * time.Second
-	// dripBytes is all the memory that an upload has while it goes by way of the disk.
+	// dripBytes is all the memory that a body has while it goes by way of the disk.
 	dripBytes = 64 << 10
 	// drainedAtOnce is how many chunks from the disk are in memory, on their way to the stores.
 	drainedAtOnce = 16
@@ -53,14 +53,14 @@ func (in *intake) next(ctx context.Context) (arrival, error) {
 	}
 	began := in.rt.Elapsed()
 	reserved := 2 * in.chunkLength // The chunk, and its frames.
-	if in.slow || !in.uploadMemory.tryTake(reserved) {
+	if in.slow || !in.streamMemory.tryTake(reserved) {
 		length, err := in.gatherOnDisk()
 		if in.slow = in.rt.Elapsed()-began > slowClient; err != nil {
 			return arrival{}, err
 		}
 		return in.drain(ctx, length)
 	}
-	a := in.newArrival(func() { in.uploadMemory.give(reserved) })
+	a := in.newArrival(func() { in.streamMemory.give(reserved) })
 	var err error
 	if a.data, err = fill(a.data, in.from); err != nil {
 		a.release()
@@ -88,7 +88,7 @@ func (in *intake) gatherOnDisk() (length int64, err error) {
 			break
 		}
 		if err := in.onDisk.writeAt(data, length); err != nil {
-			return 0, fmt.Errorf("%w: neither memory nor disk for an upload: %s", ErrOverloaded, err.Error())
+			return 0, fmt.Errorf("%w: neither memory nor disk for a long body: %s", ErrOverloaded, err.Error())
 		}
 		length += int64(len(data))
 	}
@@ -104,7 +104,7 @@ func (in *intake) drain(ctx context.Context, length int64) (arrival, error) {
 	a.data = a.data[:length]
 	if _, err := in.onDisk.file.ReadAt(a.data, 0); err != nil {
 		a.release()
-		return arrival{}, fmt.Errorf("read a chunk of an upload back: %w", err)
+		return arrival{}, fmt.Errorf("read a chunk of a long body back: %w", err)
 	}
 	return a, nil
 }

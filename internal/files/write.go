@@ -84,7 +84,7 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 		}
 		if result.Outcome == catalog.Outcome_OUTCOME_FENCED {
 			if w.body.small == nil {
-				return nil, errors.New("the gateway lost its lease during the upload")
+				return nil, errors.New("the gateway lost its lease while the body was arriving")
 			}
 			w.body.releaseChunks()
 		}

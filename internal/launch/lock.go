@@ -37,14 +37,14 @@ func Lock(ctx context.Context, dir string) (io.Closer, error) {
 	if err == nil {
 		return file, nil
 	}
-	if pid, _ := lockHolder(dir); pid != 0 {
+	if pid, _ := lockOwner(dir); pid != 0 {
 		err = fmt.Errorf("%s is in use by process %d", dir, pid)
 	}
 	return nil, errors.Join(err, file.Close())
 }
 
-// lockHolder returns the other process that has locked dir, or 0.
-func lockHolder(dir string) (int, error) {
+// lockOwner returns the other process that has locked dir, or 0.
+func lockOwner(dir string) (int, error) {
 	file, err := os.Open(filepath.Join(dir, lockFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil

@@ -43,7 +43,7 @@ func newProcess(program, dir string, member config.Member) *process {
 
 // start runs the node, unless one outlived an earlier Up, and returns its pid.
 func (p *process) start() (int, error) {
-	if pid, err := lockHolder(p.identity); err != nil || pid != 0 {
+	if pid, err := lockOwner(p.identity); err != nil || pid != 0 {
 		p.signal(syscall.SIGCONT)
 		return pid, err
 	}
@@ -100,7 +100,7 @@ func (p *process) childExited() bool {
 
 // running counts a child that has yet to lock its identity.
 func (p *process) running() bool {
-	pid, _ := lockHolder(p.identity)
+	pid, _ := lockOwner(p.identity)
 	return pid != 0 || p.child != nil && !p.childExited()
 }
 
@@ -109,7 +109,7 @@ func (p *process) signal(signal syscall.Signal) {
 	if p.child != nil {
 		_ = p.child.Process.Signal(signal)
 	}
-	if pid, _ := lockHolder(p.identity); pid != 0 && (p.child == nil || p.childExited() || pid != p.child.Process.Pid) {
+	if pid, _ := lockOwner(p.identity); pid != 0 && (p.child == nil || p.childExited() || pid != p.child.Process.Pid) {
 		_ = syscall.Kill(pid, signal)
 	}
 }

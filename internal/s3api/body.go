@@ -19,7 +19,7 @@ import (
 	"fernhill.example/quarry/internal/problem"
 )
 
-// body is some bytes on their way in, with all that was claimed about them.
+// body is some bytes on their way in, with all that was declared about them.
 type body struct {
 	from         io.Reader
 	length, read int64
@@ -28,7 +28,7 @@ type body struct {
 
 	md5, checksum, sha256 hash.Hash
 	algorithm             algorithm
-	claimed               struct {
+	declared              struct {
 		md5, sha256 []byte
 		checksum    string
 		trailer     string
@@ -43,7 +43,7 @@ func newBody(from io.Reader, length int64, a algorithm) *body {
 
 // openBody returns the request's body. If an algorithm is given, the client may use no other.
 func (x *exchange) openBody(required algorithm) (*body, error) {
-	inHeader, claimed, err := x.takeChecksum()
+	inHeader, declared, err := x.takeChecksum()
 	named, namedErr := x.namedAlgorithm("X-Amz-Sdk-Checksum-Algorithm")
 	alsoNamed, alsoErr := x.namedAlgorithm("X-Amz-Checksum-Algorithm")
 	trailer := strings.ToLower(x.header("X-Amz-Trailer"))
@@ -60,14 +60,14 @@ func (x *exchange) openBody(required algorithm) (*body, error) {
 		return nil, invalidRequest("a request has one checksum, and a part that of its upload")
 	}
 	b := newBody(sentBody{patient.Body(x.r)}, x.r.ContentLength, a)
-	b.claimed.checksum, b.claimed.trailer = claimed, trailer
+	b.declared.checksum, b.declared.trailer = declared, trailer
 	if inHeader != "" {
-		if err := a.check(claimed); err != nil {
+		if err := a.check(declared); err != nil {
 			return nil, err
 		}
 	}
 	if x.has("Content-Md5") {
-		if b.claimed.md5, err = base64.StdEncoding.DecodeString(x.header("Content-Md5")); err != nil || len(b.claimed.md5) != md5.Size {
+		if b.declared.md5, err = base64.StdEncoding.DecodeString(x.header("Content-Md5")); err != nil || len(b.declared.md5) != md5.Size {
 			return nil, badRequest("InvalidDigest", "Content-MD5 is not an MD5 in base64")
 		}
 	}
@@ -83,7 +83,7 @@ func (x *exchange) unwrap(b *body) (err error) {
 	case "STREAMING-" + signatureAlgorithm + "-PAYLOAD", "STREAMING-" + signatureAlgorithm + "-PAYLOAD-TRAILER":
 		b.chunked = newChunkedBody(b.from, x.signature)
 	default:
-		if b.claimed.sha256, err = hex.DecodeString(payload); err != nil || len(b.claimed.sha256) != sha256.Size {
+		if b.declared.sha256, err = hex.DecodeString(payload); err != nil || len(b.declared.sha256) != sha256.Size {
 			return invalidArgument("x-amz-content-sha256 is neither a SHA-256 nor a known way to send a body")
 		}
 		b.sha256 = sha256.New()
@@ -95,7 +95,7 @@ func (x *exchange) unwrap(b *body) (err error) {
 		return err
 	case b.chunked != nil || b.length < 0:
 		return problem.New(http.StatusLengthRequired, "MissingContentLength", "the request must say how long its body is")
-	case b.claimed.trailer != "" || x.has("X-Amz-Decoded-Content-Length"):
+	case b.declared.trailer != "" || x.has("X-Amz-Decoded-Content-Length"):
 		return invalidRequest("a body in chunks needs an x-amz-content-sha256 that says so")
 	}
 	return nil
@@ -119,7 +119,7 @@ func (b *body) Read(buffer []byte) (count int, err error) {
 
 func (b *body) ended() bool { return errors.Is(b.err, io.EOF) }
 
-// verify reads on to the end, and checks every claim.
+// verify reads on to the end, and checks all that was declared.
 func (b *body) verify() error {
 	for b.err == nil {
 		_, _ = b.Read(make([]byte, 1)) // b.err has it.
@@ -127,22 +127,22 @@ func (b *body) verify() error {
 	if !b.ended() {
 		return b.err
 	}
-	if b.chunked != nil && b.chunked.trailer.name != b.claimed.trailer {
+	if b.chunked != nil && b.chunked.trailer.name != b.declared.trailer {
 		return errMalformedTrailer
 	}
-	claimed := b.claimed.checksum
-	if b.claimed.trailer != "" {
-		claimed = b.chunked.trailer.value
-		if err := b.algorithm.check(claimed); err != nil {
+	declared := b.declared.checksum
+	if b.declared.trailer != "" {
+		declared = b.chunked.trailer.value
+		if err := b.algorithm.check(declared); err != nil {
 			return err
 		}
 	}
 	switch {
-	case b.sha256 != nil && !bytes.Equal(b.sha256.Sum(nil), b.claimed.sha256):
+	case b.sha256 != nil && !bytes.Equal(b.sha256.Sum(nil), b.declared.sha256):
 		return badRequest("XAmzContentSHA256Mismatch", "the body does not have the SHA-256 that was signed")
-	case b.claimed.md5 != nil && !bytes.Equal(b.md5.Sum(nil), b.claimed.md5):
+	case b.declared.md5 != nil && !bytes.Equal(b.md5.Sum(nil), b.declared.md5):
 		return badRequest("BadDigest", "the body does not have that Content-MD5")
-	case claimed != "" && claimed != base64Sum(b.checksum):
+	case declared != "" && declared != base64Sum(b.checksum):
 		return badRequest("BadDigest", "the body does not have that %s", b.algorithm)
 	}
 	return nil

@@ -19,7 +19,7 @@ type chunkedBody struct {
 	// signature is nil if the chunks have none.
 	signature *signature
 	sum       hash.Hash
-	claimed   string
+	declared  string
 	left      int64
 	begun     bool
 	// trailer is the checksum that followed the last chunk.
@@ -57,12 +57,12 @@ func (c *chunkedBody) nextChunk() error {
 		}
 	}
 	line, err := c.line()
-	size, claimed, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ";chunk-signature=")
+	size, declared, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ";chunk-signature=")
 	length, malformed := strconv.ParseUint(size, 16, 63)
-	if err != nil || malformed != nil || c.signature != nil && len(claimed) != 2*sha256.Size {
+	if err != nil || malformed != nil || c.signature != nil && len(declared) != 2*sha256.Size {
 		return errIncompleteBody
 	}
-	if c.left, c.claimed, c.begun = int64(length), claimed, true; length > 0 {
+	if c.left, c.declared, c.begun = int64(length), declared, true; length > 0 {
 		return nil
 	}
 	if err := c.verifyChunk(); err != nil {
@@ -76,7 +76,7 @@ func (c *chunkedBody) verifyChunk() error {
 		return nil
 	}
 	defer c.sum.Reset()
-	return c.signature.verifyChunk(c.claimed, c.sum.Sum(nil))
+	return c.signature.verifyChunk(c.declared, c.sum.Sum(nil))
 }
 
 var errMalformedTrailer = badRequest("MalformedTrailerError", "the body must end in the one checksum that x-amz-trailer names")
@@ -84,7 +84,7 @@ var errMalformedTrailer = badRequest("MalformedTrailerError", "the body must end
 // readTrailer returns io.EOF if all is well. Clients differ in where they leave empty lines.
 func (c *chunkedBody) readTrailer() error {
 	const mostLines = 8
-	var claimed string
+	var declared string
 	for range mostLines {
 		line, err := c.line()
 		line = strings.TrimRight(line, "\r\n")
@@ -93,7 +93,7 @@ func (c *chunkedBody) readTrailer() error {
 		case err != nil && !errors.Is(err, io.EOF):
 			return errIncompleteBody
 		case name == "x-amz-trailer-signature":
-			claimed = value
+			declared = value
 		case line != "" && c.trailer.name != "":
 			return errMalformedTrailer
 		case line != "":
@@ -103,7 +103,7 @@ func (c *chunkedBody) readTrailer() error {
 			continue
 		}
 		if c.signature != nil && c.trailer.name != "" {
-			if err := c.signature.verifyTrailer(claimed, c.trailer.name+":"+c.trailer.value+"\n"); err != nil {
+			if err := c.signature.verifyTrailer(declared, c.trailer.name+":"+c.trailer.value+"\n"); err != nil {
 				return err
 			}
 		}

@@ -120,9 +120,9 @@ func (x *exchange) labelOfWhole(upload files.Upload, c completion, chosen []*cat
 	return label, x.sumWhole(label, p, c, parts)
 }
 
-func hasChecksums(part *catalog.Part, claimed []element) bool {
+func hasChecksums(part *catalog.Part, declared []element) bool {
 	a, value := checksumOf(part.Label)
-	return !slices.ContainsFunc(claimed, func(e element) bool {
+	return !slices.ContainsFunc(declared, func(e element) bool {
 		return e.Text != "" && (e.XMLName.Local != "Checksum"+string(a) || e.Text != value)
 	})
 }

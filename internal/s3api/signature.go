@@ -47,19 +47,19 @@ func (s *signature) verify(r *http.Request, query url.Values, secret string) err
 	return s.accept(s.last, signatureAlgorithm, s.stamp, s.scope, hexSHA256(strings.Join(lines, "\n")))
 }
 
-func (s *signature) verifyChunk(claimed string, sum []byte) error {
-	return s.accept(claimed, signatureAlgorithm+"-PAYLOAD", s.stamp, s.scope, s.last, hexSHA256(""), hex.EncodeToString(sum))
+func (s *signature) verifyChunk(declared string, sum []byte) error {
+	return s.accept(declared, signatureAlgorithm+"-PAYLOAD", s.stamp, s.scope, s.last, hexSHA256(""), hex.EncodeToString(sum))
 }
 
-func (s *signature) verifyTrailer(claimed, trailer string) error {
-	return s.accept(claimed, signatureAlgorithm+"-TRAILER", s.stamp, s.scope, s.last, hexSHA256(trailer))
+func (s *signature) verifyTrailer(declared, trailer string) error {
+	return s.accept(declared, signatureAlgorithm+"-TRAILER", s.stamp, s.scope, s.last, hexSHA256(trailer))
 }
 
-func (s *signature) accept(claimed string, signed ...string) error {
-	if !hmac.Equal([]byte(claimed), hex.AppendEncode(nil, mac(s.signingKey, strings.Join(signed, "\n")))) {
+func (s *signature) accept(declared string, signed ...string) error {
+	if !hmac.Equal([]byte(declared), hex.AppendEncode(nil, mac(s.signingKey, strings.Join(signed, "\n")))) {
 		return errWrongSignature
 	}
-	s.last = claimed
+	s.last = declared
 	return nil
 }
 

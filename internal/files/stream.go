@@ -16,23 +16,23 @@ import (
 )
 
 const (
-	// uploadLanes is how many chunks of a long body are on their way at once.
-	uploadLanes = 3
+	// streamLanes is how many chunks of a long body are on their way at once.
+	streamLanes = 3
 	// maxBodyBytes, 2 TiB, keeps the chunks of one commit within one message.
 	maxBodyBytes int64 = chunks.MaxLength << 18
 )
 
 var errLongBody = fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, maxBodyBytes)
 
-// uploadLane is a lane, with the chunk that it is writing.
-type uploadLane struct {
+// streamLane is a lane, with the chunk that it is writing.
+type streamLane struct {
 	*chunks.Lane
 	writing *task.Future[[]chunks.Written]
 }
 
 // write stores a chunk as it is, so that the client waits for no compression, and
 // notes whether a repack should come back for that.
-func (l *uploadLane) write(ctx context.Context, data []byte) ([]chunks.Written, error) {
+func (l *streamLane) write(ctx context.Context, data []byte) ([]chunks.Written, error) {
 	written, err := l.Write(ctx, [][]byte{data})
 	if err == nil {
 		written[0].Chunk.Compressible = codec.Promising(data)
@@ -41,7 +41,7 @@ func (l *uploadLane) write(ctx context.Context, data []byte) ([]chunks.Written, 
 }
 
 // collect waits for the lane's chunk, and adds it to a body.
-func (l *uploadLane) collect(b *body) error {
+func (l *streamLane) collect(b *body) error {
 	if l.writing == nil {
 		return nil
 	}
@@ -50,19 +50,19 @@ func (l *uploadLane) collect(b *body) error {
 	return err
 }
 
-// upload streams a large body into slabs of its own, in bounded memory.
-func (s *Service) upload(ctx context.Context, request *Request, from io.Reader, b *body) (err error) {
+// stream writes a long body into slabs of its own, in bounded memory.
+func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, b *body) (err error) {
 	if request.Length > maxBodyBytes {
 		return errLongBody
 	}
-	chunkLength, lanes := int64(chunks.MaxLength), make([]uploadLane, uploadLanes)
+	chunkLength, lanes := int64(chunks.MaxLength), make([]streamLane, streamLanes)
 	if request.Length >= 0 && request.Length <= 2*chunkLength {
 		chunkLength, lanes = min(chunkLength, request.Length), lanes[:1]
 	}
-	if err := s.uploadDisk.take(ctx, s.rt, chunkLength); err != nil {
+	if err := s.streamDisk.take(ctx, s.rt, chunkLength); err != nil {
 		return err
 	}
-	defer s.uploadDisk.give(chunkLength)
+	defer s.streamDisk.give(chunkLength)
 	in := s.newIntake(from, chunkLength)
 	defer in.onDisk.remove()
 	for i := range lanes {
