@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"net/http"
 )
 
@@ -105,6 +106,13 @@ func (c *Client) PauseRepacking(ctx context.Context) error {
 // ResumeRepacking starts background repacking again.
 func (c *Client) ResumeRepacking(ctx context.Context) error {
 	return c.confirm(ctx, c.adminRequest(http.MethodPost, "/v1/repack/resume"))
+}
+
+// adminChange is an adminRequest that takes effect once, however often it is repeated.
+func (c *Client) adminChange(method, path string) *request {
+	r := c.adminRequest(method, path)
+	r.header.Set(idempotencyHeader, rand.Text())
+	return r
 }
 
 func (c *Client) adminRequest(method, path string) *request {

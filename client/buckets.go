@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"net/http"
 )
@@ -33,7 +32,7 @@ func (c *Client) SetBucketRules(ctx context.Context, bucket string, rules []Rule
 	if err != nil {
 		return err
 	}
-	r := c.bucketChange(bucket)
+	r := c.adminChange(http.MethodPut, "/v1/buckets/"+bucket)
 	r.body = bytesPayload(body)
 	return c.confirm(ctx, r)
 }
@@ -46,12 +45,5 @@ func (c *Client) BucketRules(ctx context.Context, bucket string) ([]Rule, error)
 
 // CreateBucket makes a bucket.
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
-	return c.confirm(ctx, c.bucketChange(bucket))
-}
-
-// bucketChange has a key, or a stalled attempt could undo the changes that follow.
-func (c *Client) bucketChange(bucket string) *request {
-	r := c.adminRequest(http.MethodPut, "/v1/buckets/"+bucket)
-	r.header.Set(idempotencyHeader, rand.Text())
-	return r
+	return c.confirm(ctx, c.adminChange(http.MethodPut, "/v1/buckets/"+bucket))
 }

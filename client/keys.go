@@ -45,8 +45,7 @@ type NewKey struct {
 	Secret string `json:"secret"`
 }
 
-// CreateKey makes a key. The name is for people, and need not be unique. An attempt
-// whose answer was lost may leave a second key, whose secret nobody was told.
+// CreateKey makes a key. The name is for people, and need not be unique.
 func (c *Client) CreateKey(ctx context.Context, name string, scope Scope) (NewKey, error) {
 	body, err := json.Marshal(struct {
 		Name string `json:"name"`
@@ -55,7 +54,7 @@ func (c *Client) CreateKey(ctx context.Context, name string, scope Scope) (NewKe
 	if err != nil {
 		return NewKey{}, err
 	}
-	r := c.adminRequest(http.MethodPost, "/v1/keys")
+	r := c.adminChange(http.MethodPost, "/v1/keys")
 	r.body = bytesPayload(body)
 	return decode[NewKey](ctx, c, r)
 }
@@ -67,7 +66,7 @@ func (c *Client) Keys(ctx context.Context) ([]Key, error) {
 }
 
 // RevokeKey ends a key, on every gateway within ten seconds. It is [ErrNotFound]
-// if there is no such key, which may be the work of an attempt whose answer was lost.
+// if there is no such key.
 func (c *Client) RevokeKey(ctx context.Context, id string) error {
-	return c.confirm(ctx, c.adminRequest(http.MethodDelete, "/v1/keys/"+id))
+	return c.confirm(ctx, c.adminChange(http.MethodDelete, "/v1/keys/"+id))
 }

@@ -38,7 +38,7 @@ lost byte, no wrong answer and no right that a key should not have. Both tests b
 | what went wrong | fix | test |
 |---|---|---|
 | **Space was kept for ever.** A repacker's open slab lost all its chunks, and then got a small one. Only a loss that left something alive began a slab's watch, so one live byte kept all the dead ones. The first version had this too | Gaining bytes is judged as losing them is | `TestASlabThatDiedAndGotALittleMoreIsEmptied` |
-| Setting the rules of a bucket that was deleted meanwhile sent the root group 9,489 proposals in 20 s, and ended as 503 | It ends at once, as no such bucket | `TestRulesForABucketThatIsDeletedMeanwhileAreRefused` |
+| Setting the rules of a bucket that was deleted meanwhile sent the root group 9,489 proposals in 20 s, and ended as 503 | It ends at once, as no such bucket | `TestRulesForABucketThatIsDeletedMeanwhileGoWithIt` |
 
 The main suspect was wrong: completing an upload whose parts had been replaced, joined by a repack and compressed.
 `TestAnUploadBecomesItsChosenParts` was written to break that, and 3,000 histories did not. Nor is a pooled buffer used after

@@ -6,7 +6,10 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
 )
 
 func (s *Service) checkBucket(ctx context.Context, bucket string) error {
@@ -26,16 +29,64 @@ func (s *Service) rosterWith(ctx context.Context, bucket string) (*roster.Roster
 	return current, err
 }
 
-// CreateBucket makes a bucket, unless it exists.
-func (s *Service) CreateBucket(ctx context.Context, bucket string) error {
-	if err := roster.CheckBucketName(bucket); err != nil {
+// Call is a request to change a bucket. One command to the root group decides it,
+// and leaves its receipt there. After an error of the cluster it may still take effect.
+type Call struct {
+	Bucket string
+	// IdempotencyKey may be empty.
+	IdempotencyKey string
+}
+
+// PutBucket makes a bucket unless it exists, and unless rules is nil replaces its rules.
+func (s *Service) PutBucket(ctx context.Context, call Call, rules []*entry.Rule) error {
+	return s.putBucket(ctx, call, roster.Expected_EXPECTED_EITHER, rules)
+}
+
+// CreateBucket makes a bucket, or returns ErrBucketExists.
+func (s *Service) CreateBucket(ctx context.Context, call Call) error {
+	return s.putBucket(ctx, call, roster.Expected_EXPECTED_ABSENT, nil)
+}
+
+// SetBucketRules replaces a bucket's rules. Once it has returned, every shard applies them.
+func (s *Service) SetBucketRules(ctx context.Context, call Call, rules []*entry.Rule) error {
+	if roster.CheckBucketName(call.Bucket) != nil {
+		return fmt.Errorf("%w: %q", ErrNoSuchBucket, call.Bucket)
+	}
+	return s.putBucket(ctx, call, roster.Expected_EXPECTED_PRESENT, append([]*entry.Rule{}, rules...))
+}
+
+func (s *Service) putBucket(ctx context.Context, call Call, expected roster.Expected, rules []*entry.Rule) error {
+	if err := roster.CheckBucketName(call.Bucket); err != nil {
 		return fmt.Errorf("%w: %w", ErrBucketName, err)
 	}
-	current, err := s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Bucket{Bucket: bucket}})
-	if err == nil && !current.HasBucket(bucket) {
-		err = fmt.Errorf("%w: a cluster has at most %d buckets", ErrInvalid, roster.MaxBuckets)
+	if err := checkRules(rules); err != nil {
+		return err
 	}
-	return err
+	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected}
+	if rules != nil {
+		put.Rules = (&entry.Rulebook{Rules: rules}).CloneVT()
+		for _, rule := range put.Rules.Rules {
+			rule.Bucket = call.Bucket
+		}
+	}
+	receipt := keyring.NewReceipt(ctx, s.rt, fmt.Sprintf("put %s %d", call.Bucket, expected), call.IdempotencyKey, rpc.Marshal(put))
+	then, first, err := s.meta.ChangeRosterOnce(ctx, &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt})
+	switch {
+	case err != nil, first != nil && rules == nil:
+		return err
+	case first != nil:
+		return s.announceRules(ctx, then)
+	}
+	switch exists := then.HasBucket(call.Bucket); {
+	case exists && expected == roster.Expected_EXPECTED_ABSENT:
+		return ErrBucketExists
+	case !exists && expected == roster.Expected_EXPECTED_PRESENT:
+		return fmt.Errorf("%w: %q", ErrNoSuchBucket, call.Bucket)
+	case !exists && len(then.Buckets) >= roster.MaxBuckets:
+		return fmt.Errorf("%w: a cluster has at most %d buckets", ErrInvalid, roster.MaxBuckets)
+	default:
+		return errManyRules
+	}
 }
 
 // FindBucket returns ErrNoSuchBucket unless a bucket exists at this moment.

@@ -3,11 +3,14 @@ package files
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"strings"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
 )
@@ -24,44 +27,63 @@ import (
 // breaks off at any step leaves nothing in their way.
 
 // DeleteBucket removes a bucket that has no file, with its rules and its unfinished uploads.
-func (s *Service) DeleteBucket(ctx context.Context, bucket string) error {
-	if bucket == roster.DefaultBucket {
-		return fmt.Errorf("%w: the bucket %s always exists", ErrInvalid, bucket)
+func (s *Service) DeleteBucket(ctx context.Context, call Call) error {
+	if call.Bucket == roster.DefaultBucket {
+		return fmt.Errorf("%w: the bucket %s always exists", ErrInvalid, call.Bucket)
 	}
-	if err := cmp.Or(s.FindBucket(ctx, bucket), s.checkEmpty(ctx, bucket)); err != nil {
+	command := &roster.Command{Receipt: keyring.NewReceipt(ctx, s.rt, "delete "+call.Bucket, call.IdempotencyKey, nil)}
+	command.Receipt.Note = binary.LittleEndian.AppendUint64(nil, s.rt.Random()) // Tells this attempt from others.
+	doom, uploads, obstacle := s.doom(ctx, call.Bucket)
+	switch {
+	case obstacle == nil:
+		command.Kind = &roster.Command_DeleteBucket{DeleteBucket: doom}
+	case call.IdempotencyKey == "", !errors.Is(obstacle, ErrNoSuchBucket) && !errors.Is(obstacle, ErrBucketNotEmpty):
+		return obstacle
+	}
+	// After an obstacle this only asks for a receipt, as another attempt may have deleted the bucket.
+	then, first, err := s.meta.ChangeRosterOnce(ctx, command)
+	switch {
+	case err != nil:
 		return err
+	case first == nil && !then.HasBucket(call.Bucket):
+		return fmt.Errorf("%w: %q", ErrNoSuchBucket, call.Bucket)
+	case first == nil:
+		return cmp.Or(obstacle, ErrBucketNotEmpty)
+	case first.EqualVT(command.Receipt): // Otherwise the uploads may be those of a new bucket.
+		task.Each(s.rt, len(uploads), 64, func(i int) {
+			name := entry.UploadName(call.Bucket+"/"+uploads[i].Key, uploads[i].Upload)
+			_, _ = s.change(ctx, &Request{Verb: catalog.Verb_VERB_DELETE, Name: name}) // One that this misses expires.
+		})
+	}
+	return s.announceRules(ctx, then)
+}
+
+// doom takes all steps but the last. It returns the mark, and the bucket's unfinished uploads.
+func (s *Service) doom(ctx context.Context, bucket string) (*roster.Doom, []Listed, error) {
+	if err := cmp.Or(s.FindBucket(ctx, bucket), s.checkEmpty(ctx, bucket)); err != nil {
+		return nil, nil, err
 	}
 	current, err := s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_DoomBucket{DoomBucket: bucket}})
-	if err != nil || !current.HasBucket(bucket) {
-		return err
-	}
 	doom := current.DoomOf(bucket)
-	if doom == nil {
-		return ErrBucketNotEmpty
-	}
-	if err := s.checkRepeat(ctx); err != nil {
-		return err // The mark may be on a new bucket of the same name.
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case !current.HasBucket(bucket):
+		return nil, nil, fmt.Errorf("%w: %q", ErrNoSuchBucket, bucket)
+	case doom == nil:
+		return nil, nil, ErrBucketNotEmpty
 	}
 	if err := s.meta.DoEverywhere(ctx, &catalog.Command{Kind: &catalog.Command_RequireRoster{RequireRoster: doom.Version}}); err != nil {
-		return err
+		return nil, nil, err
 	}
 	if err := s.checkEmpty(ctx, bucket); err != nil {
-		return err
+		return nil, nil, err
 	}
 	uploads, more, err := s.BrowseUploads(ctx, Listing{Bucket: bucket, Limit: MaxListed}, "")
-	if err != nil || more {
-		return cmp.Or(err, fmt.Errorf("%w: it has more than %d unfinished uploads", ErrBucketNotEmpty, MaxListed))
+	if more {
+		err = fmt.Errorf("%w: it has more than %d unfinished uploads", ErrBucketNotEmpty, MaxListed)
 	}
-	if current, err = s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_DeleteBucket{DeleteBucket: doom}}); err != nil {
-		return err
-	} else if current.HasBucket(bucket) {
-		return ErrBucketNotEmpty
-	}
-	task.Each(s.rt, len(uploads), 64, func(i int) {
-		name := entry.UploadName(bucket+"/"+uploads[i].Key, uploads[i].Upload)
-		_, _ = s.change(ctx, &Request{Verb: catalog.Verb_VERB_DELETE, Name: name}) // One that this misses expires.
-	})
-	return s.announceRules(ctx, current)
+	return doom, uploads, err
 }
 
 func (s *Service) checkEmpty(ctx context.Context, bucket string) error {

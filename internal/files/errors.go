@@ -18,10 +18,11 @@ var (
 	ErrNoSuchBucket    = errors.New("no such bucket")
 	ErrNoSuchUpload    = errors.New("no such upload: it was completed or aborted, or has expired")
 	ErrNoSuchPart      = errors.New("the upload has no such part")
+	ErrBucketExists    = errors.New("the bucket exists")
 	ErrBucketNotEmpty  = errors.New("the bucket is not empty")
 	ErrExists          = errors.New("the name is taken")
 	ErrConditionFailed = errors.New("a condition of the request does not hold")
-	ErrKeyReused       = errors.New("the idempotency key was used before with another body")
+	ErrKeyReused       = meta.ErrKeyReused
 	ErrExpiryInPast    = errors.New("the file would be gone at once")
 	ErrTooLarge        = errors.New("too large")
 	ErrOverloaded      = errors.New("the cluster is overloaded")

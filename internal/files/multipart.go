@@ -10,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 )
 
 // An upload in parts lives in a shard, as catalog/parts.go lays out, so any gateway
@@ -24,7 +25,7 @@ func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, 
 	id := fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random())
 	if idempotencyKey != "" {
 		var err error
-		if id, err = s.remember(ctx, s.receiptPlaceOf(ctx, Call{Action: "begin an upload", Name: name, IdempotencyKey: idempotencyKey}), id); err != nil {
+		if id, err = s.firstUploadID(ctx, name, idempotencyKey, id); err != nil {
 			return "", err
 		}
 	}
@@ -33,6 +34,18 @@ func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, 
 		Body: strings.NewReader(""), Verify: func() (*entry.Label, error) { return label, nil },
 	})
 	return id, err
+}
+
+// firstUploadID returns the id that the first attempt to begin an upload offered.
+func (s *Service) firstUploadID(ctx context.Context, name, idempotencyKey, id string) (string, error) {
+	// No request that changes a file has a destination without a slash.
+	key := s.hashKey(&Request{Name: name, Destination: "begin an upload", IdempotencyKey: idempotencyKey, sender: keyring.From(ctx)})
+	remember := &catalog.Command{Kind: &catalog.Command_Remember{Remember: &catalog.Remember{Key: key, Note: id}}}
+	result, err := s.meta.Do(ctx, entry.ShardOfName(name, s.meta.Shards()), remember)
+	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
+		err = refusal(result)
+	}
+	return result.GetInfo().GetTag(), err
 }
 
 // UploadBegan returns when an upload began, by its gateway's clock.

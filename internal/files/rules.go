@@ -3,12 +3,10 @@ package files
 import (
 	"context"
 	"fmt"
-	"slices"
 	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/roster"
 )
 
@@ -18,41 +16,6 @@ const maxRuleNameBytes = 255
 func (s *Service) BucketRules(ctx context.Context, bucket string) ([]*entry.Rule, error) {
 	current, err := s.rosterWith(ctx, bucket)
 	return current.GetRulebook().In(bucket), err
-}
-
-// SetBucketRules replaces a bucket's rules. Once it has returned, every shard
-// applies them. After an error of the cluster they may still take effect.
-func (s *Service) SetBucketRules(ctx context.Context, bucket string, rules []*entry.Rule) error {
-	if err := CheckRules(rules); err != nil {
-		return err
-	}
-	change := &roster.SetRules{Bucket: bucket}
-	for i, rule := range rules {
-		change.Rules = append(change.Rules, rule.CloneVT())
-		change.Rules[i].Bucket = bucket
-	}
-	current, err := s.rosterWith(ctx, bucket)
-	deadline := s.rt.Elapsed() + patience
-	for err == nil && !slices.EqualFunc(current.Rulebook.In(bucket), change.Rules, (*entry.Rule).EqualVT) {
-		if !current.HasBucket(bucket) {
-			return fmt.Errorf("%w: %q", ErrNoSuchBucket, bucket)
-		}
-		if len(current.Rulebook.With(bucket, change.Rules).Rules) > entry.MaxRules {
-			return errManyRules
-		}
-		if s.rt.Elapsed() > deadline {
-			return fmt.Errorf("%w: others keep changing the rules", meta.ErrUnavailable)
-		}
-		if err := s.checkRepeat(ctx); err != nil {
-			return err // These rules may have been set, and replaced since.
-		}
-		change.Revision = current.Rulebook.GetRevision()
-		current, err = s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_SetRules{SetRules: change}})
-	}
-	if err != nil {
-		return err
-	}
-	return s.announceRules(ctx, current)
 }
 
 // announceRules hands the rules to every shard. One that this misses gets them from its reclaimer.
@@ -68,8 +31,8 @@ func (s *Service) announceRules(ctx context.Context, current *roster.Roster) err
 
 var errManyRules = fmt.Errorf("%w: all buckets together have at most %d rules", ErrInvalid, entry.MaxRules)
 
-// CheckRules returns ErrInvalid for rules that no bucket can have.
-func CheckRules(rules []*entry.Rule) error {
+// checkRules returns ErrInvalid for rules that no bucket can have.
+func checkRules(rules []*entry.Rule) error {
 	if len(rules) > entry.MaxRules {
 		return errManyRules
 	}

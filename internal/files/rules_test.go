@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"time"
 
-	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/roster"
@@ -14,19 +12,21 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-func TestRulesForABucketThatIsDeletedMeanwhileAreRefused(t *testing.T) {
+func TestRulesForABucketThatIsDeletedMeanwhileGoWithIt(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		ctx := context.Background()
-		c.Must(c.Files.CreateBucket(ctx, "brief"))
+		c.Must(c.Files.PutBucket(ctx, files.Call{Bucket: "brief"}, nil))
 		proposals := 0
 		c.Overhear = func(from string, request, _ rpc.Message) {
 			if proposal, ok := request.(*meta.ProposeRequest); ok && proposal.Group == roster.RootGroup && from == "gateway-1" {
 				if proposals++; proposals == 1 {
-					c.Must(c.Files.DeleteBucket(ctx, "brief"))
+					c.Must(c.Files.DeleteBucket(ctx, files.Call{Bucket: "brief"}))
 				}
 			}
 		}
-		err := c.Files.SetBucketRules(ctx, "brief", []*entry.Rule{{ColdAfter: int64(time.Hour)}})
+		c.Must(c.Files.SetBucketRules(ctx, files.Call{Bucket: "brief"}, someRule))
+		c.Check(len(c.Meta.Roster().Rulebook.In("brief")) == 0, "the rules have outlived their bucket")
+		err := c.Files.SetBucketRules(ctx, files.Call{Bucket: "brief"}, someRule)
 		c.Check(errors.Is(err, files.ErrNoSuchBucket) && proposals < 10, "%v, after %d proposals", err, proposals)
 	})
 }

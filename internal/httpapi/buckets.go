@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -44,17 +43,11 @@ func (x *exchange) putBucket() error {
 			rules[i].Expiry = &entry.Expiry{Ttl: int64(r.TTLSeconds) * int64(time.Second), Anchor: entry.Anchor(max(anchor, 0))}
 		}
 	}
-	if err := files.CheckRules(rules); err != nil {
-		return err
+	if settings.Rules == nil {
+		rules = nil
 	}
-	call := files.Call{Action: "put", Name: x.name, Rules: rules}
-	call.IdempotencyKey, _ = x.header(keyHeader)
-	return x.Files.Once(x.r.Context(), call, func(ctx context.Context) error {
-		if err := x.Files.CreateBucket(ctx, x.name); err != nil || settings.Rules == nil {
-			return err
-		}
-		return x.Files.SetBucketRules(ctx, x.name, rules)
-	})
+	key, _ := x.header(keyHeader)
+	return x.Files.PutBucket(x.r.Context(), files.Call{Bucket: x.name, IdempotencyKey: key}, rules)
 }
 
 func (x *exchange) getBucket() error {

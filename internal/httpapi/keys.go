@@ -38,7 +38,8 @@ func (x *exchange) createKey() error {
 	if err != nil {
 		return err
 	}
-	record, key, err := x.Keys.Create(x.r.Context(), scope.Name, right, scope.Buckets)
+	idempotencyKey, _ := x.header(keyHeader)
+	record, key, err := x.Keys.Create(x.r.Context(), idempotencyKey, scope.Name, right, scope.Buckets)
 	if err != nil {
 		return err
 	}
@@ -64,7 +65,8 @@ func (x *exchange) listKeys() error {
 }
 
 func (x *exchange) revokeKey() error {
-	if err := x.Keys.Revoke(x.r.Context(), x.name); err != nil {
+	idempotencyKey, _ := x.header(keyHeader)
+	if err := x.Keys.Revoke(x.r.Context(), idempotencyKey, x.name); err != nil {
 		return err
 	}
 	x.Logger.Info("a key was revoked", "id", x.name)

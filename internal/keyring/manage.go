@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
 )
 
 const (
@@ -28,26 +29,29 @@ var (
 
 // Create makes a key, which every gateway lets in at once. No buckets means all;
 // they need not exist yet. The name is only for people.
-func (r *Ring) Create(ctx context.Context, name string, right Right, buckets []string) (*roster.Key, *Key, error) {
-	record := &roster.Key{
-		Id: idPrefix + rand.Text()[:idLength-len(idPrefix)], Name: name, Right: roster.Right(right),
-		Buckets: slices.Compact(slices.Sorted(slices.Values(buckets))), CreatedAt: r.rt.Now().Unix(),
-	}
+func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, right Right, buckets []string) (*roster.Key, *Key, error) {
+	record := &roster.Key{Name: name, Right: roster.Right(right), Buckets: slices.Compact(slices.Sorted(slices.Values(buckets)))}
 	if err := validate(record); err != nil {
 		return nil, nil, err
 	}
-	current := r.root.Roster()
+	receipt := NewReceipt(ctx, r.rt, "create a key", idempotencyKey, rpc.Marshal(record))
+	record.Id, record.CreatedAt = idPrefix+rand.Text()[:idLength-len(idPrefix)], r.rt.Now().Unix()
+	receipt.Note = rpc.Marshal(record)
+	revocations := r.root.Roster().Revocations
 	for range addAttempts {
-		add := &roster.AddKey{Key: record, Revocations: current.Revocations}
-		var err error
-		switch current, err = r.root.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_AddKey{AddKey: add}}); {
+		add := &roster.Command_AddKey{AddKey: &roster.AddKey{Key: record, Revocations: revocations}}
+		then, first, err := r.root.ChangeRosterOnce(ctx, &roster.Command{Kind: add, Receipt: receipt})
+		switch {
 		case err != nil:
 			return nil, nil, err
-		case current.HasKey(record.Id):
-			return record, r.keyOf(record), nil
-		case len(current.Keys) >= roster.MaxKeys:
+		case first != nil:
+			made := &roster.Key{}
+			err := made.UnmarshalVT(first.Note)
+			return made, r.keyOf(made), err
+		case len(then.Keys) >= roster.MaxKeys:
 			return nil, nil, fmt.Errorf("%w: a cluster has at most %d keys; revoke some", ErrInvalid, roster.MaxKeys)
 		}
+		revocations = then.Revocations
 	}
 	return nil, nil, errors.New("keys are being revoked too fast for one to be made")
 }
@@ -75,15 +79,19 @@ func (r *Ring) List(ctx context.Context) ([]*roster.Key, error) {
 
 // Revoke ends a key: at once on this gateway, within about a second on the
 // others, and within TrustFor even on one that is cut off.
-func (r *Ring) Revoke(ctx context.Context, id string) error {
+func (r *Ring) Revoke(ctx context.Context, idempotencyKey, id string) error {
 	current, err := r.root.RefreshRoster(ctx)
 	if err != nil {
 		return err
 	}
-	if !current.HasKey(id) {
-		// What was given is not repeated: it may be a whole token, pasted by mistake.
-		return fmt.Errorf("%w: none of the listed keys has this id", ErrNoSuchKey)
+	// An unknown id is neither sent on nor repeated: it may be a whole token, pasted by mistake.
+	command := &roster.Command{Receipt: NewReceipt(ctx, r.rt, "revoke "+id, idempotencyKey, nil)}
+	if current.HasKey(id) {
+		command.Kind = &roster.Command_RevokeKey{RevokeKey: id}
 	}
-	_, err = r.root.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_RevokeKey{RevokeKey: id}})
+	_, first, err := r.root.ChangeRosterOnce(ctx, command)
+	if err == nil && first == nil {
+		err = fmt.Errorf("%w: none of the listed keys has this id", ErrNoSuchKey)
+	}
 	return err
 }

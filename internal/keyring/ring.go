@@ -14,7 +14,7 @@ import (
 type Root interface {
 	Roster() *roster.Roster
 	RefreshRoster(context.Context) (*roster.Roster, error)
-	ChangeRoster(context.Context, *roster.Command) (*roster.Roster, error)
+	ChangeRosterOnce(context.Context, *roster.Command) (*roster.Roster, *roster.Receipt, error)
 }
 
 // Ring is a gateway's keys.

@@ -28,16 +28,19 @@ var errCut = errors.New("no answer")
 func (l *link) Roster() *roster.Roster { return l.copy }
 
 func (l *link) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
-	return l.ChangeRoster(ctx, nil)
+	current, _, err := l.ChangeRosterOnce(ctx, nil)
+	return current, err
 }
 
-func (l *link) ChangeRoster(_ context.Context, command *roster.Command) (*roster.Roster, error) {
+func (l *link) ChangeRosterOnce(_ context.Context, command *roster.Command) (_ *roster.Roster, receipt *roster.Receipt, _ error) {
 	if l.calls++; l.cut {
-		return l.copy, errCut
+		return l.copy, nil, errCut
 	}
-	l.roster = l.roster.Apply(command)
+	if next := l.roster.Apply(command); next != l.roster {
+		l.roster, receipt = next, command.Receipt
+	}
 	l.copy = l.roster
-	return l.copy, nil
+	return l.copy, receipt, nil
 }
 
 func (g *group) gateway(rt task.Runtime) (*Ring, *link) {
@@ -52,7 +55,7 @@ func play(t *testing.T, story func(p *sim.Process, maker, other *Ring, way *link
 		root := &group{&roster.Roster{}}
 		maker, _ := root.gateway(p)
 		other, way := root.gateway(p)
-		_, key, err := maker.Create(t.Context(), "name", Append, []string{"logs"})
+		_, key, err := maker.Create(t.Context(), "", "name", Append, []string{"logs"})
 		if err == nil {
 			_, err = other.ByToken(t.Context(), key.Token())
 		}
@@ -80,7 +83,7 @@ func admittedFor(p *sim.Process, ring *Ring, key *Key) (time.Duration, error) {
 
 func TestRevocationReachesOtherGateways(t *testing.T) {
 	play(t, func(p *sim.Process, maker, other *Ring, _ *link, key *Key) {
-		revoked := maker.Revoke(t.Context(), key.ID())
+		revoked := maker.Revoke(t.Context(), "", key.ID())
 		if took, err := admittedFor(p, other, key); revoked != nil || took > 2*time.Second || !errors.Is(err, ErrUnknown) {
 			t.Errorf("revoked with %v, and refused after %v with %v", revoked, took, err)
 		}
@@ -106,7 +109,7 @@ func TestACutOffGatewayRidesOutAnElectionAndThenCannotTell(t *testing.T) {
 
 func TestAGatewayThatSleptDoesNotBelieveItsOldCopy(t *testing.T) {
 	play(t, func(p *sim.Process, maker, other *Ring, _ *link, key *Key) {
-		revoked := maker.Revoke(t.Context(), key.ID())
+		revoked := maker.Revoke(t.Context(), "", key.ID())
 		task.Sleep(t.Context(), p, TrustFor)
 		if _, err := other.ByToken(t.Context(), key.Token()); revoked != nil || !errors.Is(err, ErrUnknown) {
 			t.Errorf("revoked with %v, and shown with %v", revoked, err)
@@ -131,11 +134,11 @@ func TestMadeUpKeysDoNotFloodTheRoot(t *testing.T) {
 func TestALateCommandDoesNotBringARevokedKeyBack(t *testing.T) {
 	play(t, func(_ *sim.Process, maker, other *Ring, way *link, key *Key) {
 		late := &roster.Command{Kind: &roster.Command_AddKey{AddKey: &roster.AddKey{Key: way.roster.Keys[0]}}}
-		if err := maker.Revoke(t.Context(), key.ID()); err != nil || way.roster.Apply(late).HasKey(key.ID()) {
+		if err := maker.Revoke(t.Context(), "", key.ID()); err != nil || way.roster.Apply(late).HasKey(key.ID()) {
 			t.Errorf("the key is back, or %v", err)
 		}
 		// This gateway has not heard of the revocation, and must try again.
-		if _, _, err := other.Create(t.Context(), "next", Read, nil); err != nil {
+		if _, _, err := other.Create(t.Context(), "", "next", Read, nil); err != nil {
 			t.Error(err)
 		}
 	})
@@ -151,7 +154,7 @@ func TestPrintingAKeyShowsNoSecret(t *testing.T) {
 
 func BenchmarkJudgeAnAppend(b *testing.B) {
 	ring, _ := (&group{&roster.Roster{}}).gateway(task.System())
-	_, made, err := ring.Create(b.Context(), "name", Append, []string{"logs"})
+	_, made, err := ring.Create(b.Context(), "", "name", Append, []string{"logs"})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/rpc"
@@ -147,7 +148,7 @@ func TestADeadMetaNodesReplicasGoToASpare(t *testing.T) {
 func TestADrainThatEndsTheStripesNeedsRoomForTheirCopies(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
 		ctx, check := context.Background(), fill(c, 12)
-		c.Must(c.Files.SetBucketRules(ctx, "default", []*entry.Rule{{ColdAfter: int64(time.Minute)}}))
+		c.Must(c.Files.SetBucketRules(ctx, files.Call{Bucket: "default"}, []*entry.Rule{{ColdAfter: int64(time.Minute)}}))
 		c.Until("the stripes", 20*time.Minute, func() bool {
 			status := c.Inspector.Status(ctx)
 			return status.Cold.StripedBytes == 24<<20 && status.StoredBytes < 40<<20

@@ -37,8 +37,13 @@ func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
 
 // ChangeRoster commits a command to the root group, and returns the roster after it.
 func (c *Client) ChangeRoster(ctx context.Context, command *roster.Command) (*roster.Roster, error) {
-	request := &ProposeRequest{Group: roster.RootGroup, Command: rpc.Marshal(command)}
-	response, _, err := c.call(ctx, roster.RootGroup, proposeRoute, request, attemptTimeout)
-	c.adopt(response.GetRoster())
+	_, _, err := c.proposeToRoot(ctx, command)
 	return c.Roster(), err
+}
+
+func (c *Client) proposeToRoot(ctx context.Context, command *roster.Command) (response *Response, repeated bool, err error) {
+	request := &ProposeRequest{Group: roster.RootGroup, Command: rpc.Marshal(command)}
+	response, repeated, err = c.call(ctx, roster.RootGroup, proposeRoute, request, attemptTimeout)
+	c.adopt(response.GetRoster())
+	return response, repeated, err
 }

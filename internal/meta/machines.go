@@ -52,12 +52,16 @@ type rootMachine struct {
 	roster *roster.Roster
 }
 
-func (m *rootMachine) Apply(_ kv.Writer, _ uint64, _ time.Time, encoded []byte) any {
+func (m *rootMachine) Apply(w kv.Writer, index uint64, now time.Time, encoded []byte) any {
 	var command roster.Command
-	if err := command.UnmarshalVT(encoded); err == nil {
+	var receipt *roster.Receipt
+	switch err := command.UnmarshalVT(encoded); {
+	case err == nil && command.Receipt != nil:
+		receipt = m.applyOnce(w, index, now, &command)
+	case err == nil:
 		m.roster = m.roster.Apply(&command)
 	}
-	return &Response{Roster: m.roster}
+	return &Response{Roster: m.roster, Receipt: receipt}
 }
 
 func (m *rootMachine) Flush(w kv.Writer) { w.Set(rosterKey, rpc.Marshal(m.roster)) }

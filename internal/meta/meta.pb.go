@@ -91,8 +91,10 @@ type Response struct {
 	Files  []uint64       `protobuf:"varint,7,rep,packed,name=files,proto3" json:"files,omitempty"`
 	// How many nodes the roster leaves out, because the sender has them as they are.
 	UnchangedNodes uint32 `protobuf:"varint,8,opt,name=unchanged_nodes,json=unchangedNodes,proto3" json:"unchanged_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of the first command to take effect under the key that a command to the root group has.
+	Receipt       *roster.Receipt `protobuf:"bytes,20,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -179,6 +181,13 @@ func (x *Response) GetUnchangedNodes() uint32 {
 		return x.UnchangedNodes
 	}
 	return 0
+}
+
+func (x *Response) GetReceipt() *roster.Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 // ProposeRequest holds a catalog.Batch, or for the root group a roster.Command.
@@ -531,7 +540,7 @@ var File_internal_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/meta/meta.proto\x12\vquarry.meta\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/queries.proto\x1a\x1cinternal/roster/roster.proto\"\xb5\x02\n" +
+	"\x18internal/meta/meta.proto\x12\vquarry.meta\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/queries.proto\x1a\x1cinternal/roster/roster.proto\"\xe7\x02\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x120\n" +
@@ -540,7 +549,8 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"\x06roster\x18\x05 \x01(\v2\x15.quarry.roster.RosterR\x06roster\x12\x12\n" +
 	"\x04scan\x18\x06 \x01(\x04R\x04scan\x12\x14\n" +
 	"\x05files\x18\a \x03(\x04R\x05files\x12'\n" +
-	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\"\\\n" +
+	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\x120\n" +
+	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\"\\\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -595,24 +605,26 @@ var file_internal_meta_meta_proto_goTypes = []any{
 	(*catalog.Result)(nil), // 8: quarry.catalog.Result
 	(*catalog.Answer)(nil), // 9: quarry.catalog.Answer
 	(*roster.Roster)(nil),  // 10: quarry.roster.Roster
-	(*catalog.Query)(nil),  // 11: quarry.catalog.Query
-	(*catalog.Look)(nil),   // 12: quarry.catalog.Look
-	(*roster.Node)(nil),    // 13: quarry.roster.Node
+	(*roster.Receipt)(nil), // 11: quarry.roster.Receipt
+	(*catalog.Query)(nil),  // 12: quarry.catalog.Query
+	(*catalog.Look)(nil),   // 13: quarry.catalog.Look
+	(*roster.Node)(nil),    // 14: quarry.roster.Node
 }
 var file_internal_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
 	8,  // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
 	9,  // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
 	10, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	11, // 4: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	12, // 5: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
-	12, // 6: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
-	13, // 7: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	12, // 5: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	13, // 6: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
+	13, // 7: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
+	14, // 8: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_meta_proto_init() }

@@ -146,7 +146,7 @@ func TestASlowLogThatGoesColdIsCompressedAsAWhole(t *testing.T) {
 	whole := int64(len(encoder.EncodeAll(content, nil)))
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const name = "default/slow"
-		c.Must(c.Files.SetBucketRules(context.Background(), "default", []*entry.Rule{{ColdAfter: int64(10 * time.Minute)}}))
+		c.Must(c.Files.SetBucketRules(context.Background(), files.Call{Bucket: "default"}, []*entry.Rule{{ColdAfter: int64(10 * time.Minute)}}))
 		for record := range slices.Chunk(content, 5000) {
 			c.Must(c.Append(name, record))
 			c.Sleep(40 * time.Second)

@@ -41,10 +41,8 @@ func (r *Roster) change(command *Command) bool {
 		follows := c.Rebalance.GetRound() == r.Rebalance.GetRound()+1
 		r.Rebalance = c.Rebalance
 		return follows
-	case *Command_Bucket:
-		return r.addBucket(c.Bucket)
-	case *Command_SetRules:
-		return r.setRules(c.SetRules)
+	case *Command_PutBucket:
+		return r.putBucket(c.PutBucket)
 	case *Command_DoomBucket:
 		return r.doom(c.DoomBucket)
 	case *Command_SpareBucket:

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"strings"
+
+	"fernhill.example/quarry/internal/entry"
 )
 
 // CheckBucketName says why no bucket can have a name.
@@ -21,19 +23,17 @@ func (r *Roster) HasBucket(name string) bool {
 	return known
 }
 
-func (r *Roster) addBucket(name string) bool {
-	i, known := slices.BinarySearch(r.Buckets, name)
-	if known || len(r.Buckets) >= MaxBuckets {
+func (r *Roster) putBucket(c *PutBucket) bool {
+	i, known := slices.BinarySearch(r.Buckets, c.GetBucket())
+	switch {
+	case known && c.Expected == Expected_EXPECTED_ABSENT,
+		!known && (c.Expected == Expected_EXPECTED_PRESENT || len(r.Buckets) >= MaxBuckets):
 		return false
+	case !known:
+		r.Buckets = slices.Insert(slices.Clone(r.Buckets), i, c.Bucket)
 	}
-	r.Buckets = slices.Insert(slices.Clone(r.Buckets), i, name)
-	return true
-}
-
-func (r *Roster) setRules(c *SetRules) bool {
-	if c.GetRevision() != r.Rulebook.GetRevision() || !r.HasBucket(c.GetBucket()) {
-		return false
+	if c.Rules != nil && !slices.EqualFunc(r.Rulebook.In(c.Bucket), c.Rules.Rules, (*entry.Rule).EqualVT) {
+		r.Rulebook = r.Rulebook.With(c.Bucket, c.Rules.Rules)
 	}
-	r.Rulebook = r.Rulebook.With(c.Bucket, c.Rules)
-	return true
+	return len(r.Rulebook.GetRules()) <= entry.MaxRules
 }

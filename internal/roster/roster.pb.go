@@ -127,6 +127,56 @@ func (Right) EnumDescriptor() ([]byte, []int) {
 	return file_internal_roster_roster_proto_rawDescGZIP(), []int{1}
 }
 
+// Expected is whether a bucket must exist.
+type Expected int32
+
+const (
+	Expected_EXPECTED_EITHER  Expected = 0
+	Expected_EXPECTED_ABSENT  Expected = 1
+	Expected_EXPECTED_PRESENT Expected = 2
+)
+
+// Enum value maps for Expected.
+var (
+	Expected_name = map[int32]string{
+		0: "EXPECTED_EITHER",
+		1: "EXPECTED_ABSENT",
+		2: "EXPECTED_PRESENT",
+	}
+	Expected_value = map[string]int32{
+		"EXPECTED_EITHER":  0,
+		"EXPECTED_ABSENT":  1,
+		"EXPECTED_PRESENT": 2,
+	}
+)
+
+func (x Expected) Enum() *Expected {
+	p := new(Expected)
+	*p = x
+	return p
+}
+
+func (x Expected) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Expected) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_roster_roster_proto_enumTypes[2].Descriptor()
+}
+
+func (Expected) Type() protoreflect.EnumType {
+	return &file_internal_roster_roster_proto_enumTypes[2]
+}
+
+func (x Expected) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Expected.Descriptor instead.
+func (Expected) EnumDescriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{2}
+}
+
 // Roster is the whole state of the root group.
 type Roster struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -779,7 +829,7 @@ type Command struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Node
-	//	*Command_Bucket
+	//	*Command_PutBucket
 	//	*Command_DoomBucket
 	//	*Command_SpareBucket
 	//	*Command_DeleteBucket
@@ -792,8 +842,9 @@ type Command struct {
 	//	*Command_Progress
 	//	*Command_AddKey
 	//	*Command_RevokeKey
-	//	*Command_SetRules
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// If it is set, the command takes effect only if none with this key has lately.
+	Receipt       *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,13 +895,13 @@ func (x *Command) GetNode() *Node {
 	return nil
 }
 
-func (x *Command) GetBucket() string {
+func (x *Command) GetPutBucket() *PutBucket {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Bucket); ok {
-			return x.Bucket
+		if x, ok := x.Kind.(*Command_PutBucket); ok {
+			return x.PutBucket
 		}
 	}
-	return ""
+	return nil
 }
 
 func (x *Command) GetDoomBucket() string {
@@ -961,11 +1012,9 @@ func (x *Command) GetRevokeKey() string {
 	return ""
 }
 
-func (x *Command) GetSetRules() *SetRules {
+func (x *Command) GetReceipt() *Receipt {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_SetRules); ok {
-			return x.SetRules
-		}
+		return x.Receipt
 	}
 	return nil
 }
@@ -979,8 +1028,8 @@ type Command_Node struct {
 	Node *Node `protobuf:"bytes,1,opt,name=node,proto3,oneof"`
 }
 
-type Command_Bucket struct {
-	Bucket string `protobuf:"bytes,2,opt,name=bucket,proto3,oneof"`
+type Command_PutBucket struct {
+	PutBucket *PutBucket `protobuf:"bytes,30,opt,name=put_bucket,json=putBucket,proto3,oneof"`
 }
 
 type Command_DoomBucket struct {
@@ -1035,13 +1084,9 @@ type Command_RevokeKey struct {
 	RevokeKey string `protobuf:"bytes,14,opt,name=revoke_key,json=revokeKey,proto3,oneof"`
 }
 
-type Command_SetRules struct {
-	SetRules *SetRules `protobuf:"bytes,15,opt,name=set_rules,json=setRules,proto3,oneof"`
-}
-
 func (*Command_Node) isCommand_Kind() {}
 
-func (*Command_Bucket) isCommand_Kind() {}
+func (*Command_PutBucket) isCommand_Kind() {}
 
 func (*Command_DoomBucket) isCommand_Kind() {}
 
@@ -1067,33 +1112,32 @@ func (*Command_AddKey) isCommand_Kind() {}
 
 func (*Command_RevokeKey) isCommand_Kind() {}
 
-func (*Command_SetRules) isCommand_Kind() {}
-
-// SetRules replaces a bucket's rules if the rulebook is still at this revision, so
-// that a late repeat undoes nothing.
-type SetRules struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Rules         []*entry.Rule          `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+// Receipt is what the root group remembers of a request that took effect.
+type Receipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A hash of the request's body.
+	Fingerprint uint64 `protobuf:"varint,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// What a repeat needs to know of the first attempt.
+	Note          []byte `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SetRules) Reset() {
-	*x = SetRules{}
+func (x *Receipt) Reset() {
+	*x = Receipt{}
 	mi := &file_internal_roster_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SetRules) String() string {
+func (x *Receipt) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SetRules) ProtoMessage() {}
+func (*Receipt) ProtoMessage() {}
 
-func (x *SetRules) ProtoReflect() protoreflect.Message {
+func (x *Receipt) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_roster_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1105,30 +1149,92 @@ func (x *SetRules) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SetRules.ProtoReflect.Descriptor instead.
-func (*SetRules) Descriptor() ([]byte, []int) {
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
 	return file_internal_roster_roster_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *SetRules) GetBucket() string {
+func (x *Receipt) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Receipt) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Receipt) GetNote() []byte {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
+// PutBucket makes a bucket unless it exists, and may replace its rules.
+type PutBucket struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Bucket   string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Expected Expected               `protobuf:"varint,2,opt,name=expected,proto3,enum=quarry.roster.Expected" json:"expected,omitempty"`
+	// Unset, it leaves them as they are. Its revision is ignored.
+	Rules         *entry.Rulebook `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutBucket) Reset() {
+	*x = PutBucket{}
+	mi := &file_internal_roster_roster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutBucket) ProtoMessage() {}
+
+func (x *PutBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutBucket.ProtoReflect.Descriptor instead.
+func (*PutBucket) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PutBucket) GetBucket() string {
 	if x != nil {
 		return x.Bucket
 	}
 	return ""
 }
 
-func (x *SetRules) GetRules() []*entry.Rule {
+func (x *PutBucket) GetExpected() Expected {
+	if x != nil {
+		return x.Expected
+	}
+	return Expected_EXPECTED_EITHER
+}
+
+func (x *PutBucket) GetRules() *entry.Rulebook {
 	if x != nil {
 		return x.Rules
 	}
 	return nil
-}
-
-func (x *SetRules) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
 }
 
 // Remove takes out a node that was found empty after this draining.
@@ -1142,7 +1248,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_roster_roster_proto_msgTypes[10]
+	mi := &file_internal_roster_roster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1260,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[10]
+	mi := &file_internal_roster_roster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1273,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{10}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Remove) GetName() string {
@@ -1193,7 +1299,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_internal_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_roster_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1311,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_roster_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1324,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{11}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Moves) GetMoves() []*Move {
@@ -1241,7 +1347,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_roster_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1359,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_roster_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1372,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{12}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Move) GetGroup() uint32 {
@@ -1302,7 +1408,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_roster_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1420,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_roster_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1433,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{13}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Progress) GetGroup() uint32 {
@@ -1410,10 +1516,11 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"created_at\x18\x05 \x01(\x03R\tcreatedAt\"P\n" +
 	"\x06AddKey\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.quarry.roster.KeyR\x03key\x12 \n" +
-	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"\x87\x05\n" +
+	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"\xa2\x05\n" +
 	"\aCommand\x12)\n" +
-	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x12\x18\n" +
-	"\x06bucket\x18\x02 \x01(\tH\x00R\x06bucket\x12!\n" +
+	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
+	"\n" +
+	"put_bucket\x18\x1e \x01(\v2\x18.quarry.roster.PutBucketH\x00R\tputBucket\x12!\n" +
 	"\vdoom_bucket\x18\x03 \x01(\tH\x00R\n" +
 	"doomBucket\x12#\n" +
 	"\fspare_bucket\x18\x04 \x01(\tH\x00R\vspareBucket\x12:\n" +
@@ -1428,13 +1535,17 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\bprogress\x18\f \x01(\v2\x17.quarry.roster.ProgressH\x00R\bprogress\x120\n" +
 	"\aadd_key\x18\r \x01(\v2\x15.quarry.roster.AddKeyH\x00R\x06addKey\x12\x1f\n" +
 	"\n" +
-	"revoke_key\x18\x0e \x01(\tH\x00R\trevokeKey\x126\n" +
-	"\tset_rules\x18\x0f \x01(\v2\x17.quarry.roster.SetRulesH\x00R\bsetRulesB\x06\n" +
-	"\x04kind\"h\n" +
-	"\bSetRules\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12(\n" +
-	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\";\n" +
+	"revoke_key\x18\x0e \x01(\tH\x00R\trevokeKey\x120\n" +
+	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceiptB\x06\n" +
+	"\x04kind\"Q\n" +
+	"\aReceipt\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x04R\vfingerprint\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\fR\x04note\"\x86\x01\n" +
+	"\tPutBucket\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
+	"\bexpected\x18\x02 \x01(\x0e2\x17.quarry.roster.ExpectedR\bexpected\x12,\n" +
+	"\x05rules\x18\x03 \x01(\v2\x16.quarry.entry.RulebookR\x05rules\";\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1464,7 +1575,11 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"RIGHT_READ\x10\x01\x12\x10\n" +
 	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
 	"\vRIGHT_WRITE\x10\x03\x12\x0f\n" +
-	"\vRIGHT_ADMIN\x10\x04B)Z'fernhill.example/quarry/internal/rosterb\x06proto3"
+	"\vRIGHT_ADMIN\x10\x04*J\n" +
+	"\bExpected\x12\x13\n" +
+	"\x0fEXPECTED_EITHER\x10\x00\x12\x13\n" +
+	"\x0fEXPECTED_ABSENT\x10\x01\x12\x14\n" +
+	"\x10EXPECTED_PRESENT\x10\x02B)Z'fernhill.example/quarry/internal/rosterb\x06proto3"
 
 var (
 	file_internal_roster_roster_proto_rawDescOnce sync.Once
@@ -1478,55 +1593,58 @@ func file_internal_roster_roster_proto_rawDescGZIP() []byte {
 	return file_internal_roster_roster_proto_rawDescData
 }
 
-var file_internal_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_roster_roster_proto_goTypes = []any{
 	(Disk)(0),              // 0: quarry.roster.Disk
 	(Right)(0),             // 1: quarry.roster.Right
-	(*Roster)(nil),         // 2: quarry.roster.Roster
-	(*Doom)(nil),           // 3: quarry.roster.Doom
-	(*Group)(nil),          // 4: quarry.roster.Group
-	(*Rebalance)(nil),      // 5: quarry.roster.Rebalance
-	(*Tilt)(nil),           // 6: quarry.roster.Tilt
-	(*Node)(nil),           // 7: quarry.roster.Node
-	(*Key)(nil),            // 8: quarry.roster.Key
-	(*AddKey)(nil),         // 9: quarry.roster.AddKey
-	(*Command)(nil),        // 10: quarry.roster.Command
-	(*SetRules)(nil),       // 11: quarry.roster.SetRules
-	(*Remove)(nil),         // 12: quarry.roster.Remove
-	(*Moves)(nil),          // 13: quarry.roster.Moves
-	(*Move)(nil),           // 14: quarry.roster.Move
-	(*Progress)(nil),       // 15: quarry.roster.Progress
-	(*entry.Rulebook)(nil), // 16: quarry.entry.Rulebook
-	(*entry.Rule)(nil),     // 17: quarry.entry.Rule
+	(Expected)(0),          // 2: quarry.roster.Expected
+	(*Roster)(nil),         // 3: quarry.roster.Roster
+	(*Doom)(nil),           // 4: quarry.roster.Doom
+	(*Group)(nil),          // 5: quarry.roster.Group
+	(*Rebalance)(nil),      // 6: quarry.roster.Rebalance
+	(*Tilt)(nil),           // 7: quarry.roster.Tilt
+	(*Node)(nil),           // 8: quarry.roster.Node
+	(*Key)(nil),            // 9: quarry.roster.Key
+	(*AddKey)(nil),         // 10: quarry.roster.AddKey
+	(*Command)(nil),        // 11: quarry.roster.Command
+	(*Receipt)(nil),        // 12: quarry.roster.Receipt
+	(*PutBucket)(nil),      // 13: quarry.roster.PutBucket
+	(*Remove)(nil),         // 14: quarry.roster.Remove
+	(*Moves)(nil),          // 15: quarry.roster.Moves
+	(*Move)(nil),           // 16: quarry.roster.Move
+	(*Progress)(nil),       // 17: quarry.roster.Progress
+	(*entry.Rulebook)(nil), // 18: quarry.entry.Rulebook
 }
 var file_internal_roster_roster_proto_depIdxs = []int32{
-	7,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
-	4,  // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
-	7,  // 2: quarry.roster.Roster.removed:type_name -> quarry.roster.Node
-	5,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
-	8,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
-	3,  // 5: quarry.roster.Roster.dooms:type_name -> quarry.roster.Doom
-	16, // 6: quarry.roster.Roster.rulebook:type_name -> quarry.entry.Rulebook
-	6,  // 7: quarry.roster.Rebalance.tilts:type_name -> quarry.roster.Tilt
+	8,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
+	5,  // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
+	8,  // 2: quarry.roster.Roster.removed:type_name -> quarry.roster.Node
+	6,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
+	9,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
+	4,  // 5: quarry.roster.Roster.dooms:type_name -> quarry.roster.Doom
+	18, // 6: quarry.roster.Roster.rulebook:type_name -> quarry.entry.Rulebook
+	7,  // 7: quarry.roster.Rebalance.tilts:type_name -> quarry.roster.Tilt
 	0,  // 8: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
 	1,  // 9: quarry.roster.Key.right:type_name -> quarry.roster.Right
-	8,  // 10: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
-	7,  // 11: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	3,  // 12: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.Doom
-	12, // 13: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	13, // 14: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
-	5,  // 15: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	15, // 16: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
-	9,  // 17: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	11, // 18: quarry.roster.Command.set_rules:type_name -> quarry.roster.SetRules
-	17, // 19: quarry.roster.SetRules.rules:type_name -> quarry.entry.Rule
-	14, // 20: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 10: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	8,  // 11: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	13, // 12: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
+	4,  // 13: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.Doom
+	14, // 14: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	15, // 15: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	6,  // 16: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
+	17, // 17: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	10, // 18: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	12, // 19: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	2,  // 20: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	18, // 21: quarry.roster.PutBucket.rules:type_name -> quarry.entry.Rulebook
+	16, // 22: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_roster_roster_proto_init() }
@@ -1536,7 +1654,7 @@ func file_internal_roster_roster_proto_init() {
 	}
 	file_internal_roster_roster_proto_msgTypes[8].OneofWrappers = []any{
 		(*Command_Node)(nil),
-		(*Command_Bucket)(nil),
+		(*Command_PutBucket)(nil),
 		(*Command_DoomBucket)(nil),
 		(*Command_SpareBucket)(nil),
 		(*Command_DeleteBucket)(nil),
@@ -1549,15 +1667,14 @@ func file_internal_roster_roster_proto_init() {
 		(*Command_Progress)(nil),
 		(*Command_AddKey)(nil),
 		(*Command_RevokeKey)(nil),
-		(*Command_SetRules)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_roster_roster_proto_rawDesc), len(file_internal_roster_roster_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   14,
+			NumEnums:      3,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,19 +1,16 @@
 package s3api
 
 import (
-	"context"
 	"net/http"
 	"strings"
 
-	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
-	"fernhill.example/quarry/internal/problem"
 	"fernhill.example/quarry/internal/roster"
 )
 
 // call names a change to the path's bucket.
-func (x *exchange) call(action string, rules []*entry.Rule) files.Call {
-	return files.Call{Action: action, Name: x.bucket, IdempotencyKey: x.idempotencyKey(), Rules: rules}
+func (x *exchange) call() files.Call {
+	return files.Call{Bucket: x.bucket, IdempotencyKey: x.idempotencyKey()}
 }
 
 func (x *exchange) createBucket() error {
@@ -29,17 +26,11 @@ func (x *exchange) createBucket() error {
 		return err
 	}
 	x.w.Header().Set("Location", "/"+x.bucket)
-	return x.Files.Once(x.ctx, x.call("create", nil), func(ctx context.Context) error {
-		if x.Files.FindBucket(ctx, x.bucket) == nil {
-			return problem.New(http.StatusConflict, "BucketAlreadyOwnedByYou", "the bucket exists")
-		}
-		return x.Files.CreateBucket(ctx, x.bucket)
-	})
+	return x.Files.CreateBucket(x.ctx, x.call())
 }
 
 func (x *exchange) deleteBucket() error {
-	remove := func(ctx context.Context) error { return x.Files.DeleteBucket(ctx, x.bucket) }
-	if err := x.Files.Once(x.ctx, x.call("delete", nil), remove); err != nil {
+	if err := x.Files.DeleteBucket(x.ctx, x.call()); err != nil {
 		return err
 	}
 	x.answer(http.StatusNoContent)

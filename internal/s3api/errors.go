@@ -46,6 +46,7 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrNotFound, http.StatusNotFound, "NoSuchKey"),
 	problem.Is(files.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"),
 	problem.Is(files.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"),
+	problem.Is(files.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"),
 	problem.Is(files.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"),
 	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"),
 	problem.Is(files.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"),

@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"strings"
 	"time"
@@ -117,9 +116,7 @@ func (x *exchange) putLifecycle() error {
 }
 
 func (x *exchange) setRules(rules []*entry.Rule) error {
-	return x.Files.Once(x.ctx, x.call(x.r.Method+" lifecycle", rules), func(ctx context.Context) error {
-		return x.Files.SetBucketRules(ctx, x.bucket, rules)
-	})
+	return x.Files.SetBucketRules(x.ctx, x.call(), rules)
 }
 
 func (x *exchange) getLifecycle() error {

@@ -20,7 +20,9 @@ func (l *load) contestBuckets() {
 	}
 	for round := 0; l.world.Elapsed() < l.end; round++ {
 		bucket := fmt.Sprint("contested-", round)
-		_ = l.persist(func(ctx context.Context, g *node.Gateway) error { return g.Files.CreateBucket(ctx, bucket) })
+		_ = l.persist(func(ctx context.Context, g *node.Gateway) error {
+			return g.Files.PutBucket(ctx, files.Call{Bucket: bucket}, nil)
+		})
 		l.sleepBetween(0, 5*time.Second)
 		if err := l.contestBucket(bucket); err != nil {
 			l.world.Fail(err)
@@ -50,7 +52,9 @@ func (l *load) contestBucket(bucket string) error {
 	var refused error
 	l.sleepIntoBurst()
 	task.All(l.director, func() {
-		_ = l.tell(func(ctx context.Context, g *node.Gateway) error { return g.Files.DeleteBucket(ctx, bucket) })
+		_ = l.tell(func(ctx context.Context, g *node.Gateway) error {
+			return g.Files.DeleteBucket(ctx, files.Call{Bucket: bucket})
+		})
 	}, func() {
 		l.sleepBetween(0, 100*time.Millisecond)
 		refused = change(arrival, files.ErrNoSuchBucket)

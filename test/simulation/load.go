@@ -39,7 +39,7 @@ func (c *cluster) sleepIntoBurst() {
 }
 
 func (l *load) run() {
-	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules, l.uploadInParts, l.contestBuckets}
+	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules, l.uploadInParts, l.contestBuckets, l.repeatBucketCalls}
 	for family := range l.families {
 		habits := drawHabits(l.world)
 		for range oneOf(l.world, 2, 3, 4) {

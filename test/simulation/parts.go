@@ -40,7 +40,7 @@ func (l *load) uploadInParts() {
 		return
 	}
 	_ = l.persist(func(ctx context.Context, g *node.Gateway) error {
-		return errors.Join(g.Files.CreateBucket(ctx, uploadBucket), g.Files.SetBucketRules(ctx, uploadBucket, []*entry.Rule{{AbortAfter: int64(uploadLife)}}))
+		return errors.Join(g.Files.PutBucket(ctx, files.Call{Bucket: uploadBucket}, nil), g.Files.SetBucketRules(ctx, files.Call{Bucket: uploadBucket}, []*entry.Rule{{AbortAfter: int64(uploadLife)}}))
 	})
 	l.leftovers = append(l.leftovers, uploadTarget)
 	for l.world.Elapsed() < l.end {

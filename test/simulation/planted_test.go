@@ -100,6 +100,9 @@ func plantedBugs() []plantedBug {
 		{"a bucket deleted behind its writers", `lost with its bucket`, []edit{
 			{"catalog/shard.go", "max(s.summary.LeastRoster, c.RequireRoster)", "0"},
 		}},
+		{"the root group keeps no receipt", `did not take effect once`, []edit{
+			{"meta/rootreceipts.go", "w.Set(key, rpc.Marshal(command.Receipt))", "_ = rpc.Marshal(command.Receipt)"},
+		}},
 		{"what lay between chosen parts kept", `no file is left`, []edit{
 			{"catalog/parts.go", "s.keepOnly(e, parts)", ""},
 		}},

@@ -27,7 +27,7 @@ func (l *load) setRules() {
 	for !l.ruled {
 		l.sleepIntoBurst()
 		_ = l.tell(func(ctx context.Context, g *node.Gateway) error {
-			err := g.Files.SetBucketRules(ctx, roster.DefaultBucket, []*entry.Rule{rule})
+			err := g.Files.SetBucketRules(ctx, files.Call{Bucket: roster.DefaultBucket}, []*entry.Rule{rule})
 			l.ruled = l.ruled || len(g.Meta.Roster().Rulebook.In(roster.DefaultBucket)) > 0
 			return err
 		})
