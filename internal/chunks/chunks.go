@@ -28,6 +28,7 @@ const (
 	patience       = 20 * time.Second
 	cachedSlabs    = 1 << 16
 	recentSuspects = 1024
+	recentlyGone   = 64
 )
 
 var (
@@ -56,6 +57,7 @@ type Client struct {
 	suspected *lru.Cache[uint64, time.Duration]
 	// refreshed holds when each slab that reads go around a store of was last looked up.
 	refreshed *lru.Cache[uint64, time.Duration]
+	gone      *lru.Cache[uint64, struct{}]
 }
 
 // NewClient returns a Client that writes under the session's leases.
@@ -64,10 +66,11 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	places, _ := lru.New[uint64, []*catalog.Copy](cachedSlabs)
 	suspected, _ := lru.New[uint64, time.Duration](recentSuspects)
 	refreshed, _ := lru.New[uint64, time.Duration](recentSuspects)
+	gone, _ := lru.New[uint64, struct{}](recentlyGone)
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
 		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewCoder(), rebuilds: task.NewSlots(rt, rebuildsAtOnce),
-		places: places, suspected: suspected, refreshed: refreshed,
+		places: places, suspected: suspected, refreshed: refreshed, gone: gone,
 	}
 }
 

@@ -25,12 +25,19 @@ func (c *Client) lookUp(ctx context.Context, id uint64) ([]*catalog.Copy, error)
 	}
 	record := records.Found[id]
 	if record == nil || record.State == catalog.SlabState_SLAB_STATE_CONDEMNED {
+		c.NoteGone(id)
 		return nil, ErrGone
 	}
 	copies := record.CloneVT().Copies
 	c.places.Add(id, copies)
 	return copies, nil
 }
+
+// NoteGone remembers that a slab was wanted, and found deleted.
+func (c *Client) NoteGone(id uint64) { c.gone.Add(id, struct{}{}) }
+
+// Gone returns the last few such slabs. It is no harm if no file needs them.
+func (c *Client) Gone() []uint64 { return c.gone.Keys() }
 
 // refresh looks a slab up again now and then, in the background. Reads that succeed
 // by rebuilding would otherwise never learn that repair has made the fragment anew.

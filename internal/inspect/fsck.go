@@ -210,18 +210,13 @@ func (c *check) findStrays(ctx context.Context, address string) error {
 // findUnrecorded counts extents that are still live in a slab without a record.
 func (c *check) findUnrecorded(ctx context.Context) error {
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(c.extents)), inventoryPage) {
-		slabs := make([]*catalog.Slab, len(ids))
-		for i, id := range ids {
-			slabs[i] = &catalog.Slab{Id: id}
-		}
-		holdings, err := c.Holdings(ctx, slabs)
+		lost, err := c.stillNeeded(ctx, ids)
 		if err != nil {
 			return err
 		}
-		for _, id := range ids {
-			if holdings[id].LiveBytes > 0 {
-				c.result.MissingChunks += c.extents[id]
-			}
+		for _, id := range lost {
+			c.result.MissingChunks += c.extents[id]
+			c.NoteGone(id)
 		}
 	}
 	return nil

@@ -59,14 +59,16 @@ func (*ReportRequest) Descriptor() ([]byte, []int) {
 
 // Report is a node's account of itself.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boot          uint64                 `protobuf:"varint,1,opt,name=boot,proto3" json:"boot,omitempty"`
-	CpuSeconds    float64                `protobuf:"fixed64,2,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	MemoryBytes   int64                  `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	StoredBytes   int64                  `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	FreeBytes     int64                  `protobuf:"varint,5,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	Groups        []*GroupReport         `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
-	Appends       *Appends               `protobuf:"bytes,7,opt,name=appends,proto3" json:"appends,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Boot        uint64                 `protobuf:"varint,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	CpuSeconds  float64                `protobuf:"fixed64,2,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	MemoryBytes int64                  `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	StoredBytes int64                  `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	FreeBytes   int64                  `protobuf:"varint,5,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	Groups      []*GroupReport         `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	Appends     *Appends               `protobuf:"bytes,7,opt,name=appends,proto3" json:"appends,omitempty"`
+	// The last few slabs that it wanted, and found deleted.
+	GoneSlabs     []uint64 `protobuf:"varint,8,rep,packed,name=gone_slabs,json=goneSlabs,proto3" json:"gone_slabs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,13 @@ func (x *Report) GetGroups() []*GroupReport {
 func (x *Report) GetAppends() *Appends {
 	if x != nil {
 		return x.Appends
+	}
+	return nil
+}
+
+func (x *Report) GetGoneSlabs() []uint64 {
+	if x != nil {
+		return x.GoneSlabs
 	}
 	return nil
 }
@@ -426,7 +435,7 @@ var File_internal_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/inspect/inspect.proto\x12\x0equarry.inspect\"\x0f\n" +
-	"\rReportRequest\"\x8a\x02\n" +
+	"\rReportRequest\"\xa9\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x04R\x04boot\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -436,7 +445,9 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x05 \x01(\x03R\tfreeBytes\x123\n" +
 	"\x06groups\x18\x06 \x03(\v2\x1b.quarry.inspect.GroupReportR\x06groups\x121\n" +
-	"\aappends\x18\a \x01(\v2\x17.quarry.inspect.AppendsR\aappends\"|\n" +
+	"\aappends\x18\a \x01(\v2\x17.quarry.inspect.AppendsR\aappends\x12\x1d\n" +
+	"\n" +
+	"gone_slabs\x18\b \x03(\x04R\tgoneSlabs\"|\n" +
 	"\aAppends\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +

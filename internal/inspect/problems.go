@@ -131,6 +131,11 @@ func (o observation) slabProblems() (problems []Problem) {
 			unsurveyed++
 		}
 	}
+	if o.lostSlabs > 0 {
+		problems = append(problems, Problem{fmt.Sprintf("At least %d slabs are gone, though files need them: the metadata has forgotten writes.", o.lostSlabs),
+			"Reads that need them fail. It cannot be mended.",
+			`Was more than one meta disk rolled back? "quarry fsck" counts the loss. Replace or delete the files that cannot be read.`})
+	}
 	if unreadable > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs have no copy within reach, or too few fragments.", unreadable),
 			"Reads that need them fail.", "Bring back the stores that are down, with their disks."})

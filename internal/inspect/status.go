@@ -21,7 +21,11 @@ const (
 )
 
 // Inspector looks at a cluster.
-type Inspector struct{ census.Taker }
+type Inspector struct {
+	census.Taker
+	// NoteGone has this node report a slab that fsck found lost, so that the status knows of it too.
+	NoteGone func(slab uint64)
+}
 
 // Status is the cluster at a glance.
 type Status struct {
@@ -76,6 +80,7 @@ type observation struct {
 	roster    *roster.Roster
 	reports   []*Report
 	summaries []*catalog.Answer
+	lostSlabs int
 }
 
 // Status works whatever is down, and says what it could not learn.
@@ -137,16 +142,17 @@ func (in Inspector) observe(ctx context.Context) observation {
 	refreshing, cancel := in.Runtime.WithTimeout(ctx, statusTimeout/4)
 	defer cancel()
 	nodes, _ := in.Meta.RefreshRoster(refreshing) // The last one known will do.
-	seen := observation{nodes, make([]*Report, len(nodes.Nodes)), make([]*catalog.Answer, nodes.Shards())}
-	ctx, cancel = in.Runtime.WithTimeout(ctx, statusTimeout)
+	seen := observation{roster: nodes, summaries: make([]*catalog.Answer, nodes.Shards())}
+	asking, cancel := in.Runtime.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	task.All(in.Runtime, func() {
-		seen.reports = in.Reports(ctx, nodes.Nodes)
+		seen.reports = in.Reports(asking, nodes.Nodes)
 	}, func() {
 		_ = in.Meta.EachShard(func(shard uint32) (err error) {
-			seen.summaries[shard-1], err = in.Meta.Ask(ctx, shard, catalog.SummaryQuery())
+			seen.summaries[shard-1], err = in.Meta.Ask(asking, shard, catalog.SummaryQuery())
 			return err
 		})
 	})
+	seen.lostSlabs = in.countLost(ctx, seen.reports)
 	return seen
 }

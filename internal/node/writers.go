@@ -17,7 +17,9 @@ func newWriter(w World) (*Node, *lease.Session, *chunks.Client) {
 	n := newNode(w)
 	session := lease.NewSession(w.Runtime, n.Meta)
 	n.always(session.Run)
-	return n, session, chunks.NewClient(w.Runtime, n.Meta, session, n.stores(), w.Logger)
+	data := chunks.NewClient(w.Runtime, n.Meta, session, n.stores(), w.Logger)
+	n.reporters = append(n.reporters, func(report *inspect.Report) { report.GoneSlabs = data.Gone() })
+	return n, session, data
 }
 
 // NewRepacker assembles a repacker.
@@ -42,5 +44,6 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	n, session, data := newWriter(w)
 	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
 	keys := keyring.New(w.Runtime, n.Meta, w.Config.Token, w.Config.AdminToken)
-	return &Gateway{n, keys, service, repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspect.Inspector{Taker: n.census()}}, err
+	inspector := inspect.Inspector{Taker: n.census(), NoteGone: data.NoteGone}
+	return &Gateway{n, keys, service, repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspector}, err
 }

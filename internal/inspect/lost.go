@@ -1,0 +1,44 @@
+package inspect
+
+import (
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/catalog"
+)
+
+// A slab is lost if its record is gone while a file still needs it, which takes faults
+// beyond those that are promised for. No survey sees that, as surveys walk the records.
+// Whoever wants the slab does, and says so in its report.
+
+// countLost checks the slabs that nodes have found gone. Most were only wanted too late.
+func (in Inspector) countLost(ctx context.Context, reports []*Report) int {
+	var gone []uint64
+	for _, report := range reports {
+		gone = append(gone, report.GetGoneSlabs()...)
+	}
+	slices.Sort(gone)
+	gone = slices.Compact(gone)
+	ctx, cancel := in.Runtime.WithTimeout(ctx, statusTimeout/4)
+	defer cancel()
+	// A silent shard is a problem of its own.
+	needed, _ := in.stillNeeded(ctx, gone[:min(len(gone), inventoryPage)])
+	records, err := in.Meta.Slabs(ctx, needed)
+	if err != nil {
+		return 0
+	}
+	return len(slices.DeleteFunc(needed, func(id uint64) bool {
+		return records.Found[id] != nil && records.Found[id].State != catalog.SlabState_SLAB_STATE_CONDEMNED
+	}))
+}
+
+// stillNeeded returns the slabs in which some shard has live bytes. With an error it
+// returns those of the shards that answered.
+func (in Inspector) stillNeeded(ctx context.Context, ids []uint64) ([]uint64, error) {
+	slabs := make([]*catalog.Slab, len(ids))
+	for i, id := range ids {
+		slabs[i] = &catalog.Slab{Id: id}
+	}
+	holdings, err := in.Holdings(ctx, slabs)
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return holdings[id].LiveBytes == 0 }), err
+}
