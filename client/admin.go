@@ -19,10 +19,14 @@ type Status struct {
 	// WrittenBytes is all that users ever committed.
 	WrittenBytes int64 `json:"written_bytes"`
 	// CompressionSavedBytes is how much less than LogicalBytes one copy of all files takes.
-	CompressionSavedBytes int64        `json:"compression_saved_bytes"`
-	Buckets               []string     `json:"buckets"`
-	Repack                RepackStatus `json:"repack"`
-	Cold                  ColdStatus   `json:"cold"`
+	CompressionSavedBytes int64 `json:"compression_saved_bytes"`
+	// GarbageBytes are needed by no file, and lie in slabs that are still held.
+	GarbageBytes int64 `json:"garbage_bytes"`
+	// SilentShards did not answer, and are missing from the totals.
+	SilentShards int          `json:"silent_shards"`
+	Buckets      []string     `json:"buckets"`
+	Repack       RepackStatus `json:"repack"`
+	Cold         ColdStatus   `json:"cold"`
 }
 
 // ColdStatus is the state of the cold tier.
@@ -56,6 +60,19 @@ type NodeStatus struct {
 	MemoryBytes int64   `json:"memory_bytes"`
 	StoredBytes int64   `json:"stored_bytes"`
 	FreeBytes   int64   `json:"free_bytes"`
+	// Disk is "full", "failed" or empty.
+	Disk     string        `json:"disk,omitempty"`
+	Draining bool          `json:"draining,omitempty"`
+	Appends  *AppendCounts `json:"appends,omitempty"`
+}
+
+// AppendCounts is what a gateway has acknowledged in the seconds since it started.
+type AppendCounts struct {
+	Seconds float64 `json:"seconds"`
+	Count   int64   `json:"count"`
+	// Requests counts those that took up to each bound, and last those that took longer.
+	BoundsSeconds []float64 `json:"bounds_seconds"`
+	Requests      []uint64  `json:"requests"`
 }
 
 // RepackStatus is the state of background repacking.
@@ -78,9 +95,9 @@ type FsckReport struct {
 	ShortLivedChunks      int64 `json:"short_lived_chunks"`
 	UnderReplicatedChunks int64 `json:"under_replicated_chunks"`
 	// OrphanChunks are stored but named by no file. Young ones are routine.
-	OrphanChunks        int64   `json:"orphan_chunks"`
-	OrphanBytes         int64   `json:"orphan_bytes"`
-	OldestOrphanSeconds float64 `json:"oldest_orphan_seconds"`
+	OrphanChunks        int64 `json:"orphan_chunks"`
+	OrphanBytes         int64 `json:"orphan_bytes"`
+	OldestOrphanSeconds int64 `json:"oldest_orphan_seconds"`
 	// DeadBytes lie unused between live chunks; PinnedBytes are kept only for readers.
 	DeadBytes   int64 `json:"dead_bytes"`
 	PinnedBytes int64 `json:"pinned_bytes"`

@@ -31,6 +31,8 @@ type Extent struct {
 	Length int64    `json:"length"`
 	Chunk  string   `json:"chunk"`
 	Stores []string `json:"stores"`
+	// Staged is set for a small write that no repack has moved yet.
+	Staged bool `json:"staged,omitempty"`
 	// Redundancy is "3 copies", or the data and parity fragments of a stripe, as in "6+3".
 	Redundancy string `json:"redundancy"`
 	// Expires is the end of the chunk's lifetime, or nil if it has none.

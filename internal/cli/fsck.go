@@ -42,7 +42,7 @@ func describeFsck(w io.Writer, report client.FsckReport) {
 	fmt.Fprintf(w, "under-replicated chunks\t%d\n", report.UnderReplicatedChunks)
 	fmt.Fprintf(w, "orphans\t%d", report.OrphanChunks)
 	if report.OrphanChunks > 0 {
-		fmt.Fprintf(w, " (%s, the oldest for %s)", formatBytes(report.OrphanBytes), formatSeconds(report.OldestOrphanSeconds))
+		fmt.Fprintf(w, " (%s, the oldest for %s)", formatBytes(report.OrphanBytes), formatSeconds(float64(report.OldestOrphanSeconds)))
 	}
 	fmt.Fprintf(w, "\ndead\t%s\n", formatBytes(report.DeadBytes))
 	fmt.Fprintf(w, "kept for readers\t%s\n", formatBytes(report.PinnedBytes))

@@ -37,7 +37,7 @@ func (b ruledBucket) do(method, key string, headers ...string) testcluster.Answe
 func (b ruledBucket) tier(key string) string {
 	var layout testcluster.Layout
 	b.other.Do(b.t, "GET", "/v1/files/"+b.name+"/"+key+"?layout", nil).Want(b.t, 200).Decode(b.t, &layout)
-	return layout.Tier
+	return string(layout.Tier)
 }
 
 func TestDefaultTTLCountsForNewFilesThatAskForNone(t *testing.T) {

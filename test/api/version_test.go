@@ -74,7 +74,7 @@ func TestTierBelongsToTheFile(t *testing.T) {
 	file.Post("?link=" + link.Argument())
 	for _, tier := range []string{"cold", "hot"} {
 		file.Post("?tier=" + tier)
-		if got := link.Layout().Tier; got != tier {
+		if got := string(link.Layout().Tier); got != tier {
 			t.Fatalf("tier %q, want %q", got, tier)
 		}
 		link.WantContent(tenBytes)

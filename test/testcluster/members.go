@@ -9,21 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"fernhill.example/quarry/client"
 )
 
-// Members is what "quarry node list --json" prints.
-type Members struct {
-	Nodes []struct {
-		Name, Role, Rack, State string
-		Replicas, Leads         int
-		StoredBytes             int64 `json:"stored_bytes"`
-	}
-	Removed       []string
-	GroupsSettled bool `json:"groups_settled"`
-}
-
 // Members lists the nodes as the cluster knows them.
-func (c *Cluster) Members(t testing.TB) (members Members) {
+func (c *Cluster) Members(t testing.TB) (members client.Membership) {
 	t.Helper()
 	if err := json.Unmarshal(c.ChangeNodes(t, "list", "--json"), &members); err != nil {
 		t.Fatal(err)
