@@ -95,7 +95,11 @@ it. A run that passes says little about so rare a race, so the fix was tried on 
 7a66c08 the copy stayed for the two minutes watched; with 5bacfbb it was gone within 30 s. (`heals` failed in that run only because
 it judges the same last fsck, which came too late.)
 
-**The status does not know of missing chunks.** In the control, fsck counted 223 while the status said `healthy`.
+**The status does not know of missing chunks.** In the control, fsck counted 223 while the status said `healthy`. The same
+rollback in the simulation showed why: mostly the slabs' records were gone while shards still held them, and a survey walks only
+records. Now a node reports the last few slabs that it wanted and found gone, and the status asks whether a file still needs one
+(`inspect/lost.go`). Over 40 seeds, on a first version, fsck found chunks missing at 37 looks. The status had said so before 34 of them, and after 36; the
+other was gone at the next look. A patrol of all holds would need no reader, and was not built: it is a second survey, for a fault beyond the promises.
 
 ## The wide workload
 

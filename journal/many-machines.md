@@ -19,7 +19,8 @@ many machines, so **none of them has a before and after there**:
 
 *Wrong guess:* that idle cost would be the trouble at 1,000 stores. Before any change a store used 0.8 ms of CPU a second
 and the root's leader 327 ms; afterwards, with other features added, 1.1 and 315. So heartbeats still go to one node.
-Relaying them would save a quarter of a core, and make a relay's death look like that of its nodes.
+Relaying them would save a quarter of a core, and make a relay's death look like that of its nodes. (It
+need not, and they are relayed now: [heartbeats.md](heartbeats.md).)
 
 ## The runs
 
