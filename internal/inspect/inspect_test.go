@@ -28,7 +28,7 @@ func upload(c *rig.Cluster) (slab uint64) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // It cannot fail.
 	c.Must(c.Write(catalog.Verb_VERB_PUT, name, 0, content))
 	c.Sleep(time.Minute)
-	_, err := c.Files.Layout(context.Background(), name, func(*catalog.Info, *entry.Entry) {}, func(piece files.Piece) error {
+	_, err := c.Files.Layout(context.Background(), name, func(*catalog.Info, *entry.Entry) error { return nil }, func(piece files.Piece) error {
 		slab = piece.Chunk.Slab
 		return nil
 	})
