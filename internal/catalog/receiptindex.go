@@ -28,6 +28,8 @@ const (
 
 	fewestSlots = 1 << 12
 	mostSlots   = 1 << 21
+
+	slotsACacheLine = 16
 )
 
 // place returns where a hash's probing starts, and its tag, which is never zero.
@@ -76,6 +78,9 @@ func (x *receiptIndex) addLayer(first receiptPage) {
 func (x *receiptIndex) pages(key []byte) iter.Seq[receiptPage] {
 	return func(yield func(receiptPage) bool) {
 		hash := xxhash.Sum64(key)
+		if x.allVacant(hash) {
+			return
+		}
 		for _, l := range x.layers {
 			for slot, tag := l.place(hash); l.slots[slot] != 0; slot = l.next(slot) {
 				if found := l.slots[slot]; found&^distanceMask == tag &&
@@ -85,6 +90,17 @@ func (x *receiptIndex) pages(key []byte) iter.Seq[receiptPage] {
 			}
 		}
 	}
+}
+
+// allVacant is seldom true, but looks at every layer without a branch, so that their
+// cache misses overlap. Probing one layer after another would wait for each.
+func (x *receiptIndex) allVacant(hash uint64) bool {
+	var seen uint32
+	for _, l := range x.layers {
+		slot, _ := l.place(hash)
+		seen |= l.slots[slot] | l.slots[min(slot+slotsACacheLine, len(l.slots)-1)]
+	}
+	return seen == 0
 }
 
 func (x *receiptIndex) dropBefore(period uint32) {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -25,7 +26,7 @@ type encodable interface {
 // table caches the decoded records of one space, and writes the changed ones
 // back once after a run of commands: a hot file's entry is stored once for
 // hundreds of appends. Scans do not see changes before that.
-type table[K comparable, V any, P message[V]] struct {
+type table[K cmp.Ordered, V any, P message[V]] struct {
 	key        func(K) []byte
 	young, old map[K]P // A nil record is known to be absent.
 	changed    map[K]struct{}
@@ -65,6 +66,7 @@ func (t *table[K, V, P]) put(id K, record P) {
 }
 
 func (t *table[K, V, P]) flush(w kv.Writer) {
+	slices.Sort(t.order) // The store finds a key's place faster from the one before.
 	for _, id := range t.order {
 		if record := t.young[id]; record != nil {
 			t.encoded = appendEncoded(t.encoded[:0], record)

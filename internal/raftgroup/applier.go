@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,10 +12,16 @@ import (
 	"fernhill.example/quarry/internal/task"
 )
 
+// followerRest is about how long a follower lets commands gather. Nobody waits for its
+// results, and a long run is far cheaper than many short ones: a record that several
+// commands change is stored once.
+const followerRest = 200 * time.Millisecond
+
 // job is one thing for an applier to do.
 type job struct {
 	entries []*raftpb.Entry
 	done    []*raftpb.Message // for the library, once the entries are applied
+	canWait bool              // they are all commands, and this replica does not lead
 
 	install *State // make a received snapshot the live state
 	discard uint32 // delete this slot, which was never live
@@ -37,13 +44,14 @@ type applier struct {
 	machine Machine
 	state   *State
 	wake    task.Signal
+	hurry   task.Signal // ends a rest
 
 	mu    sync.Mutex
 	queue []job
 }
 
 func newApplier(g *group, state *State) *applier {
-	return &applier{group: g, store: g.host.config.Store, state: state, wake: task.NewSignal()}
+	return &applier{group: g, store: g.host.config.Store, state: state, wake: task.NewSignal(), hurry: task.NewSignal()}
 }
 
 func (a *applier) startMachine() {
@@ -56,14 +64,30 @@ func (a *applier) submit(j job) {
 	a.queue = append(a.queue, j)
 	a.mu.Unlock()
 	a.wake.Notify()
+	if !j.canWait {
+		a.hurry.Notify()
+	}
+}
+
+// committed hands the applier what the library wants applied.
+func (g *group) committed(m *raftpb.Message) {
+	g.applier.submit(job{entries: m.Entries, done: m.Responses, canWait: g.lead == nil && !slices.ContainsFunc(m.Entries, concernsGroup)})
+}
+
+// concernsGroup reports whether an entry is about the group itself: its leader, members or standings.
+func concernsGroup(entry *raftpb.Entry) bool {
+	kind, _, _ := decodePayload(entry.Data)
+	return entry.GetType() == raftpb.EntryConfChange || kind != commandKind
 }
 
 func (a *applier) run(ctx context.Context) {
-	for a.group.host.rt.Wait(ctx, a.wake, task.Forever) && ctx.Err() == nil {
+	rt := a.group.host.rt
+	for rt.Wait(ctx, a.wake, task.Forever) && ctx.Err() == nil {
 		a.mu.Lock()
 		jobs := a.queue
 		a.queue = nil
 		a.mu.Unlock()
+		rest := len(jobs) > 0 && jobs[len(jobs)-1].canWait
 		for len(jobs) > 0 {
 			count := 1
 			switch first := jobs[0]; {
@@ -81,6 +105,9 @@ func (a *applier) run(ctx context.Context) {
 				a.apply(jobs[:count])
 			}
 			jobs = jobs[count:]
+		}
+		if rest { // For a random time, or a node's followers would all work at once.
+			rt.Wait(ctx, a.hurry, followerRest/2+time.Duration(rt.Random()%uint64(followerRest)))
 		}
 	}
 }

@@ -15,7 +15,7 @@ func (g *group) drain() {
 			case raftpb.MsgStorageAppend:
 				g.persist(m, &ready)
 			case raftpb.MsgStorageApply:
-				g.applier.submit(job{entries: m.Entries, done: m.Responses})
+				g.committed(m)
 			case raftpb.MsgSnap:
 				g.startSending(m.GetTo())
 			default:
