@@ -43,3 +43,23 @@ Single runs at 45,000 a second on a busy machine, of 100 s before and 70 s after
 | flushes and compactions | 23 % | 7 % |
 
 The alternating and the long runs are in [docs/performance.md](../docs/performance.md).
+
+## Followers take their time
+
+Applying was 46 % of a meta node, and two of three replicas applied for nobody: only a leader's results are read. A follower
+now lets commands gather for about 200 ms, unless an entry concerns the group itself. A file that is appended to fifty times
+meanwhile is stored once, and so are the shard's summary and its holds. Changed records are written in the order of their keys.
+*The price:* a new leader first has up to 300 ms of commands to apply.
+
+The receipts' index was 5 % after three minutes, and grew: a load that starts from nothing leaves eight layers behind, not one.
+A lookup waited for each layer's cache miss in turn. Touching them all first took it from 2.85 to 1.0 µs, in a single run
+on tables filled as by a quarter of an hour at 50,000 a second.
+
+Both together against fab3093, alternately, at 80,000 appends a second for 70 s on one quiet machine:
+
+| | before | after |
+|---|---|---|
+| server CPU an append, µs | 226, 206, 211 | 193, 196, 198 |
+| p99, ms | 255, 54, 50 | 45, 48, 46 |
+
+The host withheld 20 core-seconds in the first of those runs, and about one in each of the others.
