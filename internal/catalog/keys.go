@@ -17,6 +17,8 @@ const (
 	holdSpace        space = 'h' // slab                   → Hold
 	tenantSpace      space = 'k' // slab, offset           → Tenant
 	slabSpace        space = 's' // slab                   → Slab
+	placeSpace       space = 'c' // store, bin, slab
+	tallySpace       space = 'T' // store                  → Tally
 	partSpace        space = 'p' // file, number           → Part
 	barredSpace      space = 'w' //                        → BarredStores
 	rulebookSpace    space = 'B' //                        → Rulebook
@@ -57,6 +59,14 @@ func number(key []byte, i int) uint64 { return binary.BigEndian.Uint64(key[1+8*i
 
 func bindingKey(name string) []byte {
 	return append(append(make([]byte, 0, 1+len(name)), byte(bindingSpace)), name...)
+}
+
+func tallyKey(store string) []byte { return append(tallySpace.key(), store...) }
+
+// placeKey has the name's length first, so that no store's keys lie among another's.
+func placeKey(store string, bin int, slab uint64) []byte {
+	key := append(binary.AppendUvarint(placeSpace.key(), uint64(len(store))), store...)
+	return binary.BigEndian.AppendUint64(append(key, byte(bin)), slab)
 }
 
 // pageKey sorts by the page's end, so that one seek finds the first page that

@@ -39,6 +39,8 @@ type Query struct {
 	//	*Query_Summary
 	//	*Query_Unscrubbed
 	//	*Query_Parts
+	//	*Query_Tally
+	//	*Query_SlabsOn
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -189,6 +191,24 @@ func (x *Query) GetParts() *ListParts {
 	return nil
 }
 
+func (x *Query) GetTally() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Tally); ok {
+			return x.Tally
+		}
+	}
+	return ""
+}
+
+func (x *Query) GetSlabsOn() *SlabsOn {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_SlabsOn); ok {
+			return x.SlabsOn
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -248,6 +268,15 @@ type Query_Parts struct {
 	Parts *ListParts `protobuf:"bytes,12,opt,name=parts,proto3,oneof"`
 }
 
+type Query_Tally struct {
+	// This store's tally.
+	Tally string `protobuf:"bytes,20,opt,name=tally,proto3,oneof"`
+}
+
+type Query_SlabsOn struct {
+	SlabsOn *SlabsOn `protobuf:"bytes,21,opt,name=slabs_on,json=slabsOn,proto3,oneof"`
+}
+
 func (*Query_Look) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -271,6 +300,10 @@ func (*Query_Summary) isQuery_Kind() {}
 func (*Query_Unscrubbed) isQuery_Kind() {}
 
 func (*Query_Parts) isQuery_Kind() {}
+
+func (*Query_Tally) isQuery_Kind() {}
+
+func (*Query_SlabsOn) isQuery_Kind() {}
 
 // Look asks for a file's info and, if limit is set, for the extents of a range.
 type Look struct {
@@ -553,6 +586,70 @@ func (x *SlabIDs) GetIds() []uint64 {
 	return nil
 }
 
+// SlabsOn asks for a page of the records of the slabs that have a copy on a store, or are
+// being given one, and are not condemned.
+type SlabsOn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	// An entry.BinSet.
+	Bins []bool `protobuf:"varint,2,rep,packed,name=bins,proto3" json:"bins,omitempty"`
+	// The last slab of the page before.
+	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlabsOn) Reset() {
+	*x = SlabsOn{}
+	mi := &file_internal_catalog_queries_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlabsOn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlabsOn) ProtoMessage() {}
+
+func (x *SlabsOn) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_queries_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlabsOn.ProtoReflect.Descriptor instead.
+func (*SlabsOn) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SlabsOn) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *SlabsOn) GetBins() []bool {
+	if x != nil {
+		return x.Bins
+	}
+	return nil
+}
+
+func (x *SlabsOn) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 type Page struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -562,7 +659,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[5]
+	mi := &file_internal_catalog_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +671,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[5]
+	mi := &file_internal_catalog_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +684,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Page) GetAfter() uint64 {
@@ -608,7 +705,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[6]
+	mi := &file_internal_catalog_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +717,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[6]
+	mi := &file_internal_catalog_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +730,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Audit) GetFile() uint64 {
@@ -677,15 +774,17 @@ type Answer struct {
 	// How long the oldest file in the repack queue has been due.
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// To a Look with detail: the shard's time.
-	Now           int64   `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
-	Parts         []*Part `protobuf:"bytes,21,rep,name=parts,proto3" json:"parts,omitempty"`
+	Now   int64   `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
+	Parts []*Part `protobuf:"bytes,21,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Absent if the shard has nothing on the store.
+	Tally         *Tally `protobuf:"bytes,30,opt,name=tally,proto3" json:"tally,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_catalog_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +796,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_catalog_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +809,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetResult() *Result {
@@ -860,6 +959,13 @@ func (x *Answer) GetParts() []*Part {
 	return nil
 }
 
+func (x *Answer) GetTally() *Tally {
+	if x != nil {
+		return x.Tally
+	}
+	return nil
+}
+
 type Listed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -871,7 +977,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_catalog_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +989,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_catalog_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1002,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Listed) GetName() string {
@@ -931,7 +1037,7 @@ type Chores struct {
 
 func (x *Chores) Reset() {
 	*x = Chores{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_catalog_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1049,7 @@ func (x *Chores) String() string {
 func (*Chores) ProtoMessage() {}
 
 func (x *Chores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_catalog_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1062,7 @@ func (x *Chores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chores.ProtoReflect.Descriptor instead.
 func (*Chores) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Chores) GetSweep() bool {
@@ -1022,7 +1128,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_internal_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_catalog_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1140,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_catalog_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1153,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Use) GetSlab() uint64 {
@@ -1082,7 +1188,7 @@ var File_internal_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/queries.proto\x12\x0equarry.catalog\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"\xdc\x04\n" +
+	"\x1einternal/catalog/queries.proto\x12\x0equarry.catalog\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"\xaa\x05\n" +
 	"\x05Query\x12*\n" +
 	"\x04look\x18\x01 \x01(\v2\x14.quarry.catalog.LookH\x00R\x04look\x12*\n" +
 	"\x04list\x18\x02 \x01(\v2\x14.quarry.catalog.ListH\x00R\x04list\x12,\n" +
@@ -1098,7 +1204,9 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\n" +
 	"unscrubbed\x18\v \x01(\v2\x14.quarry.catalog.PageH\x00R\n" +
 	"unscrubbed\x121\n" +
-	"\x05parts\x18\f \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05partsB\x06\n" +
+	"\x05parts\x18\f \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05parts\x12\x16\n" +
+	"\x05tally\x18\x14 \x01(\tH\x00R\x05tally\x124\n" +
+	"\bslabs_on\x18\x15 \x01(\v2\x17.quarry.catalog.SlabsOnH\x00R\aslabsOnB\x06\n" +
 	"\x04kind\"\xd9\x01\n" +
 	"\x04Look\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
@@ -1120,12 +1228,16 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x05R\x05limit\"\x1b\n" +
 	"\aSlabIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\x1c\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"I\n" +
+	"\aSlabsOn\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
+	"\x04bins\x18\x02 \x03(\bR\x04bins\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"\x1c\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"3\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xed\x05\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\x9a\x06\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1149,7 +1261,8 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +
 	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12\x10\n" +
 	"\x03now\x18\x14 \x01(\x03R\x03now\x12*\n" +
-	"\x05parts\x18\x15 \x03(\v2\x14.quarry.catalog.PartR\x05parts\"F\n" +
+	"\x05parts\x18\x15 \x03(\v2\x14.quarry.catalog.PartR\x05parts\x12+\n" +
+	"\x05tally\x18\x1e \x01(\v2\x15.quarry.catalog.TallyR\x05tally\"F\n" +
 	"\x06Listed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\xbb\x02\n" +
@@ -1180,67 +1293,71 @@ func file_internal_catalog_queries_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_queries_proto_rawDescData
 }
 
-var file_internal_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_catalog_queries_proto_goTypes = []any{
 	(*Query)(nil),        // 0: quarry.catalog.Query
 	(*Look)(nil),         // 1: quarry.catalog.Look
 	(*List)(nil),         // 2: quarry.catalog.List
 	(*ListParts)(nil),    // 3: quarry.catalog.ListParts
 	(*SlabIDs)(nil),      // 4: quarry.catalog.SlabIDs
-	(*Page)(nil),         // 5: quarry.catalog.Page
-	(*Audit)(nil),        // 6: quarry.catalog.Audit
-	(*Answer)(nil),       // 7: quarry.catalog.Answer
-	(*Listed)(nil),       // 8: quarry.catalog.Listed
-	(*Chores)(nil),       // 9: quarry.catalog.Chores
-	(*Use)(nil),          // 10: quarry.catalog.Use
-	(*Swap)(nil),         // 11: quarry.catalog.Swap
-	(*Target)(nil),       // 12: quarry.catalog.Target
-	(*Result)(nil),       // 13: quarry.catalog.Result
-	(*entry.Extent)(nil), // 14: quarry.entry.Extent
-	(*entry.Entry)(nil),  // 15: quarry.entry.Entry
-	(*Hold)(nil),         // 16: quarry.catalog.Hold
-	(*Slab)(nil),         // 17: quarry.catalog.Slab
-	(*Summary)(nil),      // 18: quarry.catalog.Summary
-	(*Part)(nil),         // 19: quarry.catalog.Part
-	(*Info)(nil),         // 20: quarry.catalog.Info
-	(*Lease)(nil),        // 21: quarry.catalog.Lease
-	(*Notice)(nil),       // 22: quarry.catalog.Notice
-	(entry.Code)(0),      // 23: quarry.entry.Code
+	(*SlabsOn)(nil),      // 5: quarry.catalog.SlabsOn
+	(*Page)(nil),         // 6: quarry.catalog.Page
+	(*Audit)(nil),        // 7: quarry.catalog.Audit
+	(*Answer)(nil),       // 8: quarry.catalog.Answer
+	(*Listed)(nil),       // 9: quarry.catalog.Listed
+	(*Chores)(nil),       // 10: quarry.catalog.Chores
+	(*Use)(nil),          // 11: quarry.catalog.Use
+	(*Swap)(nil),         // 12: quarry.catalog.Swap
+	(*Target)(nil),       // 13: quarry.catalog.Target
+	(*Result)(nil),       // 14: quarry.catalog.Result
+	(*entry.Extent)(nil), // 15: quarry.entry.Extent
+	(*entry.Entry)(nil),  // 16: quarry.entry.Entry
+	(*Hold)(nil),         // 17: quarry.catalog.Hold
+	(*Slab)(nil),         // 18: quarry.catalog.Slab
+	(*Summary)(nil),      // 19: quarry.catalog.Summary
+	(*Part)(nil),         // 20: quarry.catalog.Part
+	(*Tally)(nil),        // 21: quarry.catalog.Tally
+	(*Info)(nil),         // 22: quarry.catalog.Info
+	(*Lease)(nil),        // 23: quarry.catalog.Lease
+	(*Notice)(nil),       // 24: quarry.catalog.Notice
+	(entry.Code)(0),      // 25: quarry.entry.Code
 }
 var file_internal_catalog_queries_proto_depIdxs = []int32{
 	1,  // 0: quarry.catalog.Query.look:type_name -> quarry.catalog.Look
 	2,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
-	11, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
+	12, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
 	4,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
 	4,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
-	5,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
-	5,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
-	5,  // 7: quarry.catalog.Query.chores:type_name -> quarry.catalog.Page
-	6,  // 8: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
-	5,  // 9: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
-	5,  // 10: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
+	6,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
+	6,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
+	6,  // 7: quarry.catalog.Query.chores:type_name -> quarry.catalog.Page
+	7,  // 8: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
+	6,  // 9: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
+	6,  // 10: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
 	3,  // 11: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
-	12, // 12: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
-	13, // 13: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	14, // 14: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	15, // 15: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	16, // 16: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	17, // 17: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	6,  // 18: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	8,  // 19: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	9,  // 20: quarry.catalog.Answer.chores:type_name -> quarry.catalog.Chores
-	10, // 21: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	18, // 22: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	19, // 23: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	20, // 24: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	21, // 25: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
-	22, // 26: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
-	23, // 27: quarry.catalog.Chores.awaited_code:type_name -> quarry.entry.Code
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 12: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
+	13, // 13: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
+	14, // 14: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	15, // 15: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	16, // 16: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	17, // 17: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	18, // 18: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	7,  // 19: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	9,  // 20: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	10, // 21: quarry.catalog.Answer.chores:type_name -> quarry.catalog.Chores
+	11, // 22: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	19, // 23: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	20, // 24: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	21, // 25: quarry.catalog.Answer.tally:type_name -> quarry.catalog.Tally
+	22, // 26: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	23, // 27: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
+	24, // 28: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
+	25, // 29: quarry.catalog.Chores.awaited_code:type_name -> quarry.entry.Code
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_queries_proto_init() }
@@ -1263,6 +1380,8 @@ func file_internal_catalog_queries_proto_init() {
 		(*Query_Summary)(nil),
 		(*Query_Unscrubbed)(nil),
 		(*Query_Parts)(nil),
+		(*Query_Tally)(nil),
+		(*Query_SlabsOn)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1270,7 +1389,7 @@ func file_internal_catalog_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_queries_proto_rawDesc), len(file_internal_catalog_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

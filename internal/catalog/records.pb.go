@@ -1671,6 +1671,51 @@ func (x *Slab) GetCode() entry.Code {
 	return entry.Code(0)
 }
 
+// Tally holds the sums of an entry.Tally: what one store should have.
+type Tally struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sums          []uint64               `protobuf:"fixed64,1,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_internal_catalog_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Tally) GetSums() []uint64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
 // NewChunk is a chunk that its writer wants committed.
 type NewChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1685,7 +1730,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1742,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1755,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -1747,7 +1792,7 @@ type BarredStores struct {
 
 func (x *BarredStores) Reset() {
 	*x = BarredStores{}
-	mi := &file_internal_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1804,7 @@ func (x *BarredStores) String() string {
 func (*BarredStores) ProtoMessage() {}
 
 func (x *BarredStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1817,7 @@ func (x *BarredStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarredStores.ProtoReflect.Descriptor instead.
 func (*BarredStores) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BarredStores) GetRosterVersion() uint64 {
@@ -1944,7 +1989,9 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	" \x03(\v2\x13.quarry.catalog.GapR\x04gaps\x12\x18\n" +
 	"\aholders\x18\v \x03(\rR\aholders\x12\x1a\n" +
 	"\breleased\x18\f \x03(\rR\breleased\x12&\n" +
-	"\x04code\x18\r \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"_\n" +
+	"\x04code\x18\r \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"\x1b\n" +
+	"\x05Tally\x12\x12\n" +
+	"\x04sums\x18\x01 \x03(\x06R\x04sums\"_\n" +
 	"\bNewChunk\x12)\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x13.quarry.entry.ChunkR\x05chunk\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x10\n" +
@@ -1975,7 +2022,7 @@ func file_internal_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),        // 0: quarry.catalog.SlabKind
 	(SlabState)(0),       // 1: quarry.catalog.SlabState
@@ -1996,34 +2043,35 @@ var file_internal_catalog_records_proto_goTypes = []any{
 	(*Copy)(nil),         // 16: quarry.catalog.Copy
 	(*Gap)(nil),          // 17: quarry.catalog.Gap
 	(*Slab)(nil),         // 18: quarry.catalog.Slab
-	(*NewChunk)(nil),     // 19: quarry.catalog.NewChunk
-	(*BarredStores)(nil), // 20: quarry.catalog.BarredStores
-	(entry.Tier)(0),      // 21: quarry.entry.Tier
-	(*entry.Label)(nil),  // 22: quarry.entry.Label
-	(*entry.Extent)(nil), // 23: quarry.entry.Extent
-	(entry.Code)(0),      // 24: quarry.entry.Code
-	(*entry.Chunk)(nil),  // 25: quarry.entry.Chunk
+	(*Tally)(nil),        // 19: quarry.catalog.Tally
+	(*NewChunk)(nil),     // 20: quarry.catalog.NewChunk
+	(*BarredStores)(nil), // 21: quarry.catalog.BarredStores
+	(entry.Tier)(0),      // 22: quarry.entry.Tier
+	(*entry.Label)(nil),  // 23: quarry.entry.Label
+	(*entry.Extent)(nil), // 24: quarry.entry.Extent
+	(entry.Code)(0),      // 25: quarry.entry.Code
+	(*entry.Chunk)(nil),  // 26: quarry.entry.Chunk
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	4,  // 1: quarry.catalog.Binding.formers:type_name -> quarry.catalog.Former
-	21, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	22, // 3: quarry.catalog.Info.label:type_name -> quarry.entry.Label
-	22, // 4: quarry.catalog.Part.label:type_name -> quarry.entry.Label
-	23, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	22, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	23, // 3: quarry.catalog.Info.label:type_name -> quarry.entry.Label
+	23, // 4: quarry.catalog.Part.label:type_name -> quarry.entry.Label
+	24, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
 	6,  // 6: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
 	3,  // 7: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
 	10, // 8: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
 	3,  // 9: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	24, // 10: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	25, // 10: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
 	14, // 11: quarry.catalog.Hold.decline:type_name -> quarry.catalog.Decline
 	0,  // 12: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
 	1,  // 13: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
 	16, // 14: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
 	16, // 15: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
 	17, // 16: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	24, // 17: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	25, // 18: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	25, // 17: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	26, // 18: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -2043,7 +2091,7 @@ func file_internal_catalog_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_records_proto_rawDesc), len(file_internal_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

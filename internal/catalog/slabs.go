@@ -44,6 +44,7 @@ func (s *Shard) saveSlab(slab *Slab) {
 	if slab.Final() && !slices.ContainsFunc(slab.Holders, held) {
 		slab.State = SlabState_SLAB_STATE_CONDEMNED
 	}
+	s.movePlaces(slab.Id, s.slab(slab.Id).places(), slab.places())
 	save(s.w, slabSpace.key(slab.Id), slab)
 	if slab.State == SlabState_SLAB_STATE_SEALED {
 		s.w.Delete(slabQueue.key(slab.Id))

@@ -47,6 +47,10 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.holdsOn(q.Holds.GetIds())
 	case *Query_AllSlabs:
 		return v.slabPage(slabSpace, q.AllSlabs)
+	case *Query_SlabsOn:
+		return v.slabsOn(q.SlabsOn)
+	case *Query_Tally:
+		return &Answer{Tally: v.tally(q.Tally)}
 	case *Query_Unscrubbed:
 		a := v.slabPage(slabSpace, &Page{After: v.summary.ScrubbedTo})
 		a.Summary = v.summary

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
@@ -91,15 +92,28 @@ func (t Taker) Copies(ctx context.Context, slabs []*catalog.Slab) [][]*store.Cop
 
 // EachPage visits a shard's slab records, a page at a time.
 func (t Taker) EachPage(ctx context.Context, shard uint32, visit func([]*catalog.Slab) error) error {
-	for page := (&catalog.Page{}); ; {
-		answer, err := t.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_AllSlabs{AllSlabs: page}})
+	return t.eachPage(ctx, shard, visit, func(after uint64) *catalog.Query {
+		return &catalog.Query{Kind: &catalog.Query_AllSlabs{AllSlabs: &catalog.Page{After: after}}}
+	})
+}
+
+// EachPageOn is EachPage for the slabs that a shard has in some bins of one store.
+func (t Taker) EachPageOn(ctx context.Context, shard uint32, name string, bins entry.BinSet, visit func([]*catalog.Slab) error) error {
+	return t.eachPage(ctx, shard, visit, func(after uint64) *catalog.Query {
+		return &catalog.Query{Kind: &catalog.Query_SlabsOn{SlabsOn: &catalog.SlabsOn{Store: name, Bins: bins[:], After: after}}}
+	})
+}
+
+func (t Taker) eachPage(ctx context.Context, shard uint32, visit func([]*catalog.Slab) error, page func(after uint64) *catalog.Query) error {
+	for after := uint64(0); ; {
+		answer, err := t.Meta.Ask(ctx, shard, page(after))
 		if err != nil {
 			return err
 		}
 		if err := visit(answer.Slabs); err != nil || !answer.More {
 			return err
 		}
-		page = &catalog.Page{After: answer.LastId}
+		after = answer.LastId
 	}
 }
 

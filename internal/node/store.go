@@ -16,7 +16,8 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 		return nil, err
 	}
 	server.Register(n.Mux)
-	n.always(reclaim.StoreSweeper{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Address: w.Config.Address}.Run)
+	n.always(server.Recount)
+	n.always(reclaim.StoreSweeper{Runtime: w.Runtime, Meta: n.Meta, Logger: w.Logger, Name: w.Config.Name, Stock: server.Stock()}.Run)
 	n.collectors = append(n.collectors, storeMetrics(server))
 	n.disk = func() roster.Disk {
 		switch usage := server.Usage(); {

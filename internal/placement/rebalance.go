@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/roster"
 )
 
@@ -113,13 +114,36 @@ func NewRound(plan *roster.Rebalance) Round {
 	return r
 }
 
+// HasSurplus reports whether a store is one of those that give.
+func (r Round) HasSurplus(store string) bool { return r.tilt(store).GetSurplusBytes() > 0 }
+
 // Gives reports whether a store gives up its copy of a slab. The copies drawn add
 // up to about its surplus, with no word between the shards; and as the lot is a
 // hash, a new leader draws exactly those that its predecessor has not yet moved.
 func (r Round) Gives(store string, slab uint64, length int64) bool {
 	tilt := r.tilt(store)
-	return tilt.GetSurplusBytes() > 0 && length < tilt.SurplusBytes+r.neediest &&
-		r.lot(store, slab) < float64(tilt.SurplusBytes)/float64(tilt.StoredBytes)
+	return r.HasSurplus(store) && length < tilt.SurplusBytes+r.neediest &&
+		float64(r.turn(store, entry.ShardOf(slab), entry.BinOf(slab)))+r.lot(store, slab) < binsToGive(tilt)
+}
+
+// GivingBins returns the bins that have all of a shard's slabs that a store gives.
+// It gives bin after bin, so that a small surplus is found without a look at the rest.
+func (r Round) GivingBins(store string, shard uint32) (bins entry.BinSet) {
+	if r.HasSurplus(store) {
+		for bin := range bins {
+			bins[bin] = float64(r.turn(store, shard, bin)) < binsToGive(r.tilt(store))
+		}
+	}
+	return bins
+}
+
+func binsToGive(tilt *roster.Tilt) float64 {
+	return entry.Bins * float64(tilt.SurplusBytes) / float64(tilt.StoredBytes)
+}
+
+// turn is how many bins a store gives before this one.
+func (r Round) turn(store string, shard uint32, bin int) int {
+	return (bin + int(entry.Bins*r.lot(store, entry.NewID(shard, 0)))) % entry.Bins
 }
 
 // Takes reports whether a store may be given a copy of a slab: the more it lacks, the likelier.

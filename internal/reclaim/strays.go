@@ -4,77 +4,115 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
 )
 
 const (
-	// A page of a store's sweep asks every shard. So the more stores there are, the
-	// longer each rests, and the longer its pages: a store of 100,000 copies asks
-	// about them all in four minutes.
+	// A store's round asks every shard. So the more stores there are, the longer each rests.
 	shortestStraysPause = 20 * time.Second
 	straysPausePerStore = 200 * time.Millisecond
 	longestStraysPause  = 80 * time.Second
-	copiesPerSecond     = 410
+	// straysTimeout bounds the comparing of tallies, and each question about a page of copies.
+	straysTimeout = 20 * time.Second
+
+	// longestStrayLife holds for any number of copies: a round that a fault spoils, a
+	// pause, and one that finds the stray. Only the strays themselves take longer.
+	longestStrayLife = 2*straysTimeout + longestStraysPause + 2*straysTimeout
+
+	_ = uint64(10*time.Minute/3 - longestStrayLife) // Asserts that the promised ten minutes have slack.
 )
 
 // StoreSweeper finds a store's strays: copies whose deletion it missed, that an
-// old disk brought back, or that a paused writer made too late.
+// old disk brought back, or that a paused writer made too late. Each shows in a
+// bin in which the store's tally is not the shard's, and only those are asked about.
 type StoreSweeper struct {
 	Runtime task.Runtime
 	Meta    *meta.Client
-	Stores  store.Client
 	Logger  *slog.Logger
-	// Address is the store's.
-	Address string
+	// Name and Stock are the store's.
+	Name  string
+	Stock store.Stock
 }
 
-// Run goes round the store's copies until ctx ends.
+// Run sweeps until ctx ends.
 func (s StoreSweeper) Run(ctx context.Context) {
-	var after *store.CopyID
 	for ctx.Err() == nil {
+		if err := s.round(ctx); err != nil {
+			s.Logger.Debug("the sweep for strays is incomplete", "cause", err)
+		}
 		stores := s.Meta.Roster().Count(config.Store)
 		pause := min(max(time.Duration(stores)*straysPausePerStore, shortestStraysPause), longestStraysPause)
-		after = s.sweepPage(ctx, after, int(pause/time.Second)*copiesPerSecond)
 		// Stores that started together drift apart.
 		task.Sleep(ctx, s.Runtime, pause-time.Duration(s.Runtime.Random()%uint64(pause/4)))
 	}
 }
 
-// sweepPage returns where the next page begins.
-func (s StoreSweeper) sweepPage(ctx context.Context, after *store.CopyID, length int) *store.CopyID {
-	ctx, cancel := s.Runtime.WithTimeout(ctx, shortestStraysPause)
-	defer cancel()
-	copies, err := s.Stores.List(ctx, s.Address, &store.ListRequest{After: after, Limit: int32(length)})
-	if err = errors.Join(err, s.sweep(ctx, copies)); err != nil {
-		s.Logger.Debug("the sweep for strays is incomplete", "cause", err)
+// round ends at a page that fails. The next leaves out a shard that is down.
+func (s StoreSweeper) round(ctx context.Context) error {
+	doubtful, silence := s.compare(ctx)
+	if len(doubtful) == 0 {
+		return silence
 	}
-	if len(copies) < length {
-		return nil
-	}
-	return copies[length-1].Id
-}
-
-// sweep deletes a copy only on its home shard's word. Silence deletes nothing.
-func (s StoreSweeper) sweep(ctx context.Context, copies []*store.CopyInfo) error {
-	ids := make([]uint64, len(copies))
-	for i, held := range copies {
-		ids[i] = held.Id.Slab
-	}
-	records, err := s.Meta.Slabs(ctx, ids)
-	var strays []*store.CopyID
-	for _, held := range copies {
-		if records.Disowns(held.Id.Slab, held.Id.Copy) {
-			strays = append(strays, held.Id)
+	var page []slab.ID
+	for id := range s.Stock.Copies() {
+		if bins := doubtful[entry.ShardOf(id.Slab)]; bins == nil || !bins.Has(id.Slab) {
+			continue
+		}
+		if page = append(page, id); len(page) == catalog.MaxPage {
+			if err := s.sweep(ctx, page); err != nil {
+				return err
+			}
+			page = nil
 		}
 	}
+	return errors.Join(silence, s.sweep(ctx, page))
+}
+
+// compare returns the bins that differ, by shard, for the shards that answer.
+func (s StoreSweeper) compare(ctx context.Context) (map[uint32]*entry.BinSet, error) {
+	ctx, cancel := s.Runtime.WithTimeout(ctx, straysTimeout)
+	defer cancel()
+	homes := slices.DeleteFunc(s.Stock.Homes(), func(home uint32) bool { return home < 1 || int(home) > s.Meta.Shards() })
+	differences, errs := make([]entry.BinSet, len(homes)), make([]error, len(homes))
+	task.Each(s.Runtime, len(homes), len(homes), func(i int) {
+		answer, askErr := s.Meta.Ask(ctx, homes[i], catalog.TallyQuery(s.Name))
+		held, diskErr := s.Stock.Tally(homes[i])
+		if errs[i] = errors.Join(askErr, diskErr); errs[i] == nil {
+			differences[i] = held.Differences(new(entry.TallyOf(answer.Tally.GetSums())))
+		}
+	})
+	doubtful := map[uint32]*entry.BinSet{}
+	for i, home := range homes {
+		if !differences[i].Empty() {
+			doubtful[home] = &differences[i]
+		}
+	}
+	return doubtful, errors.Join(errs...)
+}
+
+// sweep deletes a copy only on its home shard's word. Silence deletes nothing, and
+// neither does a tally.
+func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
+	asking, cancel := s.Runtime.WithTimeout(ctx, straysTimeout)
+	defer cancel()
+	ids := make([]uint64, len(copies))
+	for i, held := range copies {
+		ids[i] = held.Slab
+	}
+	records, err := s.Meta.Slabs(asking, ids)
+	strays := slices.DeleteFunc(copies, func(held slab.ID) bool { return !records.Disowns(held.Slab, held.Copy) })
 	if len(strays) == 0 {
 		return err
 	}
 	s.Logger.Info("deleting stray copies", "count", len(strays))
-	return errors.Join(err, s.Stores.Delete(ctx, s.Address, strays))
+	return errors.Join(err, s.Stock.Delete(ctx, strays))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +24,18 @@ const (
 // atOnce is how many copies a shard makes at a time: over all shards, about one for each store.
 func (r *Repairer) atOnce() int { return 1 + len(r.Meta.Roster().Nodes)/r.Meta.Shards() }
 
-// mendAll returns how many slabs it mended.
-func (r *Repairer) mendAll(ctx context.Context, patients []patient) int64 {
+// mendAll examines slabs afresh, and returns how many it mended. The next survey
+// finds those again that it could not.
+func (r *Repairer) mendAll(ctx context.Context, ids []uint64) int64 {
+	records, _ := r.Meta.Slabs(ctx, ids)
+	var slabs []*catalog.Slab
+	for _, id := range ids {
+		if records.Found[id].Final() {
+			slabs = append(slabs, records.Found[id])
+		}
+	}
+	patients, _ := r.examine(ctx, slabs) // Only open slabs make it fail.
+	patients = slices.DeleteFunc(patients, func(p patient) bool { return !p.mendable() })
 	var mended atomic.Int64
 	task.Each(r.Runtime, len(patients), r.atOnce(), func(i int) {
 		if r.mend(ctx, patients[i]) {

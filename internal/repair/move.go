@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -28,11 +29,17 @@ type movePlan struct {
 	round  placement.Round
 	racks  int
 
-	moves []move
+	moves  []move
+	moving map[uint64]bool
+	// No store gives more than a share of the moves, or the first would fill the plan alone.
+	movesFrom map[string]int
+	share     int
 	// remainders has an entry for each draining store.
 	remainders []Remainder
 	// cutShort says that there were more moves than fit.
 	cutShort bool
+	// patrolledTo is the slab after which the patrol goes on, once the moves are made.
+	patrolledTo uint64
 }
 
 // Remainder is what a shard still has on a store that it has barred.
@@ -47,30 +54,25 @@ type Remainder struct {
 func (r *Repairer) beginPlan(ctx context.Context, shard uint32) (*movePlan, error) {
 	current := r.Meta.Roster()
 	takers := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !placement.TakesSlabs(n) })
-	p := &movePlan{roster: current, picker: r.picker, racks: roster.Racks(takers)}
+	p := &movePlan{roster: current, picker: r.picker, racks: roster.Racks(takers), movesFrom: map[string]int{}, moving: map[uint64]bool{}}
 	if current.Rebalance.GetRound() != r.Health(shard).RebalancedRound {
 		p.round = placement.NewRound(current.Rebalance)
 	}
-	for _, n := range current.WithRole(config.Store) {
-		if n.Draining() {
-			p.remainders = append(p.remainders, Remainder{Store: n.Name, DrainedAt: n.DrainedAt})
-		}
-	}
-	if len(p.remainders) == 0 {
+	stores := current.WithRole(config.Store)
+	givers := slices.DeleteFunc(slices.Clone(stores), func(n *roster.Node) bool { return !n.Draining() && !p.round.HasSurplus(n.Name) })
+	if p.share = 1 + mostMoves/max(len(givers), 1); !slices.ContainsFunc(stores, (*roster.Node).Draining) {
 		return p, nil
 	}
 	return p, r.Meta.BarStores(ctx, shard, current)
 }
 
-func (p *movePlan) countRemainders(slabs []*catalog.Slab) {
-	for i := range p.remainders {
-		left := &p.remainders[i]
-		for _, slab := range slabs {
-			if slab.Pending.GetStore() == left.Store || slices.ContainsFunc(slab.Copies, func(c *catalog.Copy) bool { return c.Store == left.Store }) {
-				left.Copies++
-			}
-		}
-	}
+func (p *movePlan) hasItsShare(store string) bool {
+	return p.movesFrom[store] >= p.share || len(p.moves) >= mostMoves
+}
+
+// order mixes the moves, which were found store by store, so that all stores work at once.
+func (p *movePlan) order() {
+	slices.SortFunc(p.moves, func(a, b move) int { return cmp.Compare(a.slab.Id, b.slab.Id) })
 }
 
 // awaitsSlabs reports whether a drain waits for slabs that could not be planned
@@ -82,12 +84,16 @@ func (p *movePlan) awaitsSlabs() bool {
 // consider plans at most one move for a whole slab: off a draining store, out of a
 // crowded rack, or from a full store to an empty one.
 func (p *movePlan) consider(slab *catalog.Slab) {
+	if p.moving[slab.Id] {
+		return
+	}
 	for _, reason := range []func(*catalog.Slab, *catalog.Copy) string{p.toDrain, p.toSpread, p.toEven} {
 		for _, held := range slab.Copies {
 			if to := reason(slab, held); to == "" {
 				continue
-			} else if len(p.moves) < mostMoves {
-				p.moves = append(p.moves, move{slab, held, to})
+			} else if !p.hasItsShare(held.Store) {
+				p.moves, p.moving[slab.Id] = append(p.moves, move{slab, held, to}), true
+				p.movesFrom[held.Store]++
 			} else {
 				p.cutShort = true
 			}

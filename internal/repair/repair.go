@@ -1,7 +1,8 @@
 // Package repair keeps every slab at three good copies. The leader of a slab's
 // home shard surveys the stores whenever one has come or gone, scrubs in the
 // background, and replaces copies that are lost or rotten. No entry is touched:
-// a slab's location stands in its record alone.
+// a slab's location stands in its record alone. A survey compares tallies, and
+// reads only the records of the slabs that they cast doubt on.
 package repair
 
 import (
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
@@ -20,14 +22,9 @@ import (
 const (
 	// Grace is how long a store may be down before its slabs are copied elsewhere.
 	Grace = time.Minute
-
-	checkPause = 500 * time.Millisecond
-	// Surveys are repeated this often, or up to ten times less often if they are
-	// slow. No more: a survey also seems slow when its node was paused.
-	troubledSurveyPause = 3 * time.Second
-	quietSurveyPause    = 30 * time.Second
-	// handover is how long a former leader's survey stands in for its successor's.
-	handover = 5 * time.Second
+	// StripeGrace is how long it may be down before the stripes that no other store
+	// can complete are rewritten in a narrower code, which costs far more.
+	StripeGrace = 5 * time.Minute
 )
 
 // Health is what the last survey found in one shard.
@@ -49,11 +46,11 @@ type Repairer struct {
 	picker  *placement.Picker
 	mended  atomic.Int64
 
-	mu        sync.Mutex
-	health    map[uint32]Health
-	seen      *roster.Roster
-	epoch     uint64
-	downSince map[string]time.Duration
+	mu       sync.Mutex
+	health   map[uint32]Health
+	seen     *roster.Roster
+	epoch    uint64
+	outSince map[string]time.Duration
 }
 
 // New returns a Repairer. Leading reports whether this node leads a shard.
@@ -84,83 +81,60 @@ func (r *Repairer) setHealth(shard uint32, health Health) {
 func (r *Repairer) Run(ctx context.Context) {
 	task.All(r.Runtime, func() { r.keepBars(ctx) }, func() {
 		_ = r.Meta.EachShard(func(shard uint32) error {
-			task.All(r.Runtime, func() { r.watch(ctx, shard) }, func() { r.scrub(ctx, shard) })
+			w := &watch{Repairer: r, shard: shard}
+			task.All(r.Runtime, func() { w.run(ctx) }, func() { r.scrub(ctx, shard) })
 			return nil
 		})
 	})
 }
 
-func (r *Repairer) watch(ctx context.Context, shard uint32) {
-	var nextSurvey, nextSuspects, lastLed time.Duration
-	var suspects suspectQueue
-	var moves mover
-	var plannedRound uint64
-	task.Every(ctx, r.Runtime, checkPause, func() {
-		epoch, began := r.observeStores(), r.Runtime.Elapsed()
-		if _, leading := r.leading(shard); !leading {
-			if nextSurvey, moves.plan = 0, nil; began-lastLed > handover {
-				r.setHealth(shard, Health{})
-			}
-			return
-		}
-		lastLed = began
-		if began >= nextSuspects {
-			nextSuspects = began + troubledSurveyPause
-			if r.examineSuspects(ctx, shard, &suspects) {
-				nextSurvey = 0
-			}
-		}
-		if r.Health(shard).Epoch == epoch && began < nextSurvey && r.Meta.Roster().Rebalance.GetRound() == plannedRound {
-			if moves.advance(ctx, r, shard) {
-				nextSurvey = 0
-			}
-			return
-		}
-		found, err := r.survey(ctx, shard)
-		if err != nil {
-			r.logger.Debug("the survey failed", "shard", shard, "cause", err)
-			return
-		}
-		found.Epoch, found.Endangered = epoch, max(found.Endangered, suspects.unmended)
-		found.Remainders, found.RebalancedRound = found.plan.remainders, r.Health(shard).RebalancedRound
-		r.setHealth(shard, found.Health)
-		moves.plan, plannedRound = found.plan, found.plan.roster.Rebalance.GetRound()
-		took := r.Runtime.Elapsed() - began
-		switch {
-		case r.mendAll(ctx, found.patients) > 0:
-			nextSurvey = 0
-		case found.Endangered > 0 || found.plan.awaitsSlabs():
-			// Moves are made between surveys, so repairs that failed must not use up the pause.
-			nextSurvey = r.Runtime.Elapsed() + min(max(troubledSurveyPause, 10*took), 10*troubledSurveyPause)
-		default:
-			nextSurvey = began + min(max(quietSurveyPause, 100*took), 10*quietSurveyPause)
-		}
-	})
+// sight is what a survey was made under. A change of it calls for another.
+type sight struct {
+	epoch, round uint64
+	lostStores   int
 }
 
-// observeStores notes since when each store has been down, and returns their epoch.
-func (r *Repairer) observeStores() uint64 {
+// observeStores notes since when each store has been out of service.
+func (r *Repairer) observeStores() sight {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if current := r.Meta.Roster(); current != r.seen {
-		downSince := map[string]time.Duration{}
-		for _, node := range current.Nodes {
-			if since, known := r.downSince[node.Name]; node.Down && known {
-				downSince[node.Name] = since
-			} else if node.Down {
-				downSince[node.Name] = r.Runtime.Elapsed()
+		outSince := map[string]time.Duration{}
+		for _, node := range current.WithRole(config.Store) {
+			if since, known := r.outSince[node.Name]; !node.Serving() && known {
+				outSince[node.Name] = since
+			} else if !node.Serving() {
+				outSince[node.Name] = r.Runtime.Elapsed()
 			}
 		}
-		r.seen, r.epoch, r.downSince = current, current.StoresEpoch(), downSince
+		r.seen, r.epoch, r.outSince = current, current.StoresEpoch(), outSince
 	}
-	return r.epoch
+	now := sight{epoch: r.epoch, round: r.seen.Rebalance.GetRound()}
+	for store := range r.outSince {
+		if r.outFor(store, Grace) {
+			now.lostStores++
+		}
+	}
+	return now
+}
+
+// outFor is called under the mutex.
+func (r *Repairer) outFor(store string, span time.Duration) bool {
+	since, out := r.outSince[store]
+	return out && r.Runtime.Elapsed()-since >= span
 }
 
 // lost reports whether a store's copies are no longer worth waiting for.
 func (r *Repairer) lost(store string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	since, down := r.downSince[store]
 	node := r.seen.Node(store)
-	return down && (r.Runtime.Elapsed()-since >= Grace || node.Draining()) || node.GetDisk() == roster.Disk_DISK_FAILED
+	return r.outFor(store, Grace) || r.outFor(store, 0) && node.Draining() || node.GetDisk() == roster.Disk_DISK_FAILED
+}
+
+// forsaken reports whether a store is no longer worth keeping a stripe's width for.
+func (r *Repairer) forsaken(store string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.outFor(store, StripeGrace)
 }

@@ -1,25 +1,62 @@
 package repair
 
 import (
-	"context"
 	"slices"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/roster"
 )
 
-// evacuateStranded has the repacker empty the stripes that a drain leaves too few
-// stores for. Their files go into a narrower code, and then the slabs are deleted.
-// Without a drain, a store that is down strands nothing: that would rewrite all cold data twice.
-func (r *Repairer) evacuateStranded(ctx context.Context, shard uint32, current *roster.Roster, slabs []*catalog.Slab) {
-	lasting := placement.LastingCode(current, r.lost)
-	draining := func(held *catalog.Copy) bool { return current.Node(held.Store).Draining() }
-	var commands []*catalog.Command
+// mostShortStrands is how many stripes of a shard are emptied at a time for lack of a
+// store that may yet return. So an outage rewrites what it lasts for, not all cold data.
+const mostShortStrands = 64
+
+// strands finds, in one survey, the stripes for which too few stores are left. The
+// repacker moves their files into a narrower code, and then the slabs are deleted.
+type strands struct {
+	forsaken func(store string) bool
+	// The widest codes that there are stores for: after the drains, and without the forsaken.
+	afterDrains, afterLosses entry.Code
+	shortLeft                int
+}
+
+// planStrands leaves stripes short while a store is cramped. A narrower code takes
+// up to twice the room, and unlike a drain, a loss was not checked for that.
+func (r *Repairer) planStrands(current *roster.Roster, comparisons []census.Comparison) strands {
+	s := strands{
+		forsaken:    r.forsaken,
+		afterDrains: placement.LastingCode(current, r.lost), afterLosses: placement.LastingCode(current, r.forsaken),
+	}
+	if !slices.ContainsFunc(comparisons, func(c census.Comparison) bool { return c.Cramped }) {
+		s.shortLeft = mostShortStrands
+	}
+	return s
+}
+
+// byDrain takes the slabs on a draining store.
+func (s *strands) byDrain(slabs []*catalog.Slab) (commands []*catalog.Command) {
 	for _, slab := range slabs {
-		if slab.Code > lasting && slab.Final() && slices.ContainsFunc(slab.Copies, draining) {
-			commands = append(commands, &catalog.Command{Kind: &catalog.Command_StrandSlab{StrandSlab: slab.Id}})
+		if slab.Code > s.afterDrains && slab.Final() {
+			commands = append(commands, strand(slab))
 		}
 	}
-	_, _ = r.Meta.DoAll(ctx, shard, commands) // The next survey tries again.
+	return commands
+}
+
+// byLoss meets the stripes in the same order in each survey, so those that are still
+// being emptied count again.
+func (s *strands) byLoss(patients []patient) (commands []*catalog.Command) {
+	for _, p := range patients {
+		if s.shortLeft > 0 && p.slab.Code > s.afterLosses && p.mendable() && slices.ContainsFunc(p.slab.Stores(), s.forsaken) {
+			commands, s.shortLeft = append(commands, strand(p.slab)), s.shortLeft-1
+		}
+	}
+	return commands
+}
+
+func strand(slab *catalog.Slab) *catalog.Command {
+	return &catalog.Command{Kind: &catalog.Command_StrandSlab{StrandSlab: slab.Id}}
 }

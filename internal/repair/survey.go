@@ -6,87 +6,88 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/census"
-	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/entry"
 )
 
-// mostPatients bounds the repairs that one survey leads to.
-const mostPatients = 1024
+// survey is one comparison of a shard with the stores. Its work grows with the copies
+// that are in doubt or have to move, and not with the others.
+type survey struct {
+	*Repairer
+	shard uint32
+	// examined holds, by store, the bins whose slabs were examined. All other slabs are whole.
+	examined map[string]*entry.BinSet
+	strands  strands
 
-// patient is a slab with copies to replace.
-type patient struct {
-	slab *catalog.Slab
-	bad  []*catalog.Copy
-	good int
+	endangered, unreadable int64
+	waiting                waitingList
+	plan                   *movePlan
 }
 
-// spare is how many more copies the slab can lose.
-func (p patient) spare() int { return p.good - p.slab.Code.Needed() }
-
-type findings struct {
-	Health
-	// patients holds the most endangered slabs first.
-	patients []patient
-	plan     *movePlan
-}
-
-// survey compares all of a shard's slab records with the stores.
-func (r *Repairer) survey(ctx context.Context, shard uint32) (found findings, err error) {
-	if found.plan, err = r.beginPlan(ctx, shard); err != nil {
-		return found, err
+func (r *Repairer) survey(ctx context.Context, shard uint32, patrolledTo uint64) (*survey, error) {
+	plan, err := r.beginPlan(ctx, shard)
+	if err != nil {
+		return nil, err
 	}
-	err = r.EachPage(ctx, shard, func(slabs []*catalog.Slab) error {
-		slabs = slices.DeleteFunc(slabs, func(s *catalog.Slab) bool { return s.State == catalog.SlabState_SLAB_STATE_CONDEMNED })
-		found.plan.countRemainders(slabs)
-		r.abandonUnfinished(ctx, shard, slabs)
-		r.evacuateStranded(ctx, shard, found.plan.roster, slabs)
-		// An open slab has no length yet. What the shards have committed stands in for it.
-		holdings, err := r.Holdings(ctx, slices.DeleteFunc(slices.Clone(slabs), (*catalog.Slab).Final))
-		if err != nil {
-			found.Endangered++ // Nobody can vouch for them, but the others need not wait for a shard that is down.
+	stores := plan.roster.WithRole(config.Store)
+	comparisons, err := r.Compare(ctx, shard, stores)
+	if err != nil {
+		return nil, err
+	}
+	s := &survey{Repairer: r, shard: shard, examined: map[string]*entry.BinSet{}, plan: plan, strands: r.planStrands(plan.roster, comparisons)}
+	for i, node := range stores {
+		if err := s.examineBins(ctx, node.Name, comparisons[i].Doubtful); err != nil {
+			return nil, err
 		}
-		copies := r.Copies(ctx, slabs)
-		deleted := r.deletedMeanwhile(ctx, slabs, copies)
-		for i, infos := range copies {
-			length := max(slabs[i].Length, holdings[slabs[i].Id].End)
-			if length == 0 || deleted[slabs[i].Id] || !slabs[i].Final() && holdings[slabs[i].Id].LiveBytes == 0 {
-				continue
-			}
-			p := r.diagnose(ctx, slabs[i], length, infos)
-			if p.good < len(infos) {
-				found.Endangered++
-			} else if p.slab.Final() {
-				found.plan.consider(p.slab)
-			}
-			if p.spare() < 0 {
-				found.Unreadable++
-			} else if len(p.bad) > 0 && p.slab.Final() {
-				found.patients = append(found.patients, p)
-			}
+	}
+	for _, node := range stores {
+		if err := cmp.Or(s.planDrain(ctx, node), s.planGiving(ctx, node.Name)); err != nil {
+			return nil, err
 		}
-		slices.SortStableFunc(found.patients, func(a, b patient) int { return cmp.Compare(a.spare(), b.spare()) })
-		found.patients = found.patients[:min(len(found.patients), mostPatients)]
+	}
+	err = s.patrol(ctx, patrolledTo)
+	s.waiting.order()
+	plan.order()
+	return s, err
+}
+
+func (s *survey) examineBins(ctx context.Context, store string, bins entry.BinSet) error {
+	if bins.Empty() {
+		return nil
+	}
+	err := s.EachPageOn(ctx, s.shard, store, bins, func(slabs []*catalog.Slab) error {
+		s.visit(ctx, slices.DeleteFunc(slabs, s.wasExamined))
 		return nil
 	})
-	return found, err
+	s.examined[store] = &bins
+	return err
 }
 
-// deletedMeanwhile tells which slabs lack copies because they were condemned after their
-// records were read. A busy cluster deletes dozens a second, and none of them is a loss.
-func (r *Repairer) deletedMeanwhile(ctx context.Context, slabs []*catalog.Slab, copies [][]*store.CopyInfo) map[uint64]bool {
-	var doubtful []uint64
-	for i, slab := range slabs {
-		if slices.ContainsFunc(copies[i], func(info *store.CopyInfo) bool { return info != nil && !info.Present }) {
-			doubtful = append(doubtful, slab.Id)
+func (s *survey) wasExamined(slab *catalog.Slab) bool {
+	return slices.ContainsFunc(slab.Stores(), func(store string) bool { return s.examined[store] != nil && s.examined[store].Has(slab.Id) })
+}
+
+func (s *survey) visit(ctx context.Context, slabs []*catalog.Slab) {
+	s.abandonUnfinished(ctx, s.shard, slabs)
+	patients, err := s.examine(ctx, slabs)
+	if err != nil {
+		s.endangered++ // Nobody can vouch for them, but the others need not wait for a shard that is down.
+	}
+	_, _ = s.Meta.DoAll(ctx, s.shard, s.strands.byLoss(patients)) // The next survey tries again.
+	for _, p := range patients {
+		if p.good < len(p.slab.Copies) {
+			s.endangered++
+		} else if p.slab.Final() {
+			s.plan.consider(p.slab)
+		}
+		if p.spare() < 0 {
+			s.unreadable++
+		}
+		// Those that have nowhere to go must not fill the list.
+		if p.mendable() && slices.ContainsFunc(p.bad, func(bad *catalog.Copy) bool { return s.target(p.slab, bad) != "" }) {
+			s.waiting.add(p)
 		}
 	}
-	records, _ := r.Meta.Slabs(ctx, doubtful) // Without an answer, they count as they were found.
-	for _, id := range doubtful {
-		if records.Found[id].GetState() == catalog.SlabState_SLAB_STATE_CONDEMNED {
-			records.Deleted[id] = true
-		}
-	}
-	return records.Deleted
 }
 
 // abandonUnfinished gives up the copies that earlier repairs reserved and never
@@ -102,32 +103,4 @@ func (r *Repairer) abandonUnfinished(ctx context.Context, shard uint32, slabs []
 		}
 	}
 	_, _ = r.Meta.DoAll(ctx, shard, commands) // The next survey tries again.
-}
-
-func (r *Repairer) diagnose(ctx context.Context, slab *catalog.Slab, length int64, infos []*store.CopyInfo) patient {
-	p := patient{slab: slab}
-	for i, info := range infos {
-		held := slab.Copies[i]
-		switch {
-		case info == nil && !r.lost(held.Store):
-		case info.GetSizeBytes() < length:
-			p.bad = append(p.bad, held)
-		default:
-			p.good++
-			if slab.State == catalog.SlabState_SLAB_STATE_SEALED && info.SizeBytes > length {
-				_ = r.seal(ctx, slab, held) // An old disk undid the seal. The next survey tries again.
-			}
-		}
-	}
-	return p
-}
-
-func (r *Repairer) seal(ctx context.Context, slab *catalog.Slab, held *catalog.Copy) error {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
-	defer cancel()
-	return r.Stores.Seal(ctx, r.address(held), census.Shape(slab, held))
-}
-
-func (r *Repairer) address(held *catalog.Copy) string {
-	return r.Meta.Roster().Node(held.Store).GetAddress()
 }

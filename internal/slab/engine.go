@@ -1,9 +1,11 @@
 package slab
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -38,17 +40,28 @@ func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list copies: %w", err)
 	}
+	// A disk that has just started finds a million inodes much sooner if it is asked for many at once.
+	shares := slices.Collect(slices.Chunk(names, 4096))
+	errs := make([]error, len(shares))
+	task.Each(rt, len(shares), 16, func(i int) { errs[i] = e.takeStock(shares[i]) })
+	if err := cmp.Or(errs...); err != nil {
+		return nil, fmt.Errorf("take stock of copies: %w", err)
+	}
+	return e, nil
+}
+
+func (e *Engine) takeStock(names []string) (err error) {
 	for _, name := range names {
 		if id, ok := parseFileName(name); ok {
 			err = e.weigh(id)
 		} else if strings.HasSuffix(name, draftSuffix) {
-			err = dir.Remove(name)
+			err = e.dir.Remove(name)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("take stock of copies: %w", err)
+			return err
 		}
 	}
-	return e, nil
+	return nil
 }
 
 func (e *Engine) inService() error {

@@ -1,17 +1,23 @@
 package slab
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io/fs"
+	"iter"
 	"slices"
 
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/entry"
 )
 
 // Info describes a copy as the directory has it.
 type Info struct {
 	ID      ID
 	Present bool
+	// Growing is set from its first append until it is sealed, or the engine restarts.
+	Growing bool
 	disk.Info
 }
 
@@ -24,48 +30,88 @@ func (e *Engine) Stat(id ID) (Info, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return Info{ID: id}, nil
 	}
-	return Info{ID: id, Present: err == nil, Info: info}, err
+	held, _ := e.ledger.find(id)
+	return Info{ID: id, Present: err == nil, Growing: held.length == entry.Growing, Info: info}, err
 }
 
-// List asks the directory for up to limit copies in order of id, from the
-// first or, given one, from after that id.
-func (e *Engine) List(after *ID, limit int) ([]Info, error) {
-	if err := e.inService(); err != nil {
-		return nil, err
-	}
-	names, err := e.dir.List()
-	if err != nil {
-		return nil, err
-	}
+// List describes up to limit copies in order of id, from the first or, given
+// one, from after that id.
+func (e *Engine) List(after *ID, limit int) (copies []Info, err error) {
+	var first ID
 	if after != nil {
-		start, found := slices.BinarySearch(names, after.FileName())
-		if found {
-			start++
-		}
-		names = names[start:]
+		first = *after
 	}
-	var copies []Info
-	for ; len(names) > 0 && len(copies) < limit; names = names[1:] {
-		id, ok := parseFileName(names[0])
-		if !ok {
-			continue
+	for id := range e.ledger.from(first) {
+		if len(copies) == limit {
+			break
 		}
 		info, err := e.Stat(id)
 		if err != nil {
 			return nil, err
 		}
-		if info.Present {
+		if info.Present && (after == nil || id != first) {
 			copies = append(copies, info)
 		}
 	}
-	return copies, nil
+	return copies, e.inService()
 }
 
-// weigh records how much of the disk a copy takes.
+// Copies yields the ids of all copies, without a call to the disk.
+func (e *Engine) Copies() iter.Seq[ID] { return e.ledger.from(ID{}) }
+
+// Homes returns the shards that are home to some of the copies.
+func (e *Engine) Homes() []uint32 { return e.ledger.homes() }
+
+// Tally sums up one shard's copies, without a call to the disk.
+func (e *Engine) Tally(home uint32) (entry.Tally, error) { return e.ledger.tally(home), e.inService() }
+
+// Recount brings the ledger into line with the directory, in case files were added,
+// cut or removed behind the engine's back. It calls pace before it looks at each.
+func (e *Engine) Recount(ctx context.Context, pace func() error) error {
+	known := e.Copies()
+	names, err := e.dir.List()
+	if err != nil {
+		return err
+	}
+	for id := range known {
+		if _, listed := slices.BinarySearch(names, id.FileName()); !listed {
+			if err := e.recount(ctx, id); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range names {
+		if id, ok := parseFileName(name); ok {
+			if err := cmp.Or(pace(), e.recount(ctx, id)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *Engine) recount(ctx context.Context, id ID) error {
+	return e.handles.inTurn(ctx, id, func(h *handle) error {
+		info, err := e.Stat(id)
+		held, known := e.ledger.find(id)
+		if err != nil || known == info.Present && (info.Growing || held.length == info.SizeBytes) {
+			return err
+		}
+		e.ledger.close(id)
+		defer e.handles.retire(h)
+		if !info.Present {
+			e.ledger.forget(id)
+			return nil
+		}
+		return e.weigh(id)
+	})
+}
+
+// weigh records a copy that takes no appends, and how much of the disk it takes.
 func (e *Engine) weigh(id ID) error {
 	info, err := e.dir.Stat(id.FileName())
 	if err == nil {
-		e.ledger.record(id, min(info.SizeBytes, info.AllocatedBytes))
+		e.ledger.record(holding{id, info.SizeBytes, min(info.SizeBytes, info.AllocatedBytes)})
 	}
 	return err
 }

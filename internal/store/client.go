@@ -99,6 +99,12 @@ func (c Client) List(ctx context.Context, address string, request *ListRequest) 
 	return response.Copies, nil
 }
 
+// Tally sums up the copies that a store has of one shard's slabs.
+func (c Client) Tally(ctx context.Context, address string, shard uint32) (*TallyResponse, error) {
+	response := &TallyResponse{}
+	return response, c.call(ctx, address, tallyRoute, &TallyRequest{Shard: shard}, response)
+}
+
 type refusable interface {
 	rpc.Message
 	GetRefusal() Refusal

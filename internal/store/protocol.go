@@ -46,6 +46,7 @@ var (
 	sealRoute   = rpc.Route{Name: "store.Seal"}
 	deleteRoute = rpc.Route{Name: "store.Delete"}
 	statRoute   = rpc.Route{Name: "store.Stat"}
+	tallyRoute  = rpc.Route{Name: "store.Tally"}
 	listRoute   = rpc.Route{Name: "store.List", Lane: rpc.Bulk}
 	verifyRoute = rpc.Route{Name: "store.Verify", Lane: rpc.Bulk}
 	fetchRoute  = rpc.Route{Name: "store.Fetch", Lane: rpc.Bulk}

@@ -64,6 +64,7 @@ func (s *Server) Register(mux rpc.Mux) {
 	rpc.Handle(mux, verifyRoute, acknowledged(s.verifies, s.verify))
 	rpc.Handle(mux, statRoute, surveyed(s.surveys, s.stat))
 	rpc.Handle(mux, listRoute, surveyed(s.surveys, s.list))
+	rpc.Handle(mux, tallyRoute, s.tally)
 	rpc.Handle(mux, readRoute, s.read)
 }
 
@@ -102,7 +103,7 @@ func surveyed[Request any](g *gate, work func(Request) ([]slab.Info, error)) fun
 		for i, info := range found {
 			response.Copies[i] = &CopyInfo{
 				Id:      &CopyID{Slab: info.ID.Slab, Copy: info.ID.Copy},
-				Present: info.Present, SizeBytes: info.SizeBytes, ModifiedUnix: info.ModifiedUnix,
+				Present: info.Present, SizeBytes: info.SizeBytes, ModifiedUnix: info.ModifiedUnix, Growing: info.Growing,
 			}
 		}
 		return response, err

@@ -741,11 +741,13 @@ func (x *CopyList) GetIds() []*CopyID {
 }
 
 type CopyInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Present       bool                   `protobuf:"varint,2,opt,name=present,proto3" json:"present,omitempty"`
-	SizeBytes     int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	ModifiedUnix  int64                  `protobuf:"varint,4,opt,name=modified_unix,json=modifiedUnix,proto3" json:"modified_unix,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Present      bool                   `protobuf:"varint,2,opt,name=present,proto3" json:"present,omitempty"`
+	SizeBytes    int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	ModifiedUnix int64                  `protobuf:"varint,4,opt,name=modified_unix,json=modifiedUnix,proto3" json:"modified_unix,omitempty"`
+	// It has taken appends since the store started, and has not been sealed since.
+	Growing       bool `protobuf:"varint,5,opt,name=growing,proto3" json:"growing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +808,13 @@ func (x *CopyInfo) GetModifiedUnix() int64 {
 		return x.ModifiedUnix
 	}
 	return 0
+}
+
+func (x *CopyInfo) GetGrowing() bool {
+	if x != nil {
+		return x.Growing
+	}
+	return false
 }
 
 type CopyInfoList struct {
@@ -913,6 +922,121 @@ func (x *ListRequest) GetLimit() int32 {
 	return 0
 }
 
+// TallyRequest asks what a store has of one shard's slabs.
+type TallyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TallyRequest) Reset() {
+	*x = TallyRequest{}
+	mi := &file_internal_store_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TallyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TallyRequest) ProtoMessage() {}
+
+func (x *TallyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TallyRequest.ProtoReflect.Descriptor instead.
+func (*TallyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_store_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TallyRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type TallyResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Refusal Refusal                `protobuf:"varint,1,opt,name=refusal,proto3,enum=quarry.store.Refusal" json:"refusal,omitempty"`
+	// Those of an entry.Tally.
+	Sums []uint64 `protobuf:"fixed64,2,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	// The room on the whole disk.
+	FreeBytes     int64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	TotalBytes    int64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TallyResponse) Reset() {
+	*x = TallyResponse{}
+	mi := &file_internal_store_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TallyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TallyResponse) ProtoMessage() {}
+
+func (x *TallyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TallyResponse.ProtoReflect.Descriptor instead.
+func (*TallyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_store_store_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TallyResponse) GetRefusal() Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return Refusal_REFUSAL_NONE
+}
+
+func (x *TallyResponse) GetSums() []uint64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+func (x *TallyResponse) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *TallyResponse) GetTotalBytes() int64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
 var File_internal_store_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_store_proto_rawDesc = "" +
@@ -955,19 +1079,29 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"\asources\x18\x03 \x03(\v2\x14.quarry.store.SourceR\asources\x12&\n" +
 	"\x04code\x18\x04 \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"2\n" +
 	"\bCopyList\x12&\n" +
-	"\x03ids\x18\x01 \x03(\v2\x14.quarry.store.CopyIDR\x03ids\"\x8e\x01\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.quarry.store.CopyIDR\x03ids\"\xa8\x01\n" +
 	"\bCopyInfo\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\bR\apresent\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12#\n" +
-	"\rmodified_unix\x18\x04 \x01(\x03R\fmodifiedUnix\"o\n" +
+	"\rmodified_unix\x18\x04 \x01(\x03R\fmodifiedUnix\x12\x18\n" +
+	"\agrowing\x18\x05 \x01(\bR\agrowing\"o\n" +
 	"\fCopyInfoList\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12.\n" +
 	"\x06copies\x18\x02 \x03(\v2\x16.quarry.store.CopyInfoR\x06copies\"O\n" +
 	"\vListRequest\x12*\n" +
 	"\x05after\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x05R\x05limit*\x7f\n" +
+	"\x05limit\x18\x02 \x01(\x05R\x05limit\"$\n" +
+	"\fTallyRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x94\x01\n" +
+	"\rTallyResponse\x12/\n" +
+	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12\x12\n" +
+	"\x04sums\x18\x02 \x03(\x06R\x04sums\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x03 \x01(\x03R\tfreeBytes\x12\x1f\n" +
+	"\vtotal_bytes\x18\x04 \x01(\x03R\n" +
+	"totalBytes*\x7f\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x13\n" +
 	"\x0fREFUSAL_MISSING\x10\x01\x12\x12\n" +
@@ -994,7 +1128,7 @@ func file_internal_store_store_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_store_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_store_store_proto_goTypes = []any{
 	(Refusal)(0),          // 0: quarry.store.Refusal
 	(Durability)(0),       // 1: quarry.store.Durability
@@ -1012,7 +1146,9 @@ var file_internal_store_store_proto_goTypes = []any{
 	(*CopyInfo)(nil),      // 13: quarry.store.CopyInfo
 	(*CopyInfoList)(nil),  // 14: quarry.store.CopyInfoList
 	(*ListRequest)(nil),   // 15: quarry.store.ListRequest
-	(entry.Code)(0),       // 16: quarry.entry.Code
+	(*TallyRequest)(nil),  // 16: quarry.store.TallyRequest
+	(*TallyResponse)(nil), // 17: quarry.store.TallyResponse
+	(entry.Code)(0),       // 18: quarry.entry.Code
 }
 var file_internal_store_store_proto_depIdxs = []int32{
 	3,  // 0: quarry.store.Shape.gaps:type_name -> quarry.store.Span
@@ -1026,17 +1162,18 @@ var file_internal_store_store_proto_depIdxs = []int32{
 	2,  // 8: quarry.store.FetchRequest.id:type_name -> quarry.store.CopyID
 	4,  // 9: quarry.store.FetchRequest.shape:type_name -> quarry.store.Shape
 	10, // 10: quarry.store.FetchRequest.sources:type_name -> quarry.store.Source
-	16, // 11: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
+	18, // 11: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
 	2,  // 12: quarry.store.CopyList.ids:type_name -> quarry.store.CopyID
 	2,  // 13: quarry.store.CopyInfo.id:type_name -> quarry.store.CopyID
 	0,  // 14: quarry.store.CopyInfoList.refusal:type_name -> quarry.store.Refusal
 	13, // 15: quarry.store.CopyInfoList.copies:type_name -> quarry.store.CopyInfo
 	2,  // 16: quarry.store.ListRequest.after:type_name -> quarry.store.CopyID
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	0,  // 17: quarry.store.TallyResponse.refusal:type_name -> quarry.store.Refusal
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_store_proto_init() }
@@ -1050,7 +1187,7 @@ func file_internal_store_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_store_proto_rawDesc), len(file_internal_store_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

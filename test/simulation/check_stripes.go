@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/store"
 )
@@ -35,6 +36,23 @@ func coldCode(stores []*machine) entry.Code {
 		return entry.Code_CODE_4_2
 	}
 	return entry.Code_CODE_COPIES
+}
+
+// resumeIfStranded ends a pause of repacking if a stripe is too wide for the stores that
+// stay, as only the repacker can move that. Any other change or repair must end without it.
+func (c *cluster) resumeIfStranded() error {
+	lasting := coldCode(slices.DeleteFunc(c.with(config.Store), func(m *machine) bool { return m.succeeded }))
+	return c.tell(func(ctx context.Context, g *node.Gateway) error {
+		return g.Meta.EachShard(func(shard uint32) error {
+			return g.Inspector.EachPage(ctx, shard, func(slabs []*catalog.Slab) error {
+				if !slices.ContainsFunc(slabs, func(slab *catalog.Slab) bool { return slab.Code > lasting }) {
+					return nil
+				}
+				c.record.exercised["check: a stripe too wide for the stores left"]++
+				return g.Repacker.Resume(ctx)
+			})
+		})
+	})
 }
 
 // moveBetweenTiers is a client that keeps most files cold, in a cluster that has

@@ -135,23 +135,11 @@ func (n *nemesis) rollBackStore() bool { return n.withStoreLoss(n.rollBack) }
 
 func (n *nemesis) loseStore() bool {
 	left := slices.DeleteFunc(n.with(config.Store), func(m *machine) bool { return m.lost })
-	return len(left) > placement.Copies && n.stripesHaveRoomToSpare() && n.withStoreLoss(func(m *machine) {
+	return len(left) > placement.Copies && n.withStoreLoss(func(m *machine) {
 		n.note("%s is lost for good", m.Name)
 		m.replace(newStorage(n.world))
 		m.lost = true
 	})
-}
-
-// stripesHaveRoomToSpare reports whether repair would find a place for the
-// fragments of any one store.
-func (n *nemesis) stripesHaveRoomToSpare() bool {
-	stores := n.with(config.Store)
-	for i := range stores {
-		if coldCode(slices.Delete(slices.Clone(stores), i, i+1)) != coldCode(stores) {
-			return false
-		}
-	}
-	return true
 }
 
 func (n *nemesis) rotSlabs() bool { return n.withStoreLoss(func(m *machine) { n.rot(m, 0.5) }) }

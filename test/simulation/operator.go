@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/node"
@@ -76,23 +75,9 @@ func (o *operator) insist(work func(members.Operator, context.Context) error) {
 		o.sleep(time.Second)
 		o.replaceLostStores()
 		if o.world.Elapsed() > o.end+2*time.Minute {
-			_ = o.tell(o.resumeIfStranded)
+			_ = o.resumeIfStranded()
 		}
 	}
-}
-
-// resumeIfStranded ends a pause of repacking if a stripe is too wide for the stores that
-// stay, as only the repacker can move that. Any other change must end without it.
-func (o *operator) resumeIfStranded(ctx context.Context, g *node.Gateway) error {
-	lasting := coldCode(slices.DeleteFunc(o.with(config.Store), func(m *machine) bool { return m.succeeded }))
-	return g.Meta.EachShard(func(shard uint32) error {
-		return g.Inspector.EachPage(ctx, shard, func(slabs []*catalog.Slab) error {
-			if !slices.ContainsFunc(slabs, func(slab *catalog.Slab) bool { return slab.Code > lasting }) {
-				return nil
-			}
-			return g.Repacker.Resume(ctx)
-		})
-	})
 }
 
 // add starts a node like another. It knows the founders, who may be gone, and the present meta nodes.
@@ -135,24 +120,6 @@ func (o *operator) replaceLostStores() {
 			o.add(m)
 		}
 	}
-}
-
-// restock replaces lost stores if too few are left for the stripes that they held.
-// A fault takes a store only while there is one to spare, but that may be the one
-// that was about to be removed, and no repair makes six fragments fit on five stores.
-func (o *operator) restock() error {
-	stores := o.with(config.Store)
-	var ifNoneWereLost []*machine
-	for _, m := range stores {
-		if !m.lost || !m.succeeded {
-			ifNoneWereLost = append(ifNoneWereLost, &machine{Founder: m.Founder})
-		}
-	}
-	if coldCode(stores) < coldCode(ifNoneWereLost) {
-		o.record.exercised["chore: restock"]++
-		o.replaceLostStores()
-	}
-	return nil
 }
 
 func (o *operator) replace(old *machine) {

@@ -109,6 +109,18 @@ func plantedBugs() []plantedBug {
 		{"strays never swept", `fsck still finds|no file is left`, []edit{
 			{"reclaim/strays.go", "if len(strays) == 0 {", "if true {"},
 		}},
+		{"strays deleted on a tally's word", lostBytes, []edit{
+			{"reclaim/strays.go", "return !records.Disowns(held.Slab, held.Copy)", "return len(records.Found) < 0"},
+		}},
+		{"a moved copy not found by its store", `its records put`, []edit{
+			{"catalog/places.go", "s.w.Set(placeKey(p.store, bin, slab), nil)", "if len(before) == 0 { s.w.Set(placeKey(p.store, bin, slab), nil) }"},
+		}},
+		{"a sealed copy still tallied as growing", `tallies of shard`, []edit{
+			{"slab/ledger.go", "known && old.length == h.length", "known"},
+		}},
+		{"stripes left short", `lack a fragment`, []edit{
+			{"repair/strand.go", "s.shortLeft = mostShortStrands", ""},
+		}},
 	}
 }
 

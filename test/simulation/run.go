@@ -40,7 +40,7 @@ func RunReshaping(seed uint64, log io.Writer) Result {
 		o := &operator{nemesis: n}
 		n.director.Go(o.run)
 		n.run()
-		return []func() error{o.finished, o.restock, n.reshaped, n.spread}
+		return []func() error{o.finished, n.reshaped, n.spread}
 	})
 }
 
@@ -76,7 +76,7 @@ func direct(c *cluster, endure ordeal) error {
 	c.note("healed")
 
 	deadline := c.world.Elapsed() + reclaimedWithin
-	for _, amiss := range append(first, load.finished, c.whole, load.cooled, c.repacked, load.tiered, c.repacked) {
+	for _, amiss := range append(first, load.finished, c.resumeIfStranded, c.whole, c.tallied, load.cooled, c.repacked, load.tiered, c.repacked, c.tallied) {
 		if err := c.await(deadline, amiss); err != nil {
 			return err
 		}
