@@ -46,7 +46,8 @@ func PlanRebalance(last *roster.Rebalance, stores []Usage) *roster.Rebalance {
 				surplus < 0 && off > nearlyEmptyAtTilt*share
 			goOn = goOn || off > endAtTilt*share
 		}
-		if off > endAtTilt/8*share {
+		// What one store lacks may be a small surplus on each of the others.
+		if off > endAtTilt*share/float64(max(len(stores), 8)) {
 			next.Tilts = append(next.Tilts, &roster.Tilt{Store: s.Store, StoredBytes: s.StoredBytes, SurplusBytes: surplus})
 		}
 	}

@@ -53,17 +53,24 @@ type Remainder struct {
 // their copies final. A round that the shard has done is not planned again.
 func (r *Repairer) beginPlan(ctx context.Context, shard uint32) (*movePlan, error) {
 	current := r.Meta.Roster()
-	takers := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !placement.TakesSlabs(n) })
-	p := &movePlan{roster: current, picker: r.picker, racks: roster.Racks(takers), movesFrom: map[string]int{}, moving: map[uint64]bool{}}
+	var round placement.Round
 	if current.Rebalance.GetRound() != r.Health(shard).RebalancedRound {
-		p.round = placement.NewRound(current.Rebalance)
+		round = placement.NewRound(current.Rebalance)
 	}
-	stores := current.WithRole(config.Store)
-	givers := slices.DeleteFunc(slices.Clone(stores), func(n *roster.Node) bool { return !n.Draining() && !p.round.HasSurplus(n.Name) })
-	if p.share = 1 + mostMoves/max(len(givers), 1); !slices.ContainsFunc(stores, (*roster.Node).Draining) {
+	p := newMovePlan(current, r.picker, round)
+	if !slices.ContainsFunc(current.WithRole(config.Store), (*roster.Node).Draining) {
 		return p, nil
 	}
 	return p, r.Meta.BarStores(ctx, shard, current)
+}
+
+func newMovePlan(current *roster.Roster, picker *placement.Picker, round placement.Round) *movePlan {
+	takers := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !placement.TakesSlabs(n) })
+	givers := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !n.Draining() && !round.HasSurplus(n.Name) })
+	return &movePlan{
+		roster: current, picker: picker, round: round, racks: roster.Racks(takers),
+		moving: map[uint64]bool{}, movesFrom: map[string]int{}, share: 1 + mostMoves/max(len(givers), 1),
+	}
 }
 
 func (p *movePlan) hasItsShare(store string) bool {
@@ -126,7 +133,8 @@ func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
 		return ""
 	}
 	takes := func(store string) bool { return p.round.Takes(store, slab.Id, slab.Length) }
-	return p.target(slab, held, takes, p.inRackOf(held.Store, slab, held))
+	// A rack may take as many as toSpread would leave there, or a large one never got its share of the stripes.
+	return p.target(slab, held, takes, max(p.inRackOf(held.Store, slab, held), (len(slab.Copies)-1)/max(p.racks, 1)))
 }
 
 // target returns a willing store whose rack has at most so many of the other copies, or "".

@@ -54,7 +54,7 @@ func Play(t *testing.T, shape Shape, script func(*Cluster)) {
 		task.Sleep(context.Background(), director, time.Second)
 		done := make(chan struct{})
 		c.Runtime.Go(func() {
-			c.Until("health", time.Minute, func() bool { return c.Inspector.Status(context.Background()).Healthy })
+			c.Until("health", time.Minute, c.Healthy)
 			script(c)
 			close(done)
 		})

@@ -1,0 +1,39 @@
+package reclaim_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/test/rig"
+)
+
+func TestAStoreFindsAStrayWithoutAskingAboutItsOtherCopies(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		slabs := c.PlantSlabs(1000, "store-1", "store-2", "store-3")
+		stray := slabs[len(slabs)/2].Id
+		c.Processes["store-1"].Kill()
+		released := &catalog.Released{Slab: stray, Shard: 1}
+		_, err := c.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_Released{Released: released}})
+		c.Must(err)
+		c.Sleep(20 * time.Second)
+		c.Check(len(c.Disks["store-1"].Names()) == len(slabs) && len(c.Disks["store-2"].Names()) == len(slabs)-1, "no deletion was missed")
+
+		c.Overhear = func(from string, request, _ rpc.Message) {
+			ask, _ := request.(*meta.AskRequest)
+			for _, query := range ask.GetQueries() {
+				for _, id := range query.GetSlabs().GetIds() {
+					c.Check(entry.BinOf(id) == entry.BinOf(stray), "%s asked about slab %d of another bin", from, id)
+				}
+			}
+		}
+		c.Start("store-1")
+		c.Until("the stray to go", time.Minute, func() bool { return len(c.Disks["store-1"].Names()) < len(slabs) })
+		c.Sleep(time.Minute)
+		c.Check(len(c.Disks["store-1"].Names()) == len(slabs)-1, "more than the stray went")
+	})
+}

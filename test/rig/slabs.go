@@ -1,0 +1,50 @@
+package rig
+
+import (
+	"context"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/lease"
+	"fernhill.example/quarry/internal/slab"
+	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/task"
+)
+
+// PlantSlabs makes slabs of one byte on some stores, which the first shard keeps for
+// ever though no file names them. It returns their records once they are sealed.
+func (c *Cluster) PlantSlabs(count int, stores ...string) []*catalog.Slab {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	session := lease.NewSession(c.Runtime, c.Meta)
+	c.Runtime.Go(func() { session.Run(ctx) })
+	c.Must(session.Ensure(ctx, 1))
+	do := func(command *catalog.Command) *catalog.Slab {
+		result, err := c.Meta.Do(ctx, 1, command)
+		c.Must(err)
+		return result.Slab
+	}
+	wanted := &catalog.Slab{Kind: catalog.SlabKind_SLAB_KIND_PACK, Writer: session.Holder(), Serial: session.OpenSerial()}
+	for _, name := range stores {
+		wanted.Copies = append(wanted.Copies, &catalog.Copy{Store: name})
+	}
+	records := make([]*catalog.Slab, count)
+	task.Each(c.Runtime, count, 256, func(i int) {
+		record := do(&catalog.Command{Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}})
+		frames := slab.AppendChunk(nil, slab.ID{Slab: record.Id}.Salt(), 0, []byte{1})
+		for _, held := range record.Copies {
+			c.Must(c.Inspector.Stores.Append(ctx, held.Store, &store.AppendRequest{Id: census.CopyID(record, held), Frames: frames}))
+		}
+		closing := &catalog.CloseSlab{Slab: record.Id, Length: int64(len(frames)), Holders: []uint32{1}}
+		records[i] = do(&catalog.Command{Kind: &catalog.Command_CloseSlab{CloseSlab: closing}})
+	})
+	c.Until("the seals", time.Minute, func() bool {
+		chores, err := c.Meta.Ask(ctx, 1, &catalog.Query{Kind: &catalog.Query_Chores{Chores: &catalog.Page{}}})
+		return err == nil && len(chores.Slabs) == 0
+	})
+	return records
+}
+
+// Healthy reports whether the status names no problem.
+func (c *Cluster) Healthy() bool { return c.Inspector.Status(context.Background()).Healthy }
