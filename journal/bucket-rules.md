@@ -17,3 +17,11 @@ share for each file and period.
 - A change names the revision that it replaces, or a late repeat of it could undo the next.
 - Cooling covers files that exist, as it loses nothing. A TTL does not: a mistyped rule would delete an archive at once. S3's
   lifecycle rules differ in that.
+
+## A new bucket inherited a deleted one's TTL
+
+Found by reading. A deletion tells the shards of the lost rules only after the root group has committed it. If its gateway stalled
+there, and the bucket was made again, a file written in the next moment got the old TTL, and would have gone although no rule said so
+(`TestANewBucketDoesNotInheritTheRulesOfADeletedOne`, which failed). Announcing the rules with each new bucket would not cover a
+writer that is faster than that answer. So a write now names the revision of the rules that its gateway knows, and a shard that is behind
+makes no file until it has been handed them.

@@ -123,7 +123,9 @@ const (
 	Outcome_OUTCOME_STILL_OPEN Outcome = 16
 	Outcome_OUTCOME_NO_LEASE   Outcome = 17
 	// The name's bucket may be being deleted: look at the roster again.
-	Outcome_OUTCOME_STALE_ROSTER   Outcome = 18
+	Outcome_OUTCOME_STALE_ROSTER Outcome = 18
+	// The shard's rules are older than the sender's: hand those over.
+	Outcome_OUTCOME_STALE_RULES    Outcome = 26
 	Outcome_OUTCOME_INPUTS_CHANGED Outcome = 19
 	// Another repack swapped the range first. No user changed it.
 	Outcome_OUTCOME_OVERTAKEN   Outcome = 20
@@ -161,6 +163,7 @@ var (
 		16: "OUTCOME_STILL_OPEN",
 		17: "OUTCOME_NO_LEASE",
 		18: "OUTCOME_STALE_ROSTER",
+		26: "OUTCOME_STALE_RULES",
 		19: "OUTCOME_INPUTS_CHANGED",
 		20: "OUTCOME_OVERTAKEN",
 		21: "OUTCOME_SHORT_LIVED",
@@ -190,6 +193,7 @@ var (
 		"OUTCOME_STILL_OPEN":       16,
 		"OUTCOME_NO_LEASE":         17,
 		"OUTCOME_STALE_ROSTER":     18,
+		"OUTCOME_STALE_RULES":      26,
 		"OUTCOME_INPUTS_CHANGED":   19,
 		"OUTCOME_OVERTAKEN":        20,
 		"OUTCOME_SHORT_LIVED":      21,
@@ -941,7 +945,9 @@ type Target struct {
 	// If set, the file must still have the link of this origin.
 	Origin uint64 `protobuf:"varint,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The version of a roster in which the name's bucket was not being deleted, or zero.
-	Roster        uint64 `protobuf:"varint,6,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster uint64 `protobuf:"varint,6,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The revision of the rules in that roster, or in a later one.
+	Rules         uint64 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1020,13 @@ func (x *Target) GetOrigin() uint64 {
 func (x *Target) GetRoster() uint64 {
 	if x != nil {
 		return x.Roster
+	}
+	return 0
+}
+
+func (x *Target) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
 	}
 	return 0
 }
@@ -2995,14 +3008,15 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"reconsider\x18% \x01(\v2\x1a.quarry.catalog.ReconsiderH\x00R\n" +
 	"reconsiderB\x06\n" +
-	"\x04kind\"\xc4\x01\n" +
+	"\x04kind\"\xda\x01\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\x04R\aretired\x12)\n" +
 	"\x10checked_revision\x18\x04 \x01(\x04R\x0fcheckedRevision\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
-	"\x06roster\x18\x06 \x01(\x04R\x06roster\"\xb3\x04\n" +
+	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
+	"\x05rules\x18\a \x01(\x04R\x05rules\"\xb3\x04\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -3164,7 +3178,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\rVERB_SET_TIER\x10\x06\x12\r\n" +
 	"\tVERB_LINK\x10\a\x12\x0f\n" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
-	"\rVERB_PUT_PART\x10\t*\x96\x05\n" +
+	"\rVERB_PUT_PART\x10\t*\xaf\x05\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -3185,7 +3199,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x0eOUTCOME_FENCED\x10\x0f\x12\x16\n" +
 	"\x12OUTCOME_STILL_OPEN\x10\x10\x12\x14\n" +
 	"\x10OUTCOME_NO_LEASE\x10\x11\x12\x18\n" +
-	"\x14OUTCOME_STALE_ROSTER\x10\x12\x12\x1a\n" +
+	"\x14OUTCOME_STALE_ROSTER\x10\x12\x12\x17\n" +
+	"\x13OUTCOME_STALE_RULES\x10\x1a\x12\x1a\n" +
 	"\x16OUTCOME_INPUTS_CHANGED\x10\x13\x12\x15\n" +
 	"\x11OUTCOME_OVERTAKEN\x10\x14\x12\x17\n" +
 	"\x13OUTCOME_SHORT_LIVED\x10\x15\x12\x12\n" +

@@ -414,6 +414,7 @@ func (m *Target) CloneVT() *Target {
 	r.CheckedRevision = m.CheckedRevision
 	r.Origin = m.Origin
 	r.Roster = m.Roster
+	r.Rules = m.Rules
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1965,6 +1966,9 @@ func (this *Target) EqualVT(that *Target) bool {
 		return false
 	}
 	if this.Roster != that.Roster {
+		return false
+	}
+	if this.Rules != that.Rules {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3747,6 +3751,11 @@ func (m *Target) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rules != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rules))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Roster != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Roster))
@@ -6031,6 +6040,9 @@ func (m *Target) SizeVT() (n int) {
 	if m.Roster != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Roster))
 	}
+	if m.Rules != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rules))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8310,6 +8322,25 @@ func (m *Target) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Roster |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
+			}
+			m.Rules = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rules |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14054,6 +14085,25 @@ func (m *Target) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Roster |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
+			}
+			m.Rules = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rules |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,8 +19,14 @@ type route struct {
 }
 
 func (s *Service) newRoute(target *catalog.Target) route {
+	return route{s.endorse(target), s.rt.Elapsed() + patience, task.Backoff{First: time.Millisecond, Longest: 200 * time.Millisecond}}
+}
+
+// endorse notes on a target what the gateway knows of its bucket.
+func (s *Service) endorse(target *catalog.Target) *catalog.Target {
 	target.Roster = s.vouch(target.Name)
-	return route{target, s.rt.Elapsed() + patience, task.Backoff{First: time.Millisecond, Longest: 200 * time.Millisecond}}
+	target.Rules = s.meta.Roster().Rulebook.GetRevision()
+	return target
 }
 
 // shardOf returns the shard to ask next about a target.
@@ -54,6 +60,9 @@ func (s *Service) detour(ctx context.Context, r *route, result *catalog.Result) 
 		if err := s.keepBucket(ctx, next.Name); err != nil {
 			return err
 		}
+	case catalog.Outcome_OUTCOME_STALE_RULES:
+		_, err := s.meta.Do(ctx, s.shardOf(r.target), adoptRules(s.meta.Roster()))
+		return err
 	case catalog.Outcome_OUTCOME_RAISING_HOLDS:
 		return nil
 	case catalog.Outcome_OUTCOME_ABORTED:
@@ -63,8 +72,7 @@ func (s *Service) detour(ctx context.Context, r *route, result *catalog.Result) 
 	default:
 		return refusal(result)
 	}
-	next.Roster = s.vouch(next.Name)
-	r.target = next
+	r.target = s.endorse(next)
 	return nil
 }
 
@@ -72,7 +80,7 @@ func isDetour(outcome catalog.Outcome) bool {
 	switch outcome {
 	case catalog.Outcome_OUTCOME_ELSEWHERE, catalog.Outcome_OUTCOME_RETIRED, catalog.Outcome_OUTCOME_CHECK_FORMERS,
 		catalog.Outcome_OUTCOME_BLOCKED, catalog.Outcome_OUTCOME_ABORTED, catalog.Outcome_OUTCOME_FENCED, catalog.Outcome_OUTCOME_NO_LEASE,
-		catalog.Outcome_OUTCOME_STALE_ROSTER, catalog.Outcome_OUTCOME_RAISING_HOLDS:
+		catalog.Outcome_OUTCOME_STALE_ROSTER, catalog.Outcome_OUTCOME_STALE_RULES, catalog.Outcome_OUTCOME_RAISING_HOLDS:
 		return true
 	default:
 		return false

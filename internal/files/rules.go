@@ -23,10 +23,14 @@ func (s *Service) announceRules(ctx context.Context, current *roster.Roster) err
 	if current.Rulebook == nil {
 		return nil
 	}
-	if err := s.meta.DoEverywhere(ctx, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.Rulebook}}); err != nil {
+	if err := s.meta.DoEverywhere(ctx, adoptRules(current)); err != nil {
 		return fmt.Errorf("%w: %s", ErrUncertain, err.Error())
 	}
 	return nil
+}
+
+func adoptRules(current *roster.Roster) *catalog.Command {
+	return &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.Rulebook}}
 }
 
 var errManyRules = fmt.Errorf("%w: all buckets together have at most %d rules", ErrInvalid, entry.MaxRules)

@@ -116,6 +116,6 @@ func (s *Service) checkFormers(ctx context.Context, r *route, binding *catalog.B
 			break
 		}
 	}
-	r.target = &catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision, Roster: r.target.Roster}
+	r.target = s.endorse(&catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision})
 	return replayed, nil
 }
