@@ -13,8 +13,6 @@ type news struct {
 	*roster.Roster
 	// changedAt holds, for each node, a version at or after its last change.
 	changedAt []uint64
-	// rest is the roster without its nodes.
-	rest *roster.Roster
 }
 
 // follow returns the news of a later roster. The receiver may be nil.
@@ -25,8 +23,7 @@ func (n *news) follow(later *roster.Roster) *news {
 			unchanged[node] = n.changedAt[i]
 		}
 	}
-	next := &news{Roster: later, changedAt: make([]uint64, len(later.Nodes)), rest: later.CloneVT()}
-	next.rest.Nodes = nil
+	next := &news{Roster: later, changedAt: make([]uint64, len(later.Nodes))}
 	for i, node := range later.Nodes {
 		next.changedAt[i] = cmp.Or(unchanged[node], later.Version)
 	}
@@ -38,7 +35,7 @@ func (n *news) since(version uint64) *Response {
 	if version == 0 {
 		return &Response{Roster: n.Roster}
 	}
-	response := &Response{Roster: n.rest.CloneVT()}
+	response := &Response{Roster: n.WithNodes(nil)}
 	for i, node := range n.Nodes {
 		if n.changedAt[i] > version {
 			response.Roster.Nodes = append(response.Roster.Nodes, node)

@@ -3,11 +3,8 @@ package roster
 // Apply returns the roster after a command. A command that cannot be carried
 // out, such as a node claiming another's name, changes nothing.
 func (r *Roster) Apply(command *Command) *Roster {
-	next := &Roster{
-		Version: r.Version + 1, Nodes: r.Nodes, Removed: r.Removed, DrainsChangedAt: r.DrainsChangedAt,
-		Groups: r.Groups, Replicas: r.Replicas, Rebalance: r.Rebalance,
-		Buckets: r.Buckets, Dooms: r.Dooms, Rulebook: r.Rulebook, Keys: r.Keys, Revocations: r.Revocations,
-	}
+	next := r.WithNodes(r.Nodes)
+	next.Version++
 	if !next.change(command) {
 		return r
 	}

@@ -11,9 +11,10 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"fernhill.example/quarry/internal/config"
-	entry "fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/entry"
 )
 
 const (
@@ -43,6 +44,17 @@ func Founding(cluster config.Cluster) *Roster {
 		r.Groups = append(r.Groups, &Group{Replicas: replicas})
 	}
 	return r
+}
+
+// WithNodes returns a roster that has other nodes, and shares all else with this one.
+func (r *Roster) WithNodes(nodes []*Node) *Roster {
+	other := &Roster{}
+	r.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		other.ProtoReflect().Set(field, value)
+		return true
+	})
+	other.Nodes = nodes
+	return other
 }
 
 func (r *Roster) find(name string) (int, bool) {
