@@ -60,13 +60,7 @@ func (d *Disk) freeBytes() int64 {
 // Crash cuts the power, after the disk's process was killed. Of the changes
 // that were not synced none survive, or all, or any sectors and names at all.
 func (d *Disk) Crash() {
-	d.crash([]float64{0, 0, 0.5, 0.9, 1}[d.world.random.IntN(5)])
-}
-
-// CrashLosingAll is the Crash that no unsynced change survives.
-func (d *Disk) CrashLosingAll() { d.crash(0) }
-
-func (d *Disk) crash(survival float64) {
+	survival := []float64{0, 0, 0.5, 0.9, 1}[d.world.random.IntN(5)]
 	for _, n := range d.unsynced.retire(d.unsynced.mark()) {
 		if d.world.Chance(survival) {
 			n.applyTo(d.durable)
