@@ -16,57 +16,6 @@ var (
 	ErrRefused = errors.New("refused")
 )
 
-// InService reports whether a node is a member that is not being drained.
-func (n *Node) InService() bool { return n != nil && n.DrainedAt == 0 }
-
-// Draining reports whether a node is a member that should come to hold nothing.
-func (n *Node) Draining() bool { return n.GetDrainedAt() != 0 }
-
-// TakesCopies reports whether a store may be given a new copy, if it answers.
-func (n *Node) TakesCopies() bool { return n.InService() && n.Disk == Disk_DISK_FINE }
-
-// WasRemoved reports whether a node of that name has left for good.
-func (r *Roster) WasRemoved(name string) bool {
-	return slices.ContainsFunc(r.Removed, func(n *Node) bool { return n.Name == name })
-}
-
-// Reflects reports whether a node's account of itself would change nothing.
-func (r *Roster) Reflects(account *Node) bool {
-	known := r.Node(account.Name)
-	if known == nil {
-		return r.WasRemoved(account.Name)
-	}
-	return asRecorded(account, known).EqualVT(known)
-}
-
-// record takes in a node's account of itself, which may be its first.
-func (r *Roster) record(account *Node) bool {
-	switch i, known := r.find(account.GetName()); {
-	case known && r.Nodes[i].Id == account.GetId():
-		r.Nodes = slices.Clone(r.Nodes)
-		r.Nodes[i] = asRecorded(account, r.Nodes[i])
-	case !known && account.GetId() != 0 && r.NodeByID(account.Id) == nil && !r.WasRemoved(account.Name):
-		r.Nodes = slices.Insert(slices.Clone(r.Nodes), i, account)
-	default:
-		return false
-	}
-	return true
-}
-
-// asRecorded adds to a node's account of itself what only the operator may say.
-func asRecorded(account, known *Node) *Node {
-	if account.DrainedAt != known.DrainedAt {
-		account = account.CloneVT()
-		account.DrainedAt = known.DrainedAt
-	}
-	return account
-}
-
-// Able returns the nodes of a role that are in service and up.
-func (r *Roster) Able(role config.Role) []*Node {
-	return slices.DeleteFunc(r.WithRole(role), func(n *Node) bool { return !n.InService() || !n.Serving() })
-}
-
 // CheckDrain says why the other nodes could not keep the redundancy that the
 // cluster has. Those that are down or draining do not count.
 func (r *Roster) CheckDrain(name string) error {

@@ -95,9 +95,6 @@ func (r *Roster) Count(roles ...config.Role) (count int) {
 // Shards is how many shards the cluster has.
 func (r *Roster) Shards() int { return len(r.Groups) - 1 }
 
-// Serving reports whether a store is believed to answer and to have its disk.
-func (n *Node) Serving() bool { return n != nil && !n.Down && n.Disk != Disk_DISK_FAILED }
-
 // StoresEpoch changes whenever a store starts, stops, drains or loses its disk: whenever
 // what was known about the copies may have become untrue.
 func (r *Roster) StoresEpoch() uint64 {
