@@ -1,5 +1,3 @@
-// Package inspect tells an operator how the cluster is: status asks the nodes, and
-// fsck compares the metadata with the stores. Neither changes anything.
 package inspect
 
 import (
@@ -8,24 +6,10 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/census"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
 )
-
-const (
-	// statusTimeout keeps the status prompt when it is needed most.
-	statusTimeout = 2 * time.Second
-	secondLook    = 250 * time.Millisecond
-)
-
-// Inspector looks at a cluster.
-type Inspector struct {
-	census.Taker
-	// NoteGone has this node report a slab that fsck found lost, so that the status knows of it too.
-	NoteGone func(slab uint64)
-}
 
 // Status is the cluster at a glance.
 type Status struct {
@@ -73,14 +57,6 @@ type RepackStatus struct {
 	Refused        int64            `json:"refused"`
 	RefusedByCause map[string]int64 `json:"refused_by_cause"`
 	BytesWritten   int64            `json:"bytes_written"`
-}
-
-// observation is what could be learned in time. Whoever did not answer is nil.
-type observation struct {
-	roster    *roster.Roster
-	reports   []*Report
-	summaries []*catalog.Answer
-	lostSlabs int
 }
 
 // Status works whatever is down, and says what it could not learn.
@@ -136,23 +112,4 @@ func (s *Status) add(shard *catalog.Summary, overdue time.Duration) {
 			r.RefusedByCause[entry.Input(input).String()] += count
 		}
 	}
-}
-
-func (in Inspector) observe(ctx context.Context) observation {
-	refreshing, cancel := in.Runtime.WithTimeout(ctx, statusTimeout/4)
-	defer cancel()
-	nodes, _ := in.Meta.RefreshRoster(refreshing) // The last one known will do.
-	seen := observation{roster: nodes, summaries: make([]*catalog.Answer, nodes.Shards())}
-	asking, cancel := in.Runtime.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	task.All(in.Runtime, func() {
-		seen.reports = in.Reports(asking, nodes.Nodes)
-	}, func() {
-		_ = in.Meta.EachShard(func(shard uint32) (err error) {
-			seen.summaries[shard-1], err = in.Meta.Ask(asking, shard, catalog.SummaryQuery())
-			return err
-		})
-	})
-	seen.lostSlabs = in.countLost(ctx, seen.reports)
-	return seen
 }
