@@ -116,3 +116,12 @@ func (s *Server) claim(_ context.Context, request *ClaimRequest) (*Response, err
 	response.Answers = []*catalog.Answer{view.Ask(catalog.SummaryQuery())}
 	return response, nil
 }
+
+// Claim returns files whose repack is due, the most wanted first, and the shard's summary.
+func (c *Client) Claim(ctx context.Context, shard uint32, limit int) ([]uint64, *catalog.Answer, error) {
+	response, _, err := c.call(ctx, shard, claimRoute, &ClaimRequest{Shard: shard, Limit: int32(limit)}, attemptTimeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	return response.Files, response.Answers[0], nil
+}

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 
+	"fernhill.example/quarry/internal/raftgroup"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
@@ -46,4 +47,34 @@ func (c *Client) proposeToRoot(ctx context.Context, command *roster.Command) (re
 	response, repeated, err = c.call(ctx, roster.RootGroup, proposeRoute, request, attemptTimeout)
 	c.adopt(response.GetRoster())
 	return response, repeated, err
+}
+
+// roster takes heartbeats, and answers with the news.
+func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response, error) {
+	s.relocations.hear(request.Node, s.client.Roster())
+	var view *raftgroup.View
+	var err error
+	if request.Node == nil && len(request.Alive) == 0 {
+		view, err = s.host.Read(ctx, roster.RootGroup)
+	} else {
+		view, err = s.host.Peek(roster.RootGroup)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	s.missed.heard(request.Alive...)
+	if node := request.Node; node != nil {
+		if s.missed.heard(node.Id); !s.applied.Load().Reflects(node) {
+			if err := s.record(ctx, node); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// The machine publishes its roster before the entries in it count as applied.
+	current := s.applied.Load()
+	if current.Version <= request.Version {
+		return &Response{}, nil
+	}
+	return current.since(request.Version), nil
 }

@@ -59,7 +59,7 @@ type relayedBeat struct {
 
 func (s *Server) relay(ctx context.Context, request *RosterRequest) (*Response, error) {
 	beat := &relayedBeat{request: request, done: make(chan struct{})}
-	if !s.beats.Add(beat, 1) || !s.rt.Wait(ctx, beat.done, relayTimeout) {
+	if !s.relayed.Add(beat, 1) || !s.rt.Wait(ctx, beat.done, relayTimeout) {
 		return nil, ErrUnavailable
 	}
 	if beat.err != nil {

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -87,4 +88,26 @@ func (s *Server) scan(ctx context.Context, request *ScanRequest) (*Response, err
 		return nil, raftgroup.ErrOverloaded
 	}
 	return response, nil
+}
+
+// ErrScanLost means that a scan's leader is gone. The layout must be read anew.
+var ErrScanLost = errors.New("the view that a layout was being read from is gone")
+
+// Scan visits all pages of a look. They come from one log index.
+func (c *Client) Scan(ctx context.Context, shard uint32, look *catalog.Look, visit func(*catalog.Answer) error) error {
+	request := &ScanRequest{Shard: shard, Look: look.CloneVT()}
+	for {
+		response, _, err := c.call(ctx, shard, scanRoute, request, attemptTimeout)
+		if err != nil {
+			return err
+		}
+		if len(response.Answers) == 0 {
+			return ErrScanLost
+		}
+		page := response.Answers[0]
+		if err := visit(page); err != nil || !page.More {
+			return err
+		}
+		request.Scan, request.Look.From = response.Scan, page.Extents[len(page.Extents)-1].End()
+	}
 }

@@ -55,8 +55,8 @@ type Server struct {
 	watchers    watchers
 	scans       scans
 	claims      claims
-	beats       *task.Batcher[*relayedBeat]
-	pulses      pulses
+	relayed     *task.Batcher[*relayedBeat]
+	missed      missedBeats
 	relocations relocations
 }
 
@@ -64,7 +64,7 @@ type Server struct {
 func Open(c Config) (*Server, error) {
 	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, rt: c.Runtime, client: c.Client, logger: c.Logger}
 	s.merger = s.newMerger()
-	s.beats = task.NewBatcher(s.rt, relayLimits, s.passOn)
+	s.relayed = task.NewBatcher(s.rt, relayLimits, s.passOn)
 	var founding map[uint32][]uint64
 	if c.Founding {
 		founding = map[uint32][]uint64{}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/task"
 )
@@ -68,4 +69,15 @@ func (s *Server) watch(ctx context.Context, request *WatchRequest) (*Response, e
 	}
 	view.Close()
 	return &Response{Answers: answers}, nil
+}
+
+// Watch is a look at a file by its id, made once the file has left a version or
+// a little time has passed.
+func (c *Client) Watch(ctx context.Context, look *catalog.Look, version uint64) (*catalog.Answer, error) {
+	shard := entry.ShardOf(look.Target.Pointer.File)
+	response, _, err := c.call(ctx, shard, watchRoute, &WatchRequest{Look: look, Version: version}, watchPatience+attemptTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return response.Answers[0], nil
 }

@@ -12,48 +12,6 @@ import (
 	"fernhill.example/quarry/internal/task"
 )
 
-// ErrScanLost means that a scan's leader is gone. The layout must be read anew.
-var ErrScanLost = errors.New("the view that a layout was being read from is gone")
-
-// Watch is a look at a file by its id, made once the file has left a version or
-// a little time has passed.
-func (c *Client) Watch(ctx context.Context, look *catalog.Look, version uint64) (*catalog.Answer, error) {
-	shard := entry.ShardOf(look.Target.Pointer.File)
-	response, _, err := c.call(ctx, shard, watchRoute, &WatchRequest{Look: look, Version: version}, watchPatience+attemptTimeout)
-	if err != nil {
-		return nil, err
-	}
-	return response.Answers[0], nil
-}
-
-// Scan visits all pages of a look. They come from one log index.
-func (c *Client) Scan(ctx context.Context, shard uint32, look *catalog.Look, visit func(*catalog.Answer) error) error {
-	request := &ScanRequest{Shard: shard, Look: look.CloneVT()}
-	for {
-		response, _, err := c.call(ctx, shard, scanRoute, request, attemptTimeout)
-		if err != nil {
-			return err
-		}
-		if len(response.Answers) == 0 {
-			return ErrScanLost
-		}
-		page := response.Answers[0]
-		if err := visit(page); err != nil || !page.More {
-			return err
-		}
-		request.Scan, request.Look.From = response.Scan, page.Extents[len(page.Extents)-1].End()
-	}
-}
-
-// Claim returns files whose repack is due, the most wanted first, and the shard's summary.
-func (c *Client) Claim(ctx context.Context, shard uint32, limit int) ([]uint64, *catalog.Answer, error) {
-	response, _, err := c.call(ctx, shard, claimRoute, &ClaimRequest{Shard: shard, Limit: int32(limit)}, attemptTimeout)
-	if err != nil {
-		return nil, nil, err
-	}
-	return response.Files, response.Answers[0], nil
-}
-
 // SlabRecords is what the home shards say about some slabs.
 type SlabRecords struct {
 	Found map[uint64]*catalog.Slab
