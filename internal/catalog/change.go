@@ -40,7 +40,7 @@ func (s *Shard) change(c *Change) *Result {
 		return s.begin(c, e, link)
 	}
 	if s.raiseAhead(e, c) {
-		return ended(Outcome_OUTCOME_RAISING_HOLDS)
+		return s.issueRefusal(c, Outcome_OUTCOME_RAISING_HOLDS)
 	}
 
 	if e == nil {
