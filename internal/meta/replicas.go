@@ -18,19 +18,12 @@ const (
 )
 
 // followRoster makes this node's replicas what the roster says: it moves the groups
-// that it leads, and drops those that it has left.
+// that it leads, asks to be admitted to those that it joins, and drops those that it has left.
 func (s *Server) followRoster(ctx context.Context) {
-	var astray []raftgroup.GroupStatus
-	groups := s.client.Roster().Groups
-	for _, status := range s.host.Status() {
-		if int(status.Group) >= len(groups) {
-			continue
-		}
-		g := groups[status.Group]
-		if !settled(status, g) && s.host.Steerable(status.Group, course(status, g)) || !g.Involves(s.id) && s.remembersLeaving(status.Group) {
-			astray = append(astray, status)
-		}
-	}
+	known := s.client.Roster().Groups
+	astray := slices.DeleteFunc(s.host.Status(), func(status raftgroup.GroupStatus) bool {
+		return int(status.Group) >= len(known) || !s.isAstray(status, known[status.Group])
+	})
 	if len(astray) == 0 {
 		return
 	}
@@ -41,18 +34,46 @@ func (s *Server) followRoster(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	for _, status := range astray {
-		if !current.Groups[status.Group].Involves(s.id) && s.remembersLeaving(status.Group) && s.host.DropUnchanged(status) {
-			s.logger.Info("dropped a replica", "group", status.Group)
-		}
-	}
 	task.Each(s.rt, len(astray), steersAtOnce, func(i int) {
-		if status := astray[i]; status.Leader == s.id {
-			if err := s.steer(ctx, status, current.Groups[status.Group]); err != nil {
-				s.logger.Debug("a move is held up", "group", status.Group, "cause", err)
-			}
+		if err := s.follow(ctx, astray[i], current.Groups[astray[i].Group]); err != nil {
+			s.logger.Debug("a move is held up", "group", astray[i].Group, "cause", err)
 		}
 	})
+}
+
+func (s *Server) isAstray(status raftgroup.GroupStatus, g *roster.Group) bool {
+	return s.hasLeft(status.Group, g) || s.awaitsAdmission(status, g) || !settled(status, g) && s.host.Steerable(status.Group, g.Replicas)
+}
+
+// follow takes one step for one replica. A node's drops and its requests to be admitted
+// take turns here, and a request holds for one generation of the plan. So no replica is
+// admitted for what a dropped one had, as it could be on a leader's word.
+func (s *Server) follow(ctx context.Context, status raftgroup.GroupStatus, g *roster.Group) error {
+	progress := &roster.Progress{Group: status.Group, Generation: g.Generation}
+	switch {
+	case s.hasLeft(status.Group, g):
+		s.host.Drop(status.Group)
+		return nil
+	case s.awaitsAdmission(status, g):
+		progress.CaughtUp = s.id
+	case status.Leader == s.id:
+		course := raftgroup.Course{Term: status.Term, Members: g.Replicas, Unadmitted: g.Joining}
+		if arrived, err := s.host.Steer(ctx, status.Group, course); !arrived {
+			return err
+		}
+	default:
+		return nil
+	}
+	_, err := s.client.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Progress{Progress: progress}})
+	return err
+}
+
+func (s *Server) awaitsAdmission(status raftgroup.GroupStatus, g *roster.Group) bool {
+	return status.Standing == raftgroup.Confirmed && slices.Contains(g.Joining, s.id)
+}
+
+func (s *Server) hasLeft(group uint32, g *roster.Group) bool {
+	return !g.Involves(s.id) && s.remembersLeaving(group)
 }
 
 // remembersLeaving reports whether mayVote would say no even after a crash. Until then
@@ -65,21 +86,6 @@ func (s *Server) remembersLeaving(group uint32) bool {
 
 func settled(status raftgroup.GroupStatus, g *roster.Group) bool {
 	return !g.Moving && len(status.Learners) == 0 && slices.Equal(status.Voters, slices.Sorted(slices.Values(g.Replicas)))
-}
-
-func course(status raftgroup.GroupStatus, g *roster.Group) raftgroup.Course {
-	return raftgroup.Course{Term: status.Term, Members: g.Replicas, Unadmitted: g.Joining}
-}
-
-// steer takes one step of a move, and tells the root group what it must know.
-func (s *Server) steer(ctx context.Context, status raftgroup.GroupStatus, g *roster.Group) error {
-	bearing, err := s.host.Steer(ctx, status.Group, course(status, g))
-	if err != nil || !bearing.Arrived && bearing.Ready == 0 {
-		return err
-	}
-	progress := &roster.Progress{Group: status.Group, Generation: g.Generation, CaughtUp: bearing.Ready}
-	_, err = s.client.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Progress{Progress: progress}})
-	return err
 }
 
 // mayVote keeps a node that has left a group, or has yet to join it, from counting

@@ -78,23 +78,16 @@ func (g *group) setMembers(next members) {
 	}
 }
 
-// DropUnchanged stops this node's replica of a group that it has been removed from, and
-// deletes it in the background; after a crash before that, it is back. It spares one that
-// has applied anything since it gave that status, and so may have been made a member again.
-func (h *Host) DropUnchanged(since GroupStatus) (dropped bool) {
-	g := h.group(since.Group)
+// Drop stops this node's replica of a group that it has been removed from, and
+// deletes it in the background; after a crash before that, it is back.
+func (h *Host) Drop(group uint32) {
+	g := h.group(group)
 	g.do(func() {
-		if dropped = g.lead == nil && g.applied.Index == since.Applied; dropped {
-			g.drop()
-		}
+		g.logger.Info("dropping the replica")
+		g.abandonIncoming()
+		g.stop()
+		g.applier.submit(job{drop: true})
 	})
-	return dropped
-}
-
-func (g *group) drop() {
-	g.abandonIncoming()
-	g.stop()
-	g.applier.submit(job{drop: true})
 }
 
 func (a *applier) drop() {

@@ -19,8 +19,7 @@ func (c *cluster) steerTo(members ...*node) {
 		if at := slices.IndexFunc(c.nodes, (*node).leads); at >= 0 {
 			leader := c.nodes[at]
 			c.on(leader, func(ctx context.Context) {
-				bearing, err := leader.host.Steer(ctx, theGroup, raftgroup.Course{Term: leader.status().Term, Members: ids})
-				arrived = err == nil && bearing.Arrived
+				arrived, _ = leader.host.Steer(ctx, theGroup, raftgroup.Course{Term: leader.status().Term, Members: ids})
 			})
 		}
 		return arrived

@@ -2,7 +2,7 @@ package raftgroup
 
 import "context"
 
-// A node changes members only through Steer and DropUnchanged. Tests also take single steps.
+// A node changes members only through Steer. Tests also take single steps.
 
 // ChangeMembers commits one change, with the errors of Propose. One that has
 // already been made succeeds. While an earlier change is under way the answer
@@ -16,10 +16,4 @@ func (h *Host) ChangeMembers(ctx context.Context, group uint32, change Change) e
 	}
 	_, err = h.await(ctx, p)
 	return err
-}
-
-// Drop is DropUnchanged without its condition.
-func (h *Host) Drop(group uint32) {
-	g := h.group(group)
-	g.do(func() { g.drop() })
 }

@@ -15,74 +15,67 @@ type Course struct {
 	Unadmitted []uint64
 }
 
-// Bearing is how far a group has come on its course.
-type Bearing struct {
-	// Arrived says that the course's members are the voters and nobody else is a
-	// member, and that a quorum would remember so after a crash.
-	Arrived bool
-	// Ready is an unadmitted member that has caught up, or zero.
-	Ready uint64
-}
-
 // Steer makes the next change on a course, if that is safe now. It keeps no state:
 // any leader goes on from the members that it finds. Calls for one group must
 // not overlap, and its machine must bear an empty command.
-func (h *Host) Steer(ctx context.Context, group uint32, course Course) (Bearing, error) {
+//
+// The group has arrived once the course's members are the voters, nobody else is
+// a member, and a quorum would remember so after a crash.
+func (h *Host) Steer(ctx context.Context, group uint32, course Course) (arrived bool, err error) {
 	// After this, every later leader learns the same course or a newer one.
 	view, err := h.Read(ctx, group)
 	if err != nil {
-		return Bearing{}, err
+		return false, err
 	}
 	view.Close()
-	var bearing Bearing
 	var p *proposal
 	err = &NotLeaderError{}
 	g := h.group(group)
-	if g.do(func() { bearing, p, err = g.steer(course) }); p != nil {
+	if g.do(func() { arrived, p, err = g.steer(course) }); p != nil {
 		_, err = h.await(ctx, p)
-	} else if err == nil && bearing.Arrived {
+	} else if arrived {
 		// A replica writes down what is committed only with its next entry. Without
 		// one, all might restart and wait for the vote of a member that has left.
 		_, err = h.Propose(ctx, group, nil)
 	}
-	return bearing, err
+	return arrived && err == nil, err
 }
 
-func (g *group) steer(course Course) (bearing Bearing, p *proposal, err error) {
+func (g *group) steer(course Course) (arrived bool, p *proposal, err error) {
 	if !g.established() || g.lead.term != course.Term {
-		return bearing, nil, g.notLeader()
+		return false, nil, g.notLeader()
 	}
 	if g.lead.changeIndex > g.applied.Index {
-		return bearing, nil, ErrOverloaded
+		return false, nil, ErrOverloaded
 	}
-	bearing, change, ok := g.nextStep(course)
-	if ok {
+	if change, ok := g.nextChange(course); ok {
 		p, err = g.proposeChange(change)
+		return false, p, err
 	}
-	return bearing, p, err
+	return g.known.members.are(course.Members), nil, nil
 }
 
-// Steerable reports whether Steer would now have anything to do or to tell. It
-// costs no message, and so can be asked all the while that a move waits.
-func (h *Host) Steerable(group uint32, course Course) (steerable bool) {
+// Steerable reports whether Steer would now have anything to do or to tell, if all
+// these members were admitted. It costs no message, and so can be asked all the
+// while that a move waits.
+func (h *Host) Steerable(group uint32, members []uint64) (steerable bool) {
 	g := h.group(group)
 	g.do(func() {
 		if g.established() {
-			bearing, _, ok := g.nextStep(course)
-			steerable = ok || bearing != Bearing{}
+			_, ok := g.nextChange(Course{Members: members})
+			steerable = ok || g.known.members.are(members)
 		}
 	})
 	return steerable
 }
 
-func (g *group) nextStep(course Course) (bearing Bearing, change Change, ok bool) {
-	m, sound := g.known.members, g.caughtUp(g.known.members.all())
-	if i := slices.IndexFunc(course.Unadmitted, among(sound)); i >= 0 {
-		bearing.Ready = course.Unadmitted[i]
-	}
-	bearing.Arrived = len(m.learners) == 0 && slices.Equal(m.voters, slices.Sorted(slices.Values(course.Members)))
-	change, ok = m.nextChange(course, sound, g.self)
-	return bearing, change, ok
+func (g *group) nextChange(course Course) (Change, bool) {
+	return g.known.members.nextChange(course, g.caughtUp(g.known.members.all()), g.self)
+}
+
+// are reports whether these are the voters, and nobody else is a member.
+func (m members) are(voters []uint64) bool {
+	return len(m.learners) == 0 && slices.Equal(m.voters, slices.Sorted(slices.Values(voters)))
 }
 
 // nextChange adds before it removes, and makes no change after which the sound
