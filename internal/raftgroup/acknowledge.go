@@ -51,7 +51,7 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 }
 
 func (g *group) gateOwnAppend(m *raftpb.Message) {
-	if g.lead == nil || m.GetTerm() != g.lead.term {
+	if !g.leadsIn(m.GetTerm()) {
 		return
 	}
 	g.lead.followers[g.self].appended = m.GetIndex()

@@ -1,21 +1,13 @@
 package raftgroup
 
-// proposeChange returns no proposal for a change that has been made already.
+import "slices"
+
+// proposeChange is for an established leader that has applied its last change.
 //
 // A leader does not remove itself, as the others might never learn that it had:
 // it hands over, and names its successor in a NotLeaderError.
 func (g *group) proposeChange(change Change) (*proposal, error) {
-	_, possible := g.known.members.with(change)
-	switch {
-	case g.lead == nil:
-		return nil, g.notLeader()
-	case !g.established() || g.lead.changeIndex > g.applied.Index:
-		return nil, ErrOverloaded
-	case g.known.members.reflects(change):
-		return nil, nil
-	case !possible:
-		return nil, ErrBadChange
-	case change.Node == g.self:
+	if change.Node == g.self {
 		return nil, g.handOver()
 	}
 	p, err := g.propose(func() error { return g.node.ProposeConfChange(change.confChange()) })
@@ -26,8 +18,8 @@ func (g *group) proposeChange(change Change) (*proposal, error) {
 }
 
 func (g *group) handOver() error {
-	for _, node := range g.caughtUp(g.known.members.voters) {
-		if node != g.self {
+	for _, node := range g.caughtUp() {
+		if node != g.self && slices.Contains(g.known.members.voters, node) {
 			g.node.TransferLeader(node)
 			return &NotLeaderError{Leader: node}
 		}

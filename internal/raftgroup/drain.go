@@ -56,7 +56,7 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 
 func (g *group) send(m *raftpb.Message) {
 	message := g.seal(m)
-	if g.lead != nil && message.Term == g.lead.term {
+	if g.leadsIn(message.Term) {
 		if !g.lead.worthSending(m.GetTo(), message, g.ticks) {
 			return
 		}

@@ -27,8 +27,6 @@ var (
 	ErrUnknown = errors.New("the outcome is unknown")
 	// ErrTooLarge refuses a command of more than MaxCommandBytes.
 	ErrTooLarge = errors.New("the command is too large")
-	// ErrBadChange refuses a change that the group's members do not allow.
-	ErrBadChange = errors.New("the change does not fit the group's members")
 )
 
 // DamagedLogError means that the log has lost something from its middle, which

@@ -66,9 +66,11 @@ func (l *leadership) track(m members) {
 	l.followers = followers
 }
 
+func (g *group) leadsIn(term uint64) bool { return g.lead != nil && g.lead.term == term }
+
 // established reports whether the replica leads, and has applied all that
 // earlier leaders committed.
-func (g *group) established() bool { return g.lead != nil && g.applied.Term == g.lead.term }
+func (g *group) established() bool { return g.leadsIn(g.applied.Term) }
 
 // notLeader names no leader that has gone quiet: whoever went there might wait in vain.
 func (g *group) notLeader() error {

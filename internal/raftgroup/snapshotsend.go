@@ -49,7 +49,7 @@ func (g *group) startSending(to uint64) {
 		}
 		g.do(func() {
 			delete(g.sendingTo, to)
-			if g.lead != nil && g.lead.term == first.Term {
+			if g.leadsIn(first.Term) {
 				g.node.ReportSnapshot(to, status)
 			}
 		})
@@ -82,7 +82,7 @@ func (h *Host) sendSnapshot(ctx context.Context, to uint64, page *Page) error {
 
 func (h *Host) leadsIn(group uint32, term uint64) (leads bool) {
 	g := h.group(group)
-	g.do(func() { leads = g.lead != nil && g.lead.term == term })
+	g.do(func() { leads = g.leadsIn(term) })
 	return leads
 }
 

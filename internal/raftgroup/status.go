@@ -50,18 +50,17 @@ func (g *group) status() GroupStatus {
 	return GroupStatus{
 		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, Standing: g.standing,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
-		CaughtUp: g.caughtUp(k.members.all()), Waiting: g.waiting(), Timeless: g.established() && g.lead.timeless,
+		CaughtUp: g.caughtUp(), Waiting: g.waiting(), Timeless: g.established() && g.lead.timeless,
 	}
 }
 
-func (g *group) caughtUp(among []uint64) []uint64 {
+func (g *group) caughtUp() []uint64 {
 	if g.lead == nil {
 		return nil
 	}
 	var nodes []uint64
 	g.node.WithProgress(func(node uint64, _ raft.ProgressType, progress tracker.Progress) {
-		f := g.lead.followers[node]
-		if slices.Contains(among, node) && f.standing == Confirmed && g.ticks-f.heardTick < electionTicks &&
+		if standing, answering := g.answering(node); answering && standing == Confirmed &&
 			progress.State == tracker.StateReplicate && !progress.IsPaused() {
 			nodes = append(nodes, node)
 		}

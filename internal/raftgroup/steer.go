@@ -70,7 +70,7 @@ func (h *Host) Steerable(group uint32, members []uint64) (steerable bool) {
 }
 
 func (g *group) nextChange(course Course) (Change, bool) {
-	return g.known.members.nextChange(course, g.caughtUp(g.known.members.all()), g.self)
+	return g.known.members.nextChange(course, g.caughtUp(), g.self)
 }
 
 // are reports whether these are the voters, and nobody else is a member.
@@ -78,9 +78,9 @@ func (m members) are(voters []uint64) bool {
 	return len(m.learners) == 0 && slices.Equal(m.voters, slices.Sorted(slices.Values(voters)))
 }
 
-// nextChange adds before it removes, and makes no change after which the sound
-// members, those that are confirmed and keep up, would be no majority.
-func (m members) nextChange(course Course, sound []uint64, leader uint64) (Change, bool) {
+// nextChange adds before it removes, and makes no change after which the
+// members that have caught up would be no majority.
+func (m members) nextChange(course Course, caughtUp []uint64, leader uint64) (Change, bool) {
 	var changes []Change
 	propose := func(kind ChangeKind, nodes []uint64, wanted func(uint64) bool) {
 		for _, node := range nodes {
@@ -89,20 +89,20 @@ func (m members) nextChange(course Course, sound []uint64, leader uint64) (Chang
 			}
 		}
 	}
-	stays, isSound := among(course.Members), among(sound)
+	stays, isCaughtUp := among(course.Members), among(caughtUp)
 	propose(Remove, m.learners, func(node uint64) bool { return !stays(node) })
 	propose(AddLearner, course.Members, func(node uint64) bool { return !m.has(node) })
 	propose(Promote, m.learners, func(node uint64) bool {
-		return stays(node) && isSound(node) && !slices.Contains(course.Unadmitted, node)
+		return stays(node) && isCaughtUp(node) && !slices.Contains(course.Unadmitted, node)
 	})
 	if !slices.ContainsFunc(course.Members, func(node uint64) bool { return !slices.Contains(m.voters, node) }) {
-		propose(Remove, m.voters, func(node uint64) bool { return !stays(node) && !isSound(node) })
+		propose(Remove, m.voters, func(node uint64) bool { return !stays(node) && !isCaughtUp(node) })
 		propose(Remove, m.voters, func(node uint64) bool { return !stays(node) && node != leader })
 		propose(Remove, m.voters, func(node uint64) bool { return !stays(node) })
 	}
 	for _, change := range changes {
 		next, ok := m.with(change)
-		if ok && isQuorum(next.voters, func(node uint64) (Standing, bool) { return Confirmed, isSound(node) }) {
+		if ok && isQuorum(next.voters, func(node uint64) (Standing, bool) { return Confirmed, isCaughtUp(node) }) {
 			return change, true
 		}
 	}
