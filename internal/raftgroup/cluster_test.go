@@ -103,6 +103,7 @@ func (c *cluster) until(what string, holds func() bool) {
 
 func (c *cluster) addNode() *node {
 	n := &node{id: uint64(len(c.nodes) + 1), disk: c.world.NewDisk(), store: kv.NewMemory()}
+	n.mayVote = func(group uint32) bool { return !raftgroup.WasDropped(n.store, group) }
 	c.nodes = append(c.nodes, n)
 	return n
 }

@@ -56,8 +56,7 @@ type Config struct {
 	Founding map[uint32][]uint64
 	// MayVote reports whether this node, to the best of a knowledge that outlives
 	// its disk, has a vote in a group. It is asked only for a replica that is
-	// not confirmed, and must not block. If it is nil, any such replica votes
-	// unless it was dropped.
+	// not confirmed, and must not block.
 	MayVote func(group uint32) bool
 	// SegmentBytes is how far the log grows before the store is flushed and the
 	// log starts over. Zero means 64 MiB.

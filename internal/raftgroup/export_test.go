@@ -3,6 +3,8 @@ package raftgroup
 import (
 	"context"
 	"errors"
+
+	"fernhill.example/quarry/internal/kv"
 )
 
 // A node changes members only through Steer. Tests also take single steps.
@@ -38,3 +40,6 @@ func (g *group) proposeAnyChange(change Change) (*proposal, error) {
 	}
 	return g.proposeChange(change)
 }
+
+// WasDropped stands in for a roster that says that the node has left.
+func WasDropped(store kv.Reader, group uint32) bool { return readState(store, group).Retired }

@@ -40,7 +40,7 @@ func (h *Host) receiveEnvelope(request []byte) error {
 		}
 		g := h.group(m.Group)
 		if g == nil && (m.kind() == raftpb.MsgHeartbeat || m.kind() == raftpb.MsgApp ||
-			m.kind() == raftpb.MsgPreVote && h.mayVote(m.Group, &State{})) {
+			m.kind() == raftpb.MsgPreVote && h.config.MayVote(m.Group)) {
 			g = h.groupOrBlank(m.Group)
 		}
 		g.do(func() { g.receive(envelope.From, m) })

@@ -30,14 +30,7 @@ func (s Standing) String() string {
 // for a voter. Former members with old or empty disks would otherwise be a quorum
 // with one that has not heard of their removal, and revive the group as it was then.
 func (g *group) voteless() bool {
-	return g.standing != Confirmed && !g.host.mayVote(g.id, g.applied)
-}
-
-func (h *Host) mayVote(group uint32, state *State) bool {
-	if h.config.MayVote != nil {
-		return h.config.MayVote(group)
-	}
-	return !state.Retired
+	return g.standing != Confirmed && !g.host.config.MayVote(g.id)
 }
 
 // isQuorum reports whether the voters that are present may decide for all.

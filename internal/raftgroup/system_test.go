@@ -62,6 +62,7 @@ func (c *realCluster) start(i int, founding map[uint32][]uint64) {
 	host, err := raftgroup.Open(raftgroup.Config{
 		ID: uint64(i + 1), Runtime: task.System(), Network: c, Dir: dir, Store: store, Logger: logger, Address: address, Name: address,
 		NewMachine: func(uint32, kv.Reader) raftgroup.Machine { return counter{} },
+		MayVote:    func(uint32) bool { return true },
 		Founding:   founding, SegmentBytes: c.segmentBytes, RetainBytes: c.segmentBytes / 8,
 	})
 	if err != nil {
