@@ -136,11 +136,3 @@ func (h *Host) groupOrBlank(id uint32) *group {
 	h.spawnLocked(g.applier.run)
 	return g
 }
-
-// retire forgets a replica whose keys are gone.
-func (h *Host) retire(g *group) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.retired[g.id] = true
-	h.groups = slices.DeleteFunc(slices.Clone(h.groups), func(other *group) bool { return other == g })
-}

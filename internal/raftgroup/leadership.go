@@ -80,56 +80,6 @@ func (g *group) notLeader() error {
 	return &NotLeaderError{Leader: g.known.leader}
 }
 
-func (g *group) tickLeadership() {
-	g.lead.followers[g.self].heardTick = g.ticks
-	switch {
-	case g.ticks-g.lead.sinceTick >= electionTicks && !isQuorum(g.known.members.voters, g.supporting):
-		// The library would carry on with any majority, and keep those
-		// followers from voting for a leader that could commit.
-		g.nameSuccessor()
-		g.resign("too few replicas answer", raftpb.MsgHeartbeatResp)
-	case g.writes.pending > 0 && g.ticks-g.writes.movedTick > stalledTicks:
-		g.resign("the disk has stalled", raftpb.MsgHeartbeatResp)
-	default:
-		now, _ := g.host.clocks.tell(g.known.members.voters) // The heartbeats pass it on.
-		g.lead.timeless = now == 0
-		g.proposeConfirmations()
-		g.node.Tick()
-	}
-}
-
-func (g *group) answering(node uint64) (Standing, bool) {
-	f := g.lead.followers[node]
-	return f.standing, f.heard && g.ticks-f.heardTick < electionTicks
-}
-
-func (g *group) supporting(node uint64) (Standing, bool) {
-	standing, answering := g.answering(node)
-	return standing, answering && !g.lead.followers[node].voteless
-}
-
-// nameSuccessor tells the voter that has come furthest to campaign at once. A leader
-// that hears nobody may still be heard, and its heartbeats have then kept every
-// follower's timer at its start. If the word is lost, those timers do the rest.
-func (g *group) nameSuccessor() {
-	var successor, furthest uint64
-	for _, voter := range g.known.members.voters {
-		if f := g.lead.followers[voter]; voter != g.self && f.standing == Confirmed && f.appended > furthest {
-			successor, furthest = voter, f.appended
-		}
-	}
-	if successor != 0 {
-		g.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(g.self), To: new(successor), Term: new(g.known.term)})
-	}
-}
-
-// resign ends the term by the only means that the library offers: a message
-// from the next one. If that is a MsgTimeoutNow, the replica campaigns at once.
-func (g *group) resign(why string, news raftpb.MessageType) {
-	g.logger.Info("giving up the lead", "term", g.known.term, "why", why)
-	g.step(&raftpb.Message{Type: news.Enum(), From: new(g.self), To: new(g.self), Term: new(g.known.term + 1)})
-}
-
 // worthSending drops most appends without entries. The library sends one to
 // announce each commit, which would double the messages, though the next append
 // or heartbeat says the same. One a tick is enough to find a lost append, and

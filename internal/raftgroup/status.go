@@ -1,10 +1,7 @@
 package raftgroup
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -24,12 +21,6 @@ type GroupStatus struct {
 	Waiting string
 	// Timeless is set on a leader that cannot tell the time.
 	Timeless bool
-}
-
-// contact is the last word from a member, in whatever term.
-type contact struct {
-	standing Standing
-	tick     int
 }
 
 // Status describes every replica, in order of group.
@@ -66,46 +57,4 @@ func (g *group) caughtUp() []uint64 {
 		}
 	})
 	return nodes
-}
-
-func (g *group) inContact(node uint64) (Standing, bool) {
-	if node == g.self {
-		return g.standing, true
-	}
-	c, ok := g.contacts[node]
-	return c.standing, ok && g.ticks-c.tick <= silentTicks
-}
-
-func (g *group) waiting() string {
-	voters := g.known.members.voters
-	switch {
-	case len(voters) == 0:
-		return "this replica is empty, and waits for a leader to send it a copy"
-	case g.lead == nil && g.known.leader != raft.None:
-		return ""
-	case !slices.Contains(voters, g.self):
-		return "this replica has no vote, and hears no leader"
-	case !isQuorum(voters, g.inContact):
-		return g.explainNoQuorum()
-	case g.lead == nil:
-		return "electing a leader"
-	default:
-		return ""
-	}
-}
-
-func (g *group) explainNoQuorum() string {
-	var reasons []string
-	for _, node := range g.known.members.voters {
-		name := cmp.Or(g.host.config.Name(node), fmt.Sprint("node ", node))
-		switch standing, present := g.inContact(node); {
-		case !present:
-			reasons = append(reasons, name+" does not answer")
-		case standing == Unconfirmed:
-			reasons = append(reasons, name+" has restarted, and cannot tell whether its disk is up to date")
-		case standing == Blank:
-			reasons = append(reasons, name+" has a new disk")
-		}
-	}
-	return "no quorum until a missing node is back: " + strings.Join(reasons, "; ")
 }

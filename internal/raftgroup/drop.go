@@ -1,0 +1,33 @@
+package raftgroup
+
+import "slices"
+
+// Drop stops this node's replica of a group that it has been removed from, and
+// deletes it in the background; after a crash before that, it is back.
+func (h *Host) Drop(group uint32) {
+	g := h.group(group)
+	g.do(func() {
+		g.logger.Info("dropping the replica")
+		g.abandonIncoming()
+		g.stop()
+		g.applier.submit(job{drop: true})
+	})
+}
+
+func (a *applier) drop() {
+	g := a.group
+	batch := a.store.NewBatch()
+	deleteSlot(batch, g.id, a.state.Slot)
+	writeState(batch, g.id, &State{Retired: true})
+	batch.Commit()
+	a.store.Flush()
+	g.host.retire(g)
+}
+
+// retire forgets a replica whose keys are gone.
+func (h *Host) retire(g *group) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.retired[g.id] = true
+	h.groups = slices.DeleteFunc(slices.Clone(h.groups), func(other *group) bool { return other == g })
+}
