@@ -18,16 +18,16 @@ func (a *applier) drop() {
 	g := a.group
 	batch := a.store.NewBatch()
 	deleteSlot(batch, g.id, a.state.Slot)
-	writeState(batch, g.id, &State{Retired: true})
+	writeState(batch, g.id, &State{Dropped: true})
 	batch.Commit()
 	a.store.Flush()
-	g.host.retire(g)
+	g.host.forget(g)
 }
 
-// retire forgets a replica whose keys are gone.
-func (h *Host) retire(g *group) {
+// forget lets go of a replica whose keys are gone.
+func (h *Host) forget(g *group) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.retired[g.id] = true
+	h.dropped[g.id] = true
 	h.groups = slices.DeleteFunc(slices.Clone(h.groups), func(other *group) bool { return other == g })
 }

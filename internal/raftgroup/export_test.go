@@ -42,4 +42,4 @@ func (g *group) proposeAnyChange(change Change) (*proposal, error) {
 }
 
 // WasDropped stands in for a roster that says that the node has left.
-func WasDropped(store kv.Reader, group uint32) bool { return readState(store, group).Retired }
+func WasDropped(store kv.Reader, group uint32) bool { return readState(store, group).Dropped }

@@ -22,7 +22,7 @@ type Host struct {
 
 	mu      sync.RWMutex
 	groups  []*group // sorted; replaced, never changed
-	retired map[uint32]bool
+	dropped map[uint32]bool
 	running context.Context // nil outside Run
 	busy    int             // goroutines and handlers that Run must wait for
 	idle    task.Signal
@@ -131,7 +131,7 @@ func (h *Host) groupOrBlank(id uint32) *group {
 	if h.running == nil || len(h.groups) >= maxGroups {
 		return nil
 	}
-	g := newGroup(h, id, &replicaLog{}, &State{Retired: h.retired[id]})
+	g := newGroup(h, id, &replicaLog{}, &State{Dropped: h.dropped[id]})
 	h.groups = slices.Insert(slices.Clone(h.groups), at, g)
 	h.spawnLocked(g.applier.run)
 	return g

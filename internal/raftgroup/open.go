@@ -36,7 +36,7 @@ func Open(config Config) (*Host, error) {
 		rt:       config.Runtime,
 		clocks:   clocks,
 		sendings: task.NewSlots(config.Runtime, maxSendings),
-		retired:  map[uint32]bool{},
+		dropped:  map[uint32]bool{},
 		idle:     task.NewSignal(),
 	}
 	h.outbox = newOutbox(config, clocks)
@@ -60,8 +60,8 @@ func Open(config Config) (*Host, error) {
 }
 
 func (h *Host) recoverGroup(id uint32, log *replicaLog, state *State) {
-	if state.Retired {
-		h.retired[id] = true
+	if state.Dropped {
+		h.dropped[id] = true
 		return
 	}
 	log.reconcile(state)

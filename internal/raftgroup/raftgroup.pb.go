@@ -530,7 +530,7 @@ type State struct {
 	// Which of the group's key spaces on this node is the live one.
 	Slot uint32 `protobuf:"varint,6,opt,name=slot,proto3" json:"slot,omitempty"`
 	// The replica was dropped, and has had no snapshot since.
-	Retired       bool `protobuf:"varint,7,opt,name=retired,proto3" json:"retired,omitempty"`
+	Dropped       bool `protobuf:"varint,7,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,9 +607,9 @@ func (x *State) GetSlot() uint32 {
 	return 0
 }
 
-func (x *State) GetRetired() bool {
+func (x *State) GetDropped() bool {
 	if x != nil {
-		return x.Retired
+		return x.Dropped
 	}
 	return false
 }
@@ -852,7 +852,7 @@ const file_internal_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\blearners\x18\x04 \x03(\x04R\blearners\x12$\n" +
 	"\x0enow_unix_nanos\x18\x05 \x01(\x10R\fnowUnixNanos\x12\x12\n" +
 	"\x04slot\x18\x06 \x01(\rR\x04slot\x12\x18\n" +
-	"\aretired\x18\a \x01(\bR\aretired\"\xd5\x01\n" +
+	"\adropped\x18\a \x01(\bR\adropped\"\xd5\x01\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +

@@ -186,7 +186,7 @@ func (m *State) CloneVT() *State {
 	r.Term = m.Term
 	r.NowUnixNanos = m.NowUnixNanos
 	r.Slot = m.Slot
-	r.Retired = m.Retired
+	r.Dropped = m.Dropped
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -566,7 +566,7 @@ func (this *State) EqualVT(that *State) bool {
 	if this.Slot != that.Slot {
 		return false
 	}
-	if this.Retired != that.Retired {
+	if this.Dropped != that.Dropped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1125,9 +1125,9 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Retired {
+	if m.Dropped {
 		i--
-		if m.Retired {
+		if m.Dropped {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1565,7 +1565,7 @@ func (m *State) SizeVT() (n int) {
 	if m.Slot != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
 	}
-	if m.Retired {
+	if m.Dropped {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2879,7 +2879,7 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2896,7 +2896,7 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Retired = bool(v != 0)
+			m.Dropped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4537,7 +4537,7 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4554,7 +4554,7 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Retired = bool(v != 0)
+			m.Dropped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

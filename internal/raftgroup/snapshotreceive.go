@@ -23,7 +23,7 @@ type incoming struct {
 func (p *Page) wellFormed() bool {
 	s := p.State
 	return p.Term > 0 && p.Term <= maxCounter &&
-		(s == nil || s.Index > 0 && s.Index <= maxCounter && s.Term > 0 && s.Term <= p.Term && !s.Retired && membersOf(s).valid())
+		(s == nil || s.Index > 0 && s.Index <= maxCounter && s.Term > 0 && s.Term <= p.Term && !s.Dropped && membersOf(s).valid())
 }
 
 func (h *Host) receivePage(_ context.Context, page *Page) (*PageReceipt, error) {

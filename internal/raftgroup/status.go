@@ -28,7 +28,7 @@ func (h *Host) Status() []GroupStatus {
 	var all []GroupStatus
 	for _, g := range h.allGroups() {
 		g.do(func() {
-			if !g.applied.Retired {
+			if !g.applied.Dropped {
 				all = append(all, g.status())
 			}
 		})

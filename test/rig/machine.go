@@ -64,7 +64,7 @@ func (c *Cluster) Wipe(name string) {
 func (c *Cluster) Dropped(name string, group uint32) bool {
 	var state raftgroup.State
 	c.machines[name].state.Crash().Get(binary.BigEndian.AppendUint32([]byte{'s'}, group), func(value []byte) { c.Must(state.UnmarshalVT(value)) })
-	return state.Retired
+	return state.Dropped
 }
 
 // IdentityDisk returns the disk on which a node keeps its roster.
