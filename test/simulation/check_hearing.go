@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/sim"
 )
 
 // watchForFalseDeaths fails a cluster that takes a node for down which no fault has
@@ -13,6 +14,9 @@ import (
 func (c *cluster) watchForFalseDeaths() {
 	for {
 		c.sleep(250 * time.Millisecond)
+		if c.network.Conditions != sim.Calm() {
+			c.touchAll() // Also those that have joined since the network went bad.
+		}
 		for _, witness := range c.with(config.Meta) {
 			if witness.node == nil {
 				continue
