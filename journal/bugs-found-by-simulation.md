@@ -69,7 +69,7 @@ to revive an old group with one wiped disk. No seed had met them; each gave a st
 
 A replica that is not confirmed, and has no vote by its node's roster, now says so in each message and is part of no quorum. By
 reading, and without a test: a drop also waits for the kept roster to be of the group's present generation, as a slow write could replace
-the memory of an earlier leaving. `model/comeback.pml` has fixed members, and covers none of this.
+the memory of an earlier leaving. `model/comeback.pml` has fixed members, and covers none of this; [`members.pml`](model-of-members.md) came later.
 
 **800634: the system was wrong, not the checker.** It looked like the lateness that the guarantees allow. But while the shard's time stood
 still, a put at 100 s with a TTL of 2.6 s was given an expiry of 96.6 s: once time moves again, such a file goes *early*. A leader with two

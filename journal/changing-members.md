@@ -28,7 +28,7 @@ that needs everyone.
 Now an empty replica votes only if the roster says that it has a vote, and each node keeps the roster **with its identity**,
 which outlives its data. My first rule, "votes if the roster lists it", was wrong on paper: a node that left a group and is
 planned back into it is listed, and empty, and with one wiped peer it revives the old group. So a joining replica is listed
-apart, and the leader has the roster admit it *before* the promotion.
+apart, and the leader has the roster admit it *before* the promotion. (That left a hole, and the node now [asks for itself](model-of-members.md).)
 
 The kept roster is also how a node finds a root group whose founders are all gone. If that is too old, it asks other nodes
 for theirs: every roster was once committed, so the newer is the better.

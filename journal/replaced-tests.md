@@ -145,3 +145,10 @@ are not added up. With a metric misspelt in a rule and a label's value in a pane
 It is looser about time: a metric that came late, or only now and then, would pass, where the old test might have met the gap.
 
 The served-metrics test's wait was then cut from three minutes to 20 s.
+
+## A bad network also touches the nodes that join during it: not yet checked by someone else
+
+`TestReshaping` failed on seeds 58, 168, 174 and 355 of 400: a new meta node was "taken for down, though no fault has touched it". Each had
+joined after the network began to lose a tenth of all messages, and that fault marked only the machines that there were at its start. The checker now
+also marks those that it finds while the network is bad. The four seeds then pass, with the same product and histories. The 400 had passed
+before joining nodes asked for their own admission, which changes every history; seed 1332 had failed in the same way without that change.

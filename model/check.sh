@@ -56,6 +56,11 @@ runs() {
 	bounds 'comeback.pml -DTERMS=2 -DRESTARTS=0 -DROLLBACKS=2' ONE_STALE_DISK
 	bounds 'comeback.pml -DTERMS=2 -DRESTARTS=3'
 	bounds 'comeback.pml'
+	bounds 'members.pml -DCANDIDATE_BITS=2' VOTELESS_ANSWERS ONE_CHANGE_AT_A_TIME
+	bounds 'members.pml -DENTRIES=2 -DROLLBACKS=2' ONE_STALE_DISK ANSWERS_LAPSING
+	bounds 'members.pml -DENTRIES=2' \
+		KEEPING_BEFORE_DROP VOTELESS_OLD_DISKS VOTELESS_CANDIDATES OWN_ADMISSION COMMIT_INDEX_ON_DISK THREE_VOTERS
+	bounds 'members.pml -DENTRIES=2 -DFOUNDERS=4'
 }
 
 if (($# > 0)); then
