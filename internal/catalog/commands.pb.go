@@ -765,7 +765,7 @@ type Command_OfferCode struct {
 }
 
 type Command_StrandSlab struct {
-	// This slab cannot keep its stores, and is to be emptied.
+	// This slab is to be emptied: it cannot keep its stores, or its dead room is needed.
 	StrandSlab uint64 `protobuf:"varint,16,opt,name=strand_slab,json=strandSlab,proto3,oneof"`
 }
 

@@ -50,11 +50,34 @@ func (s *Shard) judgeDecline(slab uint64) {
 
 // strand has a slab emptied that is not sparse.
 func (s *Shard) strand(slab uint64) {
-	if hold := s.holds.get(s.r, slab); hold.GetCode().Striped() && hold.LiveBytes > 0 && !hold.Stranded {
+	if hold := s.holds.get(s.r, slab); hold.GetLiveBytes() > 0 && !hold.Staged && !hold.Stranded {
 		hold.Stranded = true
 		s.holds.put(slab, hold)
 		s.w.Set(sparseQueue.key(slab), nil)
 	}
+}
+
+// wastefulShare says how much of a slab must be dead for a full cluster to empty it: a byte
+// of room then costs at most seven bytes of copying.
+const wastefulShare = 8
+
+func (h *Hold) wasteful() bool {
+	return !h.Staged && !h.Sparse && !h.Stranded && h.LiveBytes > 0 && wastefulShare*h.DeadBytes() >= h.WrittenBytes
+}
+
+// nextWasteful looks at a page of holds, up to the first wasteful one. LastId is zero at their end.
+func (v *View) nextWasteful(page *Page) *Answer {
+	a, seen := &Answer{}, 0
+	v.r.Scan(holdSpace.key(page.GetAfter()+1), holdSpace.end(), func(key, value []byte) bool {
+		if hold := decode[Hold](key, value); hold.wasteful() {
+			a.Holds = []*Hold{hold}
+		}
+		if seen++; seen == MaxPage || a.Holds != nil {
+			a.LastId = number(key, 0)
+		}
+		return a.LastId == 0
+	})
+	return a
 }
 
 // evacuable reports whether a slab in the sparse queue has all its tenants.

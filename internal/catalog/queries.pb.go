@@ -41,6 +41,7 @@ type Query struct {
 	//	*Query_Parts
 	//	*Query_Tally
 	//	*Query_SlabsOn
+	//	*Query_Wasteful
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -209,6 +210,15 @@ func (x *Query) GetSlabsOn() *SlabsOn {
 	return nil
 }
 
+func (x *Query) GetWasteful() *Page {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Wasteful); ok {
+			return x.Wasteful
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -277,6 +287,11 @@ type Query_SlabsOn struct {
 	SlabsOn *SlabsOn `protobuf:"bytes,21,opt,name=slabs_on,json=slabsOn,proto3,oneof"`
 }
 
+type Query_Wasteful struct {
+	// The next hold whose slab a full cluster should empty, if it is in this page.
+	Wasteful *Page `protobuf:"bytes,30,opt,name=wasteful,proto3,oneof"`
+}
+
 func (*Query_Look) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -304,6 +319,8 @@ func (*Query_Parts) isQuery_Kind() {}
 func (*Query_Tally) isQuery_Kind() {}
 
 func (*Query_SlabsOn) isQuery_Kind() {}
+
+func (*Query_Wasteful) isQuery_Kind() {}
 
 // Look asks for a file's info and, if limit is set, for the extents of a range.
 type Look struct {
@@ -1188,7 +1205,7 @@ var File_internal_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/queries.proto\x12\x0equarry.catalog\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"\xaa\x05\n" +
+	"\x1einternal/catalog/queries.proto\x12\x0equarry.catalog\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"\xde\x05\n" +
 	"\x05Query\x12*\n" +
 	"\x04look\x18\x01 \x01(\v2\x14.quarry.catalog.LookH\x00R\x04look\x12*\n" +
 	"\x04list\x18\x02 \x01(\v2\x14.quarry.catalog.ListH\x00R\x04list\x12,\n" +
@@ -1206,7 +1223,8 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"unscrubbed\x121\n" +
 	"\x05parts\x18\f \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05parts\x12\x16\n" +
 	"\x05tally\x18\x14 \x01(\tH\x00R\x05tally\x124\n" +
-	"\bslabs_on\x18\x15 \x01(\v2\x17.quarry.catalog.SlabsOnH\x00R\aslabsOnB\x06\n" +
+	"\bslabs_on\x18\x15 \x01(\v2\x17.quarry.catalog.SlabsOnH\x00R\aslabsOn\x122\n" +
+	"\bwasteful\x18\x1e \x01(\v2\x14.quarry.catalog.PageH\x00R\bwastefulB\x06\n" +
 	"\x04kind\"\xd9\x01\n" +
 	"\x04Look\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
@@ -1336,28 +1354,29 @@ var file_internal_catalog_queries_proto_depIdxs = []int32{
 	6,  // 10: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
 	3,  // 11: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
 	5,  // 12: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
-	13, // 13: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
-	14, // 14: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	15, // 15: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	16, // 16: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	17, // 17: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	18, // 18: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	7,  // 19: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	9,  // 20: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	10, // 21: quarry.catalog.Answer.chores:type_name -> quarry.catalog.Chores
-	11, // 22: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	19, // 23: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	20, // 24: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	21, // 25: quarry.catalog.Answer.tally:type_name -> quarry.catalog.Tally
-	22, // 26: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	23, // 27: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
-	24, // 28: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
-	25, // 29: quarry.catalog.Chores.awaited_code:type_name -> quarry.entry.Code
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	6,  // 13: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
+	13, // 14: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
+	14, // 15: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	15, // 16: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	16, // 17: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	17, // 18: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	18, // 19: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	7,  // 20: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	9,  // 21: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	10, // 22: quarry.catalog.Answer.chores:type_name -> quarry.catalog.Chores
+	11, // 23: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	19, // 24: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	20, // 25: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	21, // 26: quarry.catalog.Answer.tally:type_name -> quarry.catalog.Tally
+	22, // 27: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	23, // 28: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
+	24, // 29: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
+	25, // 30: quarry.catalog.Chores.awaited_code:type_name -> quarry.entry.Code
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_queries_proto_init() }
@@ -1382,6 +1401,7 @@ func file_internal_catalog_queries_proto_init() {
 		(*Query_Parts)(nil),
 		(*Query_Tally)(nil),
 		(*Query_SlabsOn)(nil),
+		(*Query_Wasteful)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

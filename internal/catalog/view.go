@@ -57,6 +57,8 @@ func (v *View) Ask(query *Query) *Answer {
 		return a
 	case *Query_Suspects:
 		return v.slabPage(suspectQueue, q.Suspects)
+	case *Query_Wasteful:
+		return v.nextWasteful(q.Wasteful)
 	case *Query_Chores:
 		return v.chores(q.Chores)
 	case *Query_Audit:

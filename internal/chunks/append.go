@@ -17,6 +17,8 @@ const (
 	// Yielding syncs small slices one by one. Users' fsyncs queue behind whatever the
 	// disk has been given, and so are never behind much.
 	Yielding
+	// Freeing is Full, and goes on into the reserves of full stores.
+	Freeing
 )
 
 // warmCopy is the copy of a slab that readers ask first, and the only one that stays
@@ -36,7 +38,7 @@ func (c *Client) append(ctx context.Context, record *catalog.Slab, copyIndex int
 		sliceBytes, durability = 512<<10, synced
 	}
 	for len(frames) > 0 {
-		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: place.Id}, Offset: offset, Durability: durability}
+		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: place.Id}, Offset: offset, Durability: durability, Room: roomFor(record, pace)}
 		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
 			request.Durability = synced
 		}
@@ -46,4 +48,14 @@ func (c *Client) append(ctx context.Context, record *catalog.Slab, copyIndex int
 		offset += int64(len(request.Frames))
 	}
 	return nil
+}
+
+func roomFor(record *catalog.Slab, pace Pace) store.Room {
+	switch {
+	case pace == Freeing:
+		return store.Room_ROOM_RESERVE
+	case record.Kind == catalog.SlabKind_SLAB_KIND_STAGING:
+		return store.Room_ROOM_TWICE
+	}
+	return store.Room_ROOM_ONCE
 }

@@ -193,7 +193,10 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 			return nil, fmt.Errorf("%w for %s", ErrUnavailable, l.code.Label()) // A narrower code need not wait.
 		}
 		if stores == nil && len(flights) == 0 {
-			if stores = c.picker.PickAny(l.code); stores == nil {
+			if stores = c.picker.PickAny(l.code); stores == nil && pace == Freeing {
+				stores = c.picker.PickReserves(l.code)
+			}
+			if stores == nil {
 				return nil, ErrNoSpace
 			}
 			if err != nil {

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// claimLength is how long a repacker has a file to itself. Claims only save
+	// ClaimLength is how long a repacker has a file to itself. Claims only save
 	// work, so they live in the leader's memory: the digest keeps swaps right.
-	claimLength = 20 * time.Second
+	ClaimLength = 20 * time.Second
 	maxClaim    = 1024
 
 	// A read that had to fetch this many staged pieces moves its file to the front.
@@ -44,7 +44,7 @@ func (c *claims) take(file, round uint64, now time.Duration) bool {
 	if c.held == nil {
 		c.held = map[uint64]claim{}
 	}
-	c.held[file] = claim{round, now + claimLength}
+	c.held[file] = claim{round, now + ClaimLength}
 	return true
 }
 

@@ -31,7 +31,7 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 	}
 	n.reporters = append(n.reporters, func(report *inspect.Report) {
 		usage := server.Usage()
-		report.StoredBytes, report.FreeBytes = usage.StoredBytes, usage.FreeBytes
+		report.StoredBytes, report.FreeBytes = usage.StoredBytes, usage.RoomBytes
 	})
 	return n, nil
 }

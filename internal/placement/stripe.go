@@ -22,7 +22,12 @@ func perRack(code entry.Code, stores []*roster.Node) int {
 func TakesSlabs(n *roster.Node) bool { return n.Serving() && n.TakesCopies() }
 
 // ColdCode returns the widest code that new slabs can have now.
-func ColdCode(current *roster.Roster) entry.Code { return widestOn(current, TakesSlabs) }
+func ColdCode(current *roster.Roster) entry.Code {
+	if Full(current) {
+		return widestOn(current, hasReserve)
+	}
+	return widestOn(current, TakesSlabs)
+}
 
 // LastingCode returns the widest code for which there will be stores when the
 // drains are over, and all others up but for the lost ones.
@@ -33,16 +38,21 @@ func LastingCode(current *roster.Roster, lost func(store string) bool) entry.Cod
 func widestOn(current *roster.Roster, usable func(*roster.Node) bool) entry.Code {
 	stores := current.WithRole(config.Store)
 	for code := entry.WidestCode; code.Striped(); code-- {
-		most, inRack, places := perRack(code, stores), map[string]int{}, 0
-		for _, n := range stores {
-			if usable(n) && inRack[n.Rack] < most {
-				inRack[n.Rack]++
-				places++
-			}
-		}
-		if places >= code.Width() {
+		if places(stores, perRack(code, stores), usable) >= code.Width() {
 			return code
 		}
 	}
 	return entry.Code_CODE_COPIES
+}
+
+// places counts the usable stores, but no more than so many of one rack.
+func places(stores []*roster.Node, mostPerRack int, usable func(*roster.Node) bool) (count int) {
+	inRack := map[string]int{}
+	for _, n := range stores {
+		if usable(n) && inRack[n.Rack] < mostPerRack {
+			inRack[n.Rack]++
+			count++
+		}
+	}
+	return count
 }

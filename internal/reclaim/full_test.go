@@ -1,14 +1,17 @@
 package reclaim_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/test/rig"
 )
@@ -43,6 +46,54 @@ func TestDeletesMakeRoomInAFullCluster(t *testing.T) {
 					return status.Healthy && status.StoredBytes == 0
 				})
 				c.Must(c.Append("default/new", content))
+			})
+		})
+	}
+}
+
+// The survivors are many times the reserve, and no slab is half dead.
+func TestDeletingSomeFilesOfEachSlabMakesRoom(t *testing.T) {
+	for name, of := range map[string]struct {
+		stores    int
+		diskBytes int64
+		tier      entry.Tier
+	}{"copies": {3, 8 << 20, entry.Tier_TIER_HOT}, "stripes": {6, 4 << 20, entry.Tier_TIER_COLD}} {
+		t.Run(name, func(t *testing.T) {
+			rig.Play(t, rig.Shape{Shards: 2, Stores: of.stores}, func(c *rig.Cluster) {
+				ctx, content := context.Background(), make([]byte, 20<<10)
+				_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+				for i := range of.stores {
+					c.Disks[fmt.Sprint("store-", i+1)].CapacityBytes = of.diskBytes
+				}
+				written := 0
+				fill := func() {
+					for refusals := 0; refusals < 8; {
+						name := fmt.Sprint("default/", written)
+						_, err := c.Files.Change(ctx, &files.Request{
+							Verb: catalog.Verb_VERB_PUT, Name: name, Body: bytes.NewReader(content), Length: int64(len(content)),
+							Tier: of.tier, Verify: func() (*entry.Label, error) { return &entry.Label{}, nil },
+						})
+						if errors.Is(err, chunks.ErrNoSpace) {
+							refusals++
+							c.Sleep(15 * time.Second)
+							continue
+						}
+						c.Must(err)
+						written, refusals = written+1, 0
+						c.Sleep(time.Second)
+					}
+				}
+				fill()
+				first := written
+				for i := 0; i < first; i += 3 {
+					_, err := c.Files.Change(ctx, &files.Request{Verb: catalog.Verb_VERB_DELETE, Name: fmt.Sprint("default/", i)})
+					c.Must(err)
+				}
+				fill()
+				c.Check(written-first >= first/4, "deleting a third of %d files made room for %d", first, written-first)
+				for i := 1; i < first; i += 3 {
+					c.Check(bytes.Equal(c.Read(fmt.Sprint("default/", i)), content), "file %d has changed", i)
+				}
 			})
 		})
 	}

@@ -61,6 +61,8 @@ type shardChores struct {
 	timers leaseTimers
 	// after pages through the slabs, so that those which are stuck starve no others.
 	after uint64
+	// afterHold pages through the holds while the cluster is full.
+	afterHold uint64
 	// sweepsBehind counts the passes in a row whose sweeps left work undone.
 	sweepsBehind int
 }
@@ -85,7 +87,7 @@ func (s *shardChores) pass(ctx context.Context) time.Duration {
 	for _, slab := range answer.Slabs {
 		byState[slab.State] = append(byState[slab.State], slab)
 	}
-	var errs [7]error
+	var errs [8]error
 	task.All(s.Runtime,
 		func() { errs[0] = s.tidy(ctx, term, chores) },
 		func() { errs[1] = s.sweep(ctx, chores) },
@@ -94,6 +96,7 @@ func (s *shardChores) pass(ctx context.Context) time.Duration {
 		func() { errs[4] = s.close(ctx, byState[catalog.SlabState_SLAB_STATE_OPEN]) },
 		func() { errs[5] = s.seal(ctx, byState[catalog.SlabState_SLAB_STATE_CLOSED]) },
 		func() { errs[6] = s.delete(ctx, byState[catalog.SlabState_SLAB_STATE_CONDEMNED]) },
+		func() { errs[7] = s.makeRoom(ctx) },
 	)
 	if err := errors.Join(errs[:]...); err != nil {
 		s.Logger.Debug("some chores must wait", "shard", s.shard, "cause", err)

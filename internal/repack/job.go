@@ -29,6 +29,7 @@ type swap struct {
 	code    entry.Code
 	request *catalog.Swap
 	tier    entry.Tier
+	effort  Effort
 	// remaining is how long the file has to live.
 	remaining int64
 	// data lies in buffer, which is lent for one round.
@@ -40,6 +41,8 @@ type swap struct {
 	// nobody knows which; nothing is cleaned up either way.
 	result   *catalog.Result
 	proposed bool
+	// starved is set if even the reserves had no room for it.
+	starved bool
 }
 
 func (s *swap) failed() bool {
@@ -47,6 +50,14 @@ func (s *swap) failed() bool {
 }
 
 func (s *swap) refused() bool { return s.result.GetOutcome() == catalog.Outcome_OUTCOME_INPUTS_CHANGED }
+
+func (j *job) swapped() bool {
+	return slices.ContainsFunc(j.swaps, func(s *swap) bool { return !s.failed() })
+}
+
+func (j *job) starved() bool {
+	return slices.ContainsFunc(j.swaps, func(s *swap) bool { return s.starved })
+}
 
 // load reads and plans a window for each look whose file still exists.
 func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, looks []*catalog.Look, effort Effort) ([]*job, error) {
@@ -77,7 +88,7 @@ func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, lo
 func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 	e := answer.Entry
 	j, remaining := &job{entry: e, extents: len(answer.Extents)}, e.ExpiresAt()-answer.Now
-	if j.postponed = effort == Tiered && remaining < int64(aboutToExpire) && !outlivesItsExpiries(e); j.postponed {
+	if j.postponed = effort != Thorough && remaining < int64(aboutToExpire) && !outlivesItsExpiries(e); j.postponed {
 		return j
 	}
 	if e.Tier == entry.Tier_TIER_COLD {
@@ -89,7 +100,7 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 	}
 	j.plan = NewPlan(window, effort)
 	for _, extents := range j.plan.Ranges {
-		j.swaps = append(j.swaps, &swap{extents: extents, code: j.code, tier: e.Tier, remaining: remaining, request: &catalog.Swap{
+		j.swaps = append(j.swaps, &swap{extents: extents, code: j.code, tier: e.Tier, effort: effort, remaining: remaining, request: &catalog.Swap{
 			File: e.Id, From: extents.From(), To: extents.To(), Digest: entry.DigestOf(e, extents.To(), extents),
 			Writer: r.session.Holder(), Until: e.Horizon, Requested: effort == Thorough, RewriteVersion: e.RewriteVersion,
 		}})

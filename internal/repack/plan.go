@@ -58,7 +58,7 @@ type Plan struct {
 	Cursor int64
 	// Tail is where the small pieces at the file's end will begin.
 	Tail int64
-	// Incomplete is set if a hot spot was left for another pass.
+	// Incomplete is set if something was left for another pass.
 	Incomplete bool
 }
 
@@ -70,6 +70,8 @@ const (
 	Tiered Effort = iota
 	// Thorough makes them one.
 	Thorough
+	// Freeing is Tiered in a full cluster: it leaves for later whatever makes no room.
+	Freeing
 )
 
 // NewPlan decides which ranges to rewrite. Once a file has had its plans, no
@@ -77,7 +79,7 @@ const (
 // at the end, and there are at most tailPieces of those.
 func NewPlan(w Window, effort Effort) Plan {
 	var refusals uint32
-	if effort == Tiered {
+	if effort != Thorough {
 		refusals = w.Entry.GetProgress().GetRefusals()
 	}
 	budget := max(int64(planBytes)>>refusals, leastPlanBytes)
@@ -99,7 +101,7 @@ func NewPlan(w Window, effort Effort) Plan {
 			plan.Tail = run.From()
 		}
 		switch {
-		case last && grows && !w.More && effort == Tiered:
+		case last && grows && !w.More && effort != Thorough:
 			plan.Ranges = append(plan.Ranges, w.mergeTail(run)...)
 		case len(run) > 1 || w.mustMove(run[0]):
 			plan.Ranges = append(plan.Ranges, run)
@@ -110,6 +112,9 @@ func NewPlan(w Window, effort Effort) Plan {
 			plan.Cursor = max(plan.Tail, 1)
 			break
 		}
+	}
+	if keeps := func(r Range) bool { return !w.frees(r) }; effort == Freeing && slices.ContainsFunc(plan.Ranges, keeps) {
+		plan.Ranges, plan.Incomplete = slices.DeleteFunc(plan.Ranges, keeps), true
 	}
 	return plan
 }
@@ -135,6 +140,13 @@ func large(x *entry.Extent) bool { return x.Length >= catalog.LargePiece }
 func (w Window) mustMove(x *entry.Extent) bool {
 	thawed := x.Chunk.Code.Striped() && w.Entry.GetTier() == entry.Tier_TIER_HOT
 	return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] || x.Chunk.Code < w.Code || thawed || w.wouldShrink(x)
+}
+
+// frees reports whether rewriting a range helps to empty a slab, and takes no more room than it had.
+func (w Window) frees(r Range) bool {
+	doomed := func(x *entry.Extent) bool { return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] }
+	grows := func(x *entry.Extent) bool { return x.Chunk.Code.Striped() && !w.Code.Striped() }
+	return slices.ContainsFunc(r, doomed) && !slices.ContainsFunc(r, grows)
 }
 
 // wouldShrink is true of an upload that looked compressible, and once of each piece

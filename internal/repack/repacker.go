@@ -16,6 +16,7 @@ import (
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
@@ -41,12 +42,14 @@ var ErrInputsChanged = errors.New("the file changed during the repack")
 
 // Repacker repacks files.
 type Repacker struct {
-	rt       task.Runtime
-	meta     *meta.Client
-	session  *lease.Session
-	chunks   *chunks.Client
-	logger   *slog.Logger
-	rounds   task.Slots
+	rt      task.Runtime
+	meta    *meta.Client
+	session *lease.Session
+	chunks  *chunks.Client
+	logger  *slog.Logger
+	rounds  task.Slots
+	// reserves is held by the one shard that is being served in a full cluster.
+	reserves task.Slots
 	throttle *throttle
 	lanes    lanes
 	buffers  rpc.BufferPool
@@ -56,7 +59,7 @@ type Repacker struct {
 func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, logger *slog.Logger) *Repacker {
 	return &Repacker{
 		rt: rt, meta: metadata, session: session, chunks: data, logger: logger,
-		rounds: task.NewSlots(rt, roundsAtOnce), throttle: newThrottle(rt, metadata.Shards()),
+		rounds: task.NewSlots(rt, roundsAtOnce), reserves: task.NewSlots(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
 	}
 }
 
@@ -64,41 +67,70 @@ func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *c
 func (r *Repacker) Run(ctx context.Context, name string) {
 	_ = r.meta.EachShard(func(shard uint32) error {
 		for ctx.Err() == nil {
-			if !r.onDuty(ctx, name, shard) {
+			switch {
+			case !r.onDuty(ctx, name, shard):
 				task.Sleep(ctx, r.rt, deputyPause)
-				continue
+			case placement.Full(r.meta.Roster()):
+				r.makeRoom(ctx, shard)
+				task.Sleep(ctx, r.rt, idlePause)
+			default:
+				_, rest, err := r.serve(ctx, shard, Tiered)
+				r.restAfter(ctx, shard, rest, err)
 			}
-			more, err := r.serve(ctx, shard)
-			if err != nil && ctx.Err() == nil {
-				r.logger.Warn("repack failed, and will be tried again", "shard", shard, "cause", err)
-			}
-			task.Sleep(ctx, r.rt, more)
 		}
 		return nil
 	})
 }
 
-// serve repacks one window each of the files that are due, and returns how long to rest.
-func (r *Repacker) serve(ctx context.Context, shard uint32) (time.Duration, error) {
+// makeRoom serves a shard of a full cluster for as long as it has slabs to empty. Shards
+// take turns, or each might have half emptied a slab when the reserves run out.
+func (r *Repacker) makeRoom(ctx context.Context, shard uint32) {
+	if !r.reserves.Acquire(ctx, task.Forever) {
+		return
+	}
+	defer r.reserves.Release()
+	for placement.Full(r.meta.Roster()) {
+		busy, rest, err := r.serve(ctx, shard, Freeing)
+		if !busy && err == nil {
+			return
+		}
+		if r.restAfter(ctx, shard, rest, err); !busy {
+			return
+		}
+	}
+}
+
+func (r *Repacker) restAfter(ctx context.Context, shard uint32, rest time.Duration, err error) {
+	if err != nil && ctx.Err() == nil {
+		r.logger.Warn("repack failed, and will be tried again", "shard", shard, "cause", err)
+	}
+	task.Sleep(ctx, r.rt, rest)
+}
+
+// serve repacks one window each of the files that are due, and says how long to rest. It
+// was busy if it made a swap, or lacked only the room for one.
+func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (busy bool, rest time.Duration, err error) {
 	if err := r.session.Ensure(ctx, shard); err != nil {
-		return idlePause, err
+		return false, idlePause, err
 	}
 	files, state, err := r.meta.Claim(ctx, shard, claimFiles)
 	if err != nil {
-		return idlePause, err
+		return false, idlePause, err
 	}
 	if r.throttle.observe(r.rt.Elapsed(), shard, state); len(files) == 0 {
-		return idlePause, nil
+		return false, idlePause, nil
 	}
-	rest := busyPause
-	if len(files) == claimFiles {
+	if rest = busyPause; len(files) == claimFiles {
 		rest = 0
 	}
 	for len(files) > 0 {
 		var jobs []*job
 		var failure error
-		jobs, files, failure = r.serveSome(ctx, shard, files)
-		err = errors.Join(err, failure)
+		jobs, files, failure = r.serveSome(ctx, shard, files, effort)
+		if err = errors.Join(err, failure); slices.ContainsFunc(jobs, (*job).starved) {
+			return true, meta.ClaimLength, err // The same files then come first again.
+		}
+		busy = busy || slices.ContainsFunc(jobs, (*job).swapped)
 		if slices.ContainsFunc(jobs, func(j *job) bool { return j.plan.Cursor != 0 }) {
 			rest = 0
 		}
@@ -106,11 +138,11 @@ func (r *Repacker) serve(ctx context.Context, shard uint32) (time.Duration, erro
 	if err != nil {
 		rest = idlePause
 	}
-	return rest, err
+	return busy, rest, err
 }
 
 // serveSome repacks and reviews as many files as memory allows, and returns the others.
-func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64) (jobs []*job, others []uint64, err error) {
+func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, effort Effort) (jobs []*job, others []uint64, err error) {
 	for extents := 0; len(files) > 0 && extents < heldExtents; {
 		cover := r.session.BeginRead(shard)
 		defer cover.End()
@@ -118,7 +150,7 @@ func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64) 
 		for i := range looks {
 			looks[i] = &catalog.Look{Target: byID(files[i]), Resume: true, To: entry.MaxSize}
 		}
-		loaded, err := r.load(ctx, shard, cover, looks, Tiered)
+		loaded, err := r.load(ctx, shard, cover, looks, effort)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -128,9 +160,11 @@ func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64) 
 		jobs, files = append(jobs, loaded...), files[len(looks):]
 	}
 	err = r.carryOut(ctx, shard, jobs)
-	reviews := make([]*catalog.Command, len(jobs))
-	for i, j := range jobs {
-		reviews[i] = &catalog.Command{Kind: &catalog.Command_Review{Review: j.review()}}
+	var reviews []*catalog.Command
+	for _, j := range jobs {
+		if !j.starved() { // It keeps its place in the queue, so that slabs are emptied one after another.
+			reviews = append(reviews, &catalog.Command{Kind: &catalog.Command_Review{Review: j.review()}})
+		}
 	}
 	_, reviewErr := r.meta.DoAll(ctx, shard, reviews)
 	return jobs, files, errors.Join(err, reviewErr)

@@ -84,12 +84,18 @@ func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lan
 			bytes += len(payloads[count])
 		}
 		turn, pace := r.throttle.allowance(shard)
+		if swaps[0].effort == Freeing {
+			pace = chunks.Freeing
+		}
 		if !turn.Acquire(ctx, task.Forever) {
 			return ctx.Err()
 		}
 		written, err := lane.WriteAtPace(ctx, payloads[:count], pace)
 		turn.Release()
 		if err != nil {
+			for _, o := range outputs {
+				o.swap.starved = pace == chunks.Freeing && errors.Is(err, chunks.ErrNoSpace)
+			}
 			return err
 		}
 		for i, w := range written {

@@ -23,16 +23,19 @@ const (
 
 // Append adds whole frames at the exact end of a copy; offset zero creates it.
 // A copy takes appends until it is sealed or deleted, or the engine restarts.
-func (e *Engine) Append(ctx context.Context, id ID, offset int64, frames []byte, durability Durability) error {
+func (e *Engine) Append(ctx context.Context, id ID, offset int64, frames []byte, durability Durability, room Room) error {
 	if sound := len(SoundPrefix(id.Salt(), offset, frames)); sound < len(frames) {
 		return damagedAt(id.Slab, offset+int64(sound))
 	}
 	return e.handles.inTurn(ctx, id, func(h *handle) error {
-		if err := e.openForAppend(h, offset); err != nil {
+		if err := e.openForAppend(h, offset, room); err != nil {
 			return err
 		}
 		if err := e.write(h, offset, frames); err != nil {
 			return err
+		}
+		if room == Twice {
+			e.bookings.add(id, int64(len(frames)))
 		}
 		if durability == Deferred {
 			startWriting(h.file, offset, frames)
@@ -46,8 +49,8 @@ func (e *Engine) Append(ctx context.Context, id ID, offset int64, frames []byte,
 	})
 }
 
-func (e *Engine) openForAppend(h *handle, offset int64) error {
-	if err := e.hasRoom(); err != nil {
+func (e *Engine) openForAppend(h *handle, offset int64, room Room) error {
+	if err := e.hasRoom(room); err != nil {
 		return err
 	}
 	accepted, fresh := e.ledger.appendable(h.id, offset)

@@ -17,11 +17,12 @@ import (
 // copy take turns; everything else runs concurrently. It is never closed: what was
 // acknowledged is durable, so a process may end at any moment.
 type Engine struct {
-	dir     disk.Dir
-	logger  *slog.Logger
-	handles *handleCache
-	ledger  *ledger
-	freer   *freer
+	dir      disk.Dir
+	logger   *slog.Logger
+	handles  *handleCache
+	ledger   *ledger
+	freer    *freer
+	bookings bookings
 
 	failed atomic.Bool
 	drafts atomic.Uint64

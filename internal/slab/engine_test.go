@@ -79,7 +79,7 @@ func TestAdjacentSpansAreOneRead(t *testing.T) {
 	engine, dir := openWatched(t)
 	id, frames, got := ID{Slab: 7}, AppendChunk(nil, 7, 0, noise(100)), make([]byte, 35)
 	err := errors.Join(
-		engine.Append(t.Context(), id, 0, frames, Deferred),
+		engine.Append(t.Context(), id, 0, frames, Deferred, Once),
 		engine.Read(t.Context(), id, []Span{{50, 10}, {60, 20}, {0, 2}, {2, 3}}, got))
 	if err != nil || !bytes.Equal(got, append(frames[50:80:80], frames[:5]...)) || dir.reads.Load() != 2 {
 		t.Errorf("got %x in %d reads; error %v", got, dir.reads.Load(), err)
@@ -91,7 +91,7 @@ func TestOpenFilesAreBoundedAndCopiesGrowRegardless(t *testing.T) {
 	engine.handles.capacity = 3
 	for _, offset := range []int64{0, StoredLength(1)} {
 		for slabID := range uint64(10) {
-			err := engine.Append(t.Context(), ID{Slab: slabID}, offset, AppendChunk(nil, slabID, offset, noise(1)), Deferred)
+			err := engine.Append(t.Context(), ID{Slab: slabID}, offset, AppendChunk(nil, slabID, offset, noise(1)), Deferred, Once)
 			if err != nil || dir.open.Load() > 3 {
 				t.Fatalf("%d files are open; error %v", dir.open.Load(), err)
 			}
@@ -103,11 +103,11 @@ func TestWriteErrorIsNotLostWithAnEvictedFile(t *testing.T) {
 	engine, dir := openWatched(t)
 	engine.handles.capacity = 0
 	dir.syncError = syscall.EIO
-	if err := engine.Append(t.Context(), ID{Slab: 7}, 0, AppendChunk(nil, 7, 0, noise(1)), Deferred); err != nil {
+	if err := engine.Append(t.Context(), ID{Slab: 7}, 0, AppendChunk(nil, 7, 0, noise(1)), Deferred, Once); err != nil {
 		t.Fatal(err)
 	}
 	dir.syncError = nil
-	if err := engine.Append(t.Context(), ID{Slab: 7}, StoredLength(1), nil, Synced); !errors.Is(err, ErrFailed) {
+	if err := engine.Append(t.Context(), ID{Slab: 7}, StoredLength(1), nil, Synced, Once); !errors.Is(err, ErrFailed) {
 		t.Errorf("the sync after a lost write gave %v", err)
 	}
 }
@@ -126,7 +126,7 @@ func TestReadersSeeRightBytesOrNoneWhileCopiesComeAndGo(t *testing.T) {
 		everyone.Go(func() {
 			var err error
 			for offset := int64(0); offset < shape.length; offset += stored {
-				err = errors.Join(err, engine.Append(t.Context(), id, offset, chunkAt(id, offset), Synced))
+				err = errors.Join(err, engine.Append(t.Context(), id, offset, chunkAt(id, offset), Synced, Once))
 				acknowledged.Store(offset + stored)
 			}
 			err = errors.Join(err, engine.Seal(t.Context(), id, shape),
@@ -160,7 +160,7 @@ func BenchmarkSyncedAppend(b *testing.B) {
 	var frames []byte
 	for offset := int64(0); b.Loop(); offset += int64(len(frames)) {
 		frames = AppendChunk(frames[:0], 7, offset, payload)
-		if err := engine.Append(b.Context(), ID{Slab: 7}, offset, frames, Synced); err != nil {
+		if err := engine.Append(b.Context(), ID{Slab: 7}, offset, frames, Synced, Once); err != nil {
 			b.Fatal(err)
 		}
 	}

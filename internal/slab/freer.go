@@ -29,12 +29,12 @@ type unlinkedFile struct {
 // once, with its discards, can stop a disk's fsyncs for a tenth of a second.
 type freer struct {
 	rt      task.Runtime
-	hasRoom func() error
+	hasRoom func(Room) error
 	queue   *task.Batcher[unlinkedFile]
 	steps   atomic.Int64
 }
 
-func newFreer(rt task.Runtime, hasRoom func() error) *freer {
+func newFreer(rt task.Runtime, hasRoom func(Room) error) *freer {
 	f := &freer{rt: rt, hasRoom: hasRoom}
 	limits := task.BatchLimits{Workers: 1, BatchWeight: 1, QueueWeight: mostQueuedSteps}
 	f.queue = task.NewBatcher(rt, limits, func(_ int, files []unlinkedFile) { f.free(files[0]) })
@@ -59,7 +59,7 @@ func (f *freer) free(file unlinkedFile) {
 		began := f.rt.Elapsed()
 		_ = file.Truncate(step * freeStepBytes) // Closing frees what this leaves.
 		took, slack := f.rt.Elapsed()-began, mostQueuedSteps-f.steps.Add(-1)
-		if slack > 0 && f.hasRoom() == nil {
+		if slack > 0 && f.hasRoom(Once) == nil {
 			task.Sleep(context.Background(), f.rt, took*freeRest*time.Duration(slack)/mostQueuedSteps)
 		}
 	}

@@ -1,13 +1,13 @@
 package slab
 
-import "fernhill.example/quarry/internal/disk"
-
 // Usage is the state of an engine's disk.
 type Usage struct {
 	// StoredBytes sums the copies' sizes, less the blocks freed in their gaps.
 	StoredBytes, Copies   int64
 	FreeBytes, TotalBytes int64
-	// Full means that new bytes are refused, and Failed that everything is.
+	// RoomBytes is how much of the free space users can have.
+	RoomBytes int64
+	// Full means that only a repack may write, and Failed that everything is refused.
 	Full, Failed bool
 }
 
@@ -15,28 +15,11 @@ type Usage struct {
 // counts as full.
 func (e *Engine) Usage() Usage {
 	space, err := e.dir.Space()
+	room := e.roomBytes(Once, space)
 	usage := Usage{
-		FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes,
-		Full: err != nil || inReserve(space), Failed: e.failed.Load(),
+		FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes, RoomBytes: max(room, 0),
+		Full: err != nil || room < 0, Failed: e.failed.Load(),
 	}
 	usage.StoredBytes, usage.Copies = e.ledger.totals()
 	return usage
-}
-
-// inReserve reports whether only the space is left that sealing and deleting,
-// which are the way out of a full disk, may need.
-func inReserve(space disk.Space) bool {
-	return space.FreeBytes < min(space.TotalBytes/50, 1<<30)
-}
-
-// hasRoom checks that the disk takes new bytes.
-func (e *Engine) hasRoom() error {
-	if err := e.inService(); err != nil {
-		return err
-	}
-	space, err := e.dir.Space()
-	if err == nil && inReserve(space) {
-		return ErrFull
-	}
-	return err
 }

@@ -12,11 +12,12 @@ import (
 func (s *Server) append(ctx context.Context, request *AppendRequest) error {
 	id, idErr := request.Id.parse()
 	durability, durabilityErr := request.Durability.parse()
+	room, roomErr := request.Room.parse()
 	span := slab.Span{Offset: request.Offset, Length: int64(len(request.Frames))}
-	if err := errors.Join(idErr, durabilityErr, span.Validate()); err != nil {
+	if err := errors.Join(idErr, durabilityErr, roomErr, span.Validate()); err != nil {
 		return err
 	}
-	return s.engine.Append(ctx, id, request.Offset, request.Frames, durability)
+	return s.engine.Append(ctx, id, request.Offset, request.Frames, durability, room)
 }
 
 func (s *Server) read(ctx context.Context, request *ReadRequest) (rpc.Message, error) {

@@ -136,6 +136,57 @@ func (Durability) EnumDescriptor() ([]byte, []int) {
 	return file_internal_store_store_proto_rawDescGZIP(), []int{1}
 }
 
+type Room int32
+
+const (
+	Room_ROOM_ONCE Room = 0
+	// Staged bytes also book the room for their repack.
+	Room_ROOM_TWICE Room = 1
+	// A full disk takes them all the same, while its reserve lasts.
+	Room_ROOM_RESERVE Room = 2
+)
+
+// Enum value maps for Room.
+var (
+	Room_name = map[int32]string{
+		0: "ROOM_ONCE",
+		1: "ROOM_TWICE",
+		2: "ROOM_RESERVE",
+	}
+	Room_value = map[string]int32{
+		"ROOM_ONCE":    0,
+		"ROOM_TWICE":   1,
+		"ROOM_RESERVE": 2,
+	}
+)
+
+func (x Room) Enum() *Room {
+	p := new(Room)
+	*p = x
+	return p
+}
+
+func (x Room) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Room) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_store_store_proto_enumTypes[2].Descriptor()
+}
+
+func (Room) Type() protoreflect.EnumType {
+	return &file_internal_store_store_proto_enumTypes[2]
+}
+
+func (x Room) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Room.Descriptor instead.
+func (Room) EnumDescriptor() ([]byte, []int) {
+	return file_internal_store_store_proto_rawDescGZIP(), []int{2}
+}
+
 // CopyID names one copy of a slab. Neither number is ever reused.
 type CopyID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -346,6 +397,7 @@ type AppendRequest struct {
 	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Durability    Durability             `protobuf:"varint,3,opt,name=durability,proto3,enum=quarry.store.Durability" json:"durability,omitempty"`
 	Frames        []byte                 `protobuf:"bytes,4,opt,name=frames,proto3" json:"frames,omitempty"`
+	Room          Room                   `protobuf:"varint,5,opt,name=room,proto3,enum=quarry.store.Room" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +458,13 @@ func (x *AppendRequest) GetFrames() []byte {
 		return x.Frames
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetRoom() Room {
+	if x != nil {
+		return x.Room
+	}
+	return Room_ROOM_ONCE
 }
 
 type ReadRequest struct {
@@ -1052,14 +1111,15 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"\x06length\x18\x01 \x01(\x03R\x06length\x12&\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x12.quarry.store.SpanR\x04gaps\"6\n" +
 	"\x03Ack\x12/\n" +
-	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\x9f\x01\n" +
+	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\xc7\x01\n" +
 	"\rAppendRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x128\n" +
 	"\n" +
 	"durability\x18\x03 \x01(\x0e2\x18.quarry.store.DurabilityR\n" +
 	"durability\x12\x16\n" +
-	"\x06frames\x18\x04 \x01(\fR\x06frames\"g\n" +
+	"\x06frames\x18\x04 \x01(\fR\x06frames\x12&\n" +
+	"\x04room\x18\x05 \x01(\x0e2\x12.quarry.store.RoomR\x04room\"g\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\x03R\aoffsets\x12\x18\n" +
@@ -1113,7 +1173,12 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"Durability\x12\x15\n" +
 	"\x11DURABILITY_SYNCED\x10\x00\x12\x17\n" +
 	"\x13DURABILITY_DEFERRED\x10\x01\x12\x16\n" +
-	"\x12DURABILITY_SHELVED\x10\x02B(Z&fernhill.example/quarry/internal/storeb\x06proto3"
+	"\x12DURABILITY_SHELVED\x10\x02*7\n" +
+	"\x04Room\x12\r\n" +
+	"\tROOM_ONCE\x10\x00\x12\x0e\n" +
+	"\n" +
+	"ROOM_TWICE\x10\x01\x12\x10\n" +
+	"\fROOM_RESERVE\x10\x02B(Z&fernhill.example/quarry/internal/storeb\x06proto3"
 
 var (
 	file_internal_store_store_proto_rawDescOnce sync.Once
@@ -1127,53 +1192,55 @@ func file_internal_store_store_proto_rawDescGZIP() []byte {
 	return file_internal_store_store_proto_rawDescData
 }
 
-var file_internal_store_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_store_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_store_store_proto_goTypes = []any{
 	(Refusal)(0),          // 0: quarry.store.Refusal
 	(Durability)(0),       // 1: quarry.store.Durability
-	(*CopyID)(nil),        // 2: quarry.store.CopyID
-	(*Span)(nil),          // 3: quarry.store.Span
-	(*Shape)(nil),         // 4: quarry.store.Shape
-	(*Ack)(nil),           // 5: quarry.store.Ack
-	(*AppendRequest)(nil), // 6: quarry.store.AppendRequest
-	(*ReadRequest)(nil),   // 7: quarry.store.ReadRequest
-	(*ReadResponse)(nil),  // 8: quarry.store.ReadResponse
-	(*ShapeRequest)(nil),  // 9: quarry.store.ShapeRequest
-	(*Source)(nil),        // 10: quarry.store.Source
-	(*FetchRequest)(nil),  // 11: quarry.store.FetchRequest
-	(*CopyList)(nil),      // 12: quarry.store.CopyList
-	(*CopyInfo)(nil),      // 13: quarry.store.CopyInfo
-	(*CopyInfoList)(nil),  // 14: quarry.store.CopyInfoList
-	(*ListRequest)(nil),   // 15: quarry.store.ListRequest
-	(*TallyRequest)(nil),  // 16: quarry.store.TallyRequest
-	(*TallyResponse)(nil), // 17: quarry.store.TallyResponse
-	(entry.Code)(0),       // 18: quarry.entry.Code
+	(Room)(0),             // 2: quarry.store.Room
+	(*CopyID)(nil),        // 3: quarry.store.CopyID
+	(*Span)(nil),          // 4: quarry.store.Span
+	(*Shape)(nil),         // 5: quarry.store.Shape
+	(*Ack)(nil),           // 6: quarry.store.Ack
+	(*AppendRequest)(nil), // 7: quarry.store.AppendRequest
+	(*ReadRequest)(nil),   // 8: quarry.store.ReadRequest
+	(*ReadResponse)(nil),  // 9: quarry.store.ReadResponse
+	(*ShapeRequest)(nil),  // 10: quarry.store.ShapeRequest
+	(*Source)(nil),        // 11: quarry.store.Source
+	(*FetchRequest)(nil),  // 12: quarry.store.FetchRequest
+	(*CopyList)(nil),      // 13: quarry.store.CopyList
+	(*CopyInfo)(nil),      // 14: quarry.store.CopyInfo
+	(*CopyInfoList)(nil),  // 15: quarry.store.CopyInfoList
+	(*ListRequest)(nil),   // 16: quarry.store.ListRequest
+	(*TallyRequest)(nil),  // 17: quarry.store.TallyRequest
+	(*TallyResponse)(nil), // 18: quarry.store.TallyResponse
+	(entry.Code)(0),       // 19: quarry.entry.Code
 }
 var file_internal_store_store_proto_depIdxs = []int32{
-	3,  // 0: quarry.store.Shape.gaps:type_name -> quarry.store.Span
+	4,  // 0: quarry.store.Shape.gaps:type_name -> quarry.store.Span
 	0,  // 1: quarry.store.Ack.refusal:type_name -> quarry.store.Refusal
-	2,  // 2: quarry.store.AppendRequest.id:type_name -> quarry.store.CopyID
+	3,  // 2: quarry.store.AppendRequest.id:type_name -> quarry.store.CopyID
 	1,  // 3: quarry.store.AppendRequest.durability:type_name -> quarry.store.Durability
-	2,  // 4: quarry.store.ReadRequest.id:type_name -> quarry.store.CopyID
-	0,  // 5: quarry.store.ReadResponse.refusal:type_name -> quarry.store.Refusal
-	2,  // 6: quarry.store.ShapeRequest.id:type_name -> quarry.store.CopyID
-	4,  // 7: quarry.store.ShapeRequest.shape:type_name -> quarry.store.Shape
-	2,  // 8: quarry.store.FetchRequest.id:type_name -> quarry.store.CopyID
-	4,  // 9: quarry.store.FetchRequest.shape:type_name -> quarry.store.Shape
-	10, // 10: quarry.store.FetchRequest.sources:type_name -> quarry.store.Source
-	18, // 11: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
-	2,  // 12: quarry.store.CopyList.ids:type_name -> quarry.store.CopyID
-	2,  // 13: quarry.store.CopyInfo.id:type_name -> quarry.store.CopyID
-	0,  // 14: quarry.store.CopyInfoList.refusal:type_name -> quarry.store.Refusal
-	13, // 15: quarry.store.CopyInfoList.copies:type_name -> quarry.store.CopyInfo
-	2,  // 16: quarry.store.ListRequest.after:type_name -> quarry.store.CopyID
-	0,  // 17: quarry.store.TallyResponse.refusal:type_name -> quarry.store.Refusal
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 4: quarry.store.AppendRequest.room:type_name -> quarry.store.Room
+	3,  // 5: quarry.store.ReadRequest.id:type_name -> quarry.store.CopyID
+	0,  // 6: quarry.store.ReadResponse.refusal:type_name -> quarry.store.Refusal
+	3,  // 7: quarry.store.ShapeRequest.id:type_name -> quarry.store.CopyID
+	5,  // 8: quarry.store.ShapeRequest.shape:type_name -> quarry.store.Shape
+	3,  // 9: quarry.store.FetchRequest.id:type_name -> quarry.store.CopyID
+	5,  // 10: quarry.store.FetchRequest.shape:type_name -> quarry.store.Shape
+	11, // 11: quarry.store.FetchRequest.sources:type_name -> quarry.store.Source
+	19, // 12: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
+	3,  // 13: quarry.store.CopyList.ids:type_name -> quarry.store.CopyID
+	3,  // 14: quarry.store.CopyInfo.id:type_name -> quarry.store.CopyID
+	0,  // 15: quarry.store.CopyInfoList.refusal:type_name -> quarry.store.Refusal
+	14, // 16: quarry.store.CopyInfoList.copies:type_name -> quarry.store.CopyInfo
+	3,  // 17: quarry.store.ListRequest.after:type_name -> quarry.store.CopyID
+	0,  // 18: quarry.store.TallyResponse.refusal:type_name -> quarry.store.Refusal
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_store_proto_init() }
@@ -1186,7 +1253,7 @@ func file_internal_store_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_store_proto_rawDesc), len(file_internal_store_store_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -56,6 +56,19 @@ func (d Durability) parse() (slab.Durability, error) {
 	}
 }
 
+func (r Room) parse() (slab.Room, error) {
+	switch r {
+	case Room_ROOM_ONCE:
+		return slab.Once, nil
+	case Room_ROOM_TWICE:
+		return slab.Twice, nil
+	case Room_ROOM_RESERVE:
+		return slab.Reserve, nil
+	default:
+		return 0, fmt.Errorf("unknown room %d", r)
+	}
+}
+
 // totalBytes checks a read's ranges, and sums them.
 func (r *ReadRequest) totalBytes() (int64, error) {
 	if len(r.Offsets) != len(r.Lengths) || len(r.Offsets) > MaxReadRanges {
