@@ -98,3 +98,18 @@ func TestDeletingSomeFilesOfEachSlabMakesRoom(t *testing.T) {
 		})
 	}
 }
+
+// No staging slab can go before all shards have moved their files out of it.
+func TestAClusterFilledWithStagedBytesCanRepackThem(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 4}, func(c *rig.Cluster) {
+		ctx, content := context.Background(), make([]byte, 100<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+		for _, store := range []string{"store-1", "store-2", "store-3"} {
+			c.Disks[store].CapacityBytes = 10 << 20
+		}
+		for i := 0; c.Append(fmt.Sprint("default/", i), content) == nil; i++ {
+		}
+		c.Until("an empty backlog", 2*time.Minute, func() bool { return c.Inspector.Status(ctx).Repack.BacklogFiles == 0 })
+		c.Until("room", time.Minute, func() bool { return c.Append("default/new", content) == nil })
+	})
+}

@@ -18,6 +18,8 @@ type Disk struct {
 	CapacityBytes int64
 	// Full makes it seem that somebody else has taken all free space.
 	Full bool
+	// NearlyFull makes it seem that they have left a few GiB.
+	NearlyFull bool
 
 	world           *World
 	cached, durable map[string]*inode
@@ -51,6 +53,8 @@ func (d *Disk) freeBytes() int64 {
 	switch {
 	case d.Full:
 		return 0
+	case d.NearlyFull:
+		return 2 << 30
 	case d.CapacityBytes >= roomyBytes:
 		return d.CapacityBytes
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/placement"
 )
@@ -172,5 +173,19 @@ func (n *nemesis) sickenDisk() bool {
 	n.sleep(time.Second)
 	m.ailing--
 	m.start()
+	return true
+}
+
+// fillStores leaves the stores only their reserves, for long enough that files come due.
+func (n *nemesis) fillStores() bool {
+	defer n.disturb(n.with(config.Gateway)...)()
+	n.note("the cluster is full")
+	for _, m := range n.with(config.Store) {
+		disk := m.disk
+		disk.NearlyFull = true
+		defer func() { disk.NearlyFull = false }()
+	}
+	n.sleep(catalog.RepackDelay)
+	n.endure()
 	return true
 }

@@ -52,6 +52,7 @@ func faults() []fault {
 		{"store lost for good", (*nemesis).loseStore},
 		{"rotten slabs", (*nemesis).rotSlabs},
 		{"full, slow or failing disk", (*nemesis).sickenDisk},
+		{"full cluster", (*nemesis).fillStores},
 	}
 }
 
