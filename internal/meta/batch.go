@@ -67,8 +67,12 @@ func exchange[Request, T any](c *Client, shard uint32, all []*waiter[Request, T]
 
 func (c *Client) sendCommands(shard uint32, calls []*commandCall) {
 	exchange(c, shard, calls, func(commands []*catalog.Command) Reply[*catalog.Result] {
-		request := &ProposeRequest{Group: shard, Command: rpc.Marshal(&catalog.Batch{Commands: commands}), Commands: uint32(len(commands))}
+		late, began := &c.groups[shard].late, c.rt.Elapsed()
+		request := &ProposeRequest{Group: shard, Command: rpc.Marshal(&catalog.Batch{Commands: commands}), Commands: uint32(len(commands)), Late: late.Swap(0)}
 		response, repeated, err := c.call(context.Background(), shard, proposeRoute, request, attemptTimeout)
+		if err == nil && c.lateCommit.Note(c.rt.Elapsed()-began) {
+			late.Add(1)
+		}
 		return Reply[*catalog.Result]{response.GetResults(), repeated, err}
 	})
 }

@@ -10,43 +10,46 @@ import (
 )
 
 // Among dozens of machines one is usually unwell. As a follower it costs nothing,
-// since a quorum does without it; as a leader it is the whole cluster's p99. So a
-// node whose commits are slow says so in its heartbeat, and leads nothing for a while.
+// since a quorum does without it; as a leader it is the whole cluster's p99. Its
+// clients are the judges: they also see the time before it gets to a request, and
+// can compare it with the other leaders. A node that they often find late says so
+// in its heartbeat, and leads nothing for a while.
 const (
-	slowCommit = 25 * time.Millisecond
-	// A check is bad if it saw enough commits, and one in slowOdds was slow. Several
+	// A client calls its slowest commits late, one in lateOdds, but none within promptCommit.
+	lateOdds, promptCommit = 40, 10 * time.Millisecond
+	// A check is bad if it saw enough commits, and one in badOdds was late. That is four
+	// times its share, so no load or network can make it true of most nodes. Several
 	// bad ones in a row tell a sick machine from a collection or a change of leader.
-	enoughCommits, slowOdds, badChecks = 100, 10, 3
+	enoughCommits, badOdds, badChecks = 100, lateOdds / 4, 3
 	// restChecks is how long the node then leaves the leading to others.
 	restChecks = 120
 )
 
-// sluggishness is what a node has noticed of its own commits.
+// sluggishness is what a node has been told of its own commits.
 type sluggishness struct {
 	mu            sync.Mutex
-	commits, slow int
+	commits, late int
 	bad, resting  int // in checks
 }
 
-func (s *sluggishness) note(took time.Duration) {
+// note counts a commit, and the earlier ones that its sender found late.
+func (s *sluggishness) note(late int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.commits++; took > slowCommit {
-		s.slow++
-	}
+	s.commits, s.late = s.commits+1, s.late+late
 }
 
 // check judges the commits since the last one, about a second ago.
 func (s *sluggishness) check() (restBegins bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.bad++; s.commits < enoughCommits || s.slow*slowOdds < s.commits {
+	if s.bad++; s.commits < enoughCommits || s.late*badOdds < s.commits {
 		s.bad = 0
 	}
 	if s.resting = max(s.resting-1, 0); s.bad >= badChecks {
 		restBegins, s.resting = s.resting == 0, restChecks
 	}
-	s.commits, s.slow = 0, 0
+	s.commits, s.late = 0, 0
 	return restBegins
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/roster"
@@ -34,16 +33,16 @@ func TestWhoShouldLead(t *testing.T) {
 
 func TestOnlyLastingSlownessMakesANodeRest(t *testing.T) {
 	s := &Server{}
-	spend := func(checks int, took time.Duration) bool {
+	spend := func(checks int, late int) bool {
 		for range checks {
 			for range enoughCommits {
-				s.sluggishness.note(took)
+				s.sluggishness.note(late)
 			}
 			s.sluggishness.check()
 		}
 		return s.Sluggish()
 	}
-	const fast, slow = time.Millisecond, time.Second
+	const fast, slow = 0, 1
 	got := []bool{spend(badChecks-1, slow), spend(1, fast), spend(badChecks-1, slow), spend(1, slow), spend(restChecks-1, fast), spend(1, fast)}
 	if want := []bool{false, false, false, true, true, false}; !slices.Equal(got, want) {
 		t.Errorf("resting: %v, want %v", got, want)

@@ -47,6 +47,7 @@ func (s *Server) mergePace(proposals int) time.Duration {
 func (s *Server) countGateways() { s.gateways.Store(int64(s.client.Roster().Count(config.Gateway))) }
 
 func (s *Server) propose(ctx context.Context, request *ProposeRequest) (*Response, error) {
+	s.sluggishness.note(int(request.Late))
 	if request.Group == roster.RootGroup || s.gateways.Load() <= 1 {
 		return s.commit(ctx, request.Group, request.Command)
 	}
@@ -82,11 +83,9 @@ func (s *Server) proposeTogether(shard uint32, proposals []*proposal) {
 }
 
 func (s *Server) commit(ctx context.Context, group uint32, command []byte) (*Response, error) {
-	began := s.rt.Elapsed()
 	response, err := s.host.Propose(ctx, group, command)
 	if err != nil {
 		return nil, err
 	}
-	s.sluggishness.note(s.rt.Elapsed() - began)
 	return response.(*Response), nil
 }

@@ -196,7 +196,9 @@ type ProposeRequest struct {
 	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Command []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// How many commands the batch has.
-	Commands      uint32 `protobuf:"varint,3,opt,name=commands,proto3" json:"commands,omitempty"`
+	Commands uint32 `protobuf:"varint,3,opt,name=commands,proto3" json:"commands,omitempty"`
+	// How many of the sender's commits to this shard were late, since it last said so.
+	Late          uint32 `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *ProposeRequest) GetCommand() []byte {
 func (x *ProposeRequest) GetCommands() uint32 {
 	if x != nil {
 		return x.Commands
+	}
+	return 0
+}
+
+func (x *ProposeRequest) GetLate() uint32 {
+	if x != nil {
+		return x.Late
 	}
 	return 0
 }
@@ -550,11 +559,12 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"\x04scan\x18\x06 \x01(\x04R\x04scan\x12\x14\n" +
 	"\x05files\x18\a \x03(\x04R\x05files\x12'\n" +
 	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\x120\n" +
-	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\"\\\n" +
+	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\"p\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
-	"\bcommands\x18\x03 \x01(\rR\bcommands\"S\n" +
+	"\bcommands\x18\x03 \x01(\rR\bcommands\x12\x12\n" +
+	"\x04late\x18\x04 \x01(\rR\x04late\"S\n" +
 	"\n" +
 	"AskRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
