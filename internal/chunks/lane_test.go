@@ -108,3 +108,18 @@ func TestAWriteBetweenASilentStoreAndADeadOneOpensFewSlabs(t *testing.T) {
 		c.Check(calls < 100, "one write made %d calls", calls)
 	})
 }
+
+func TestADetourOnABusyClusterCostsOneCommit(t *testing.T) {
+	const commit = 300 * time.Millisecond
+	rig.Play(t, rig.Shape{Stores: 4, Metas: 8, Shards: 8}, func(c *rig.Cluster) {
+		for i := 1; i <= 8; i++ {
+			disk := c.Disks[fmt.Sprint("meta-", i)]
+			disk.ShortestSync, disk.LongestSync = commit, commit
+		}
+		const file = "default/log"
+		slowestAppend(c, file, 100)
+		c.Processes[c.Stores(file)[0]].Pause()
+		slowest := slowestAppend(c, file, 1)
+		c.Check(slowest < 3*commit, "a write waited %v of simulated time", slowest)
+	})
+}

@@ -31,13 +31,15 @@ func (s *openSlab) release() {
 }
 
 // open records a new slab in its home shard, before any byte of it is written.
-// With home zero any shard will do, and one that is electing a leader is passed over.
+// With home zero any shard will do, and one that is electing a leader is passed over;
+// but not one that is only as slow as all the others.
 func (c *Client) open(ctx context.Context, kind catalog.SlabKind, code entry.Code, home uint32, stores []string) (*openSlab, error) {
 	if home != 0 {
 		return c.openIn(ctx, kind, code, home, stores)
 	}
-	first, timeout := c.rt.Random()%uint64(c.meta.Shards()), 50*time.Millisecond
-	for i := uint64(0); ; i, timeout = i+1, min(timeout*3/2, 2*time.Second) {
+	const shortestTry, longestTry = 50 * time.Millisecond, 2 * time.Second
+	first, timeout := c.rt.Random()%uint64(c.meta.Shards()), min(max(2*c.meta.LateCommit(), shortestTry), longestTry)
+	for i := uint64(0); ; i, timeout = i+1, min(timeout*3/2, longestTry) {
 		attempt, cancel := c.rt.WithTimeout(ctx, timeout)
 		slab, err := c.openIn(attempt, kind, code, uint32((first+i)%uint64(c.meta.Shards()))+1, stores)
 		cancel()
