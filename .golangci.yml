@@ -71,7 +71,7 @@ linters:
             - pkg: fernhill.example/quarry/internal/config
             - pkg: fernhill.example/quarry/internal/metrics
         ground:
-          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec,entry,config,metrics,sim}/*"]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,bench/wire,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec,entry,config,metrics,sim}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/task
             - pkg: fernhill.example/quarry/internal/disk

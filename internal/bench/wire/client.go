@@ -10,11 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"fernhill.example/quarry/internal/task"
 )
 
 const (
@@ -27,11 +30,14 @@ const (
 	refreshAfter = maxIdle / 2
 	// shunPeriod is how long a server is passed over after a broken connection.
 	shunPeriod = time.Second
+	// A server is judged by the time that one in slowOdds of its answers exceeds. One
+	// request in blindOdds goes by turns, so that a server's recovery is seen.
+	slowOdds, blindOdds = 10, 64
 )
 
-// Client spreads requests over servers as a load balancer would: each goes to the less
-// busy of the next two. It opens a connection for each
-// request in flight, so its callers bound their number.
+// Client spreads requests over servers as a load balancer would: each goes where
+// it is likely to wait least. It opens a connection for each request in flight,
+// so its callers bound their number.
 type Client struct {
 	dial    func(*server) (*connection, error)
 	servers []*server
@@ -45,6 +51,7 @@ type server struct {
 	}
 	shunnedUntil atomic.Int64 // Unix nanoseconds
 	inFlight     atomic.Int64
+	latency      *task.Quantile
 
 	mu   sync.Mutex
 	idle []*connection // by age; using the youngest keeps few of them in the caches
@@ -63,7 +70,7 @@ func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, 
 			return nil, fmt.Errorf("gateway address: %w", err)
 		}
 		plain := &net.Dialer{Timeout: dialTimeout}
-		next := &server{address: parsed.Host, dialer: plain}
+		next := &server{address: parsed.Host, dialer: plain, latency: task.NewQuantile(slowOdds, time.Millisecond)}
 		if parsed.Port() == "" {
 			next.address = net.JoinHostPort(parsed.Hostname(), parsed.Scheme)
 		}
@@ -110,6 +117,9 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 		}
 	}
 	response, err := link.exchange(request, consume)
+	if err == nil { // A server that refuses at once is not a quick one.
+		target.latency.Note(time.Since(now))
+	}
 	if link.reusable {
 		target.put(link)
 		return response, err
@@ -123,11 +133,29 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 
 func (c *Client) choose(now time.Time) *server {
 	turn := c.turn.Add(1)
-	first, second := c.willing(turn, now), c.willing(turn+1, now)
-	if second.inFlight.Load() < first.inFlight.Load() {
-		return second
+	if turn%blindOdds == 0 {
+		return c.willing(turn/blindOdds, now)
 	}
-	return first
+	least := time.Duration(math.MaxInt64)
+	for i := range uint64(len(c.servers)) {
+		least = min(least, c.willing(i, now).latency.Value())
+	}
+	best := c.willing(turn, now)
+	for i := uint64(1); i < uint64(len(c.servers)); i++ {
+		if next := c.willing(turn+i, now); next.cost(least) < best.cost(least) {
+			best = next
+		}
+	}
+	return best
+}
+
+// cost follows a stall at once, by the requests in flight, and lasting slowness by the
+// latency. Near the least of all that counts for nothing, so that sound servers share
+// the load. Beyond, it rises steeply: even a small share would be the p99.
+func (s *server) cost(least time.Duration) float64 {
+	const tolerated = 1.25
+	slowness := max(float64(s.latency.Value())/float64(least)/tolerated, 1)
+	return float64(s.inFlight.Load()+1) * slowness * slowness * slowness * slowness
 }
 
 // willing returns the first server from a turn on that is not shunned, if there is one.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func echo(w http.ResponseWriter, r *http.Request) {
@@ -75,5 +76,38 @@ func TestEveryFramingSharesOneConnection(t *testing.T) {
 	}
 	if n := connections.Load(); n != 1 {
 		t.Errorf("used %d connections", n)
+	}
+}
+
+func TestASlowServerGetsOnlyEnoughToShowItsRecovery(t *testing.T) {
+	client, err := NewClient(t.Context(), []string{"http://a", "http://b", "http://c"}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	share := func(latencies ...time.Duration) map[string]int {
+		const requests, inFlight = 100_000, 30
+		var chosen []*server
+		counts := map[string]int{}
+		for i := range requests {
+			chosen = append(chosen, client.choose(time.Now()))
+			chosen[i].inFlight.Add(1)
+			chosen[i].latency.Note(latencies[chosen[i].address[0]-'a'])
+			if i >= inFlight {
+				chosen[i-inFlight].inFlight.Add(-1)
+			}
+			if i >= requests-1000 {
+				counts[chosen[i].address]++
+			}
+		}
+		for _, s := range chosen[requests-inFlight:] {
+			s.inFlight.Add(-1)
+		}
+		return counts
+	}
+	if got := share(10*time.Millisecond, 11*time.Millisecond, 30*time.Millisecond); got["c:http"] > 10 || got["b:http"] < 400 {
+		t.Errorf("with c slow, of 1,000 requests: %v", got)
+	}
+	if got := share(10*time.Millisecond, 11*time.Millisecond, 10*time.Millisecond); got["c:http"] < 300 {
+		t.Errorf("after it recovered: %v", got)
 	}
 }
