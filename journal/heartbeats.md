@@ -34,4 +34,4 @@ Joining and any other news of a node go straight there too. Revoked keys never r
 runs; five were read. In four it had overlooked one fault's cutting off of a meta node. In the fifth, mending one partition gave an isolated
 leader its quorum back and nothing else, and it took all whom it could not hear for down. That is older than relays and remains: it is a
 fault of those nodes' links, and the checker now counts it so. 1,200 runs then passed, and a node that trusts a silent relay is caught
-within six seeds.
+within six seeds. Later seeds showed one more oversight of the checker's: a node that joins during a bad network is touched by it too.
