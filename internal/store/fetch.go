@@ -5,13 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"fernhill.example/quarry/internal/slab"
 )
-
-// sourceTimeout is how long a source may take over one block.
-const sourceTimeout = 10 * time.Second
 
 func (s *Server) fetch(ctx context.Context, request *FetchRequest) error {
 	id, shape, err := parseShaped(request.Id, request.Shape)
@@ -27,17 +23,17 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest) error {
 		return s.engine.Seal(ctx, id, shape)
 	}
 	// Starting at any source spreads a lost store's repairs over all the survivors.
-	from := sources{server: s, slabID: id.Slab, all: request.Sources, current: int(s.rt.Random() % uint64(len(request.Sources)))}
-	supply := from.supply
+	from := sources{slabID: id.Slab, all: request.Sources, current: int(s.rt.Random() % uint64(len(request.Sources)))}
+	gather := from.gather
 	if request.Code.Striped() {
 		rebuilder, err := s.newRebuilder(id, request)
 		if err != nil {
 			return err
 		}
-		supply = rebuilder.supply
+		gather = rebuilder.gather
 	}
 	return s.engine.Assemble(ctx, id, shape, func(block slab.Span) ([]byte, error) {
-		frames, err := supply(ctx, block)
+		frames, err := s.supply(ctx, id.Slab, block, gather)
 		if err != nil {
 			return nil, err
 		}
@@ -47,26 +43,14 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest) error {
 
 // sources are the other copies of a slab. A fetch stays with one until it fails.
 type sources struct {
-	server  *Server
 	slabID  uint64
 	all     []*Source
 	current int
 }
 
-// supply returns the sound frames with which a block begins in some source.
-func (s *sources) supply(ctx context.Context, block slab.Span) ([]byte, error) {
-	frames, err := s.fromAny(block, func(source *Source) ([]byte, error) { return s.server.readSource(ctx, s.slabID, source, block) })
-	if err == nil || ctx.Err() != nil {
-		return frames, err
-	}
-	// A source that is too short for the block, or cannot read all of it, may
-	// still have the one frame that the others lack.
-	return s.fromAny(block, func(source *Source) ([]byte, error) { return s.server.readFirstFrame(ctx, s.slabID, source, block) })
-}
-
-// fromAny tries each source in turn. It calls the frames missing or damaged
+// gather tries each source in turn. It calls the frames missing or damaged
 // only if every source said so.
-func (s *sources) fromAny(block slab.Span, read func(*Source) ([]byte, error)) ([]byte, error) {
+func (s *sources) gather(_ context.Context, block slab.Span, read readFrom) ([]byte, error) {
 	verdict := ErrMissing
 	var silence error
 	for range s.all {
@@ -82,26 +66,4 @@ func (s *sources) fromAny(block slab.Span, read func(*Source) ([]byte, error)) (
 		s.current = (s.current + 1) % len(s.all)
 	}
 	return nil, cmp.Or(silence, verdict)
-}
-
-// unanswered does not wrap its cause: a source's failed disk must not pass for this store's.
-func unanswered(cause error) error {
-	return errors.New("no source at hand has a frame: " + cause.Error())
-}
-
-func (s *Server) readFirstFrame(ctx context.Context, slabID uint64, source *Source, block slab.Span) ([]byte, error) {
-	header, err := s.readSource(ctx, slabID, source, slab.Span{Offset: block.Offset, Length: slab.FrameHeaderBytes})
-	if err != nil {
-		return nil, err
-	}
-	return s.readSource(ctx, slabID, source, slab.Span{Offset: block.Offset, Length: min(slab.FrameLength(header), block.Length)})
-}
-
-func (s *Server) readSource(ctx context.Context, slabID uint64, source *Source, span slab.Span) ([]byte, error) {
-	ctx, cancel := s.rt.WithTimeout(ctx, sourceTimeout)
-	defer cancel()
-	return s.peers.Read(ctx, source.GetAddress(), &ReadRequest{
-		Id:      &CopyID{Slab: slabID, Copy: source.GetCopy()},
-		Offsets: []int64{span.Offset}, Lengths: []int64{span.Length},
-	})
 }

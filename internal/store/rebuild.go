@@ -40,19 +40,9 @@ func (s *Server) newRebuilder(id slab.ID, request *FetchRequest) (*rebuilder, er
 	return r, nil
 }
 
-// supply returns the frames with which a block of the new copy begins.
-func (r *rebuilder) supply(ctx context.Context, block slab.Span) ([]byte, error) {
-	frames, err := r.gather(ctx, block, func(source *Source) ([]byte, error) { return r.server.readSource(ctx, r.id.Slab, source, block) })
-	if err == nil || ctx.Err() != nil {
-		return frames, err
-	}
-	// A source that cannot give all of the block may still have its first frame.
-	return r.gather(ctx, block, func(source *Source) ([]byte, error) { return r.server.readFirstFrame(ctx, r.id.Slab, source, block) })
-}
-
 // gather reads from as few sources as yield a frame. It calls the frames damaged
 // only if every source has answered.
-func (r *rebuilder) gather(ctx context.Context, block slab.Span, read func(*Source) ([]byte, error)) ([]byte, error) {
+func (r *rebuilder) gather(ctx context.Context, block slab.Span, read readFrom) ([]byte, error) {
 	stripe, blocks := r.server.coder.Stripe(r.code, r.id.Slab), make([][]byte, r.code.Width())
 	var useful, useless []*Source
 	unread, verdict := r.sources, ErrDamaged
