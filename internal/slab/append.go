@@ -35,7 +35,7 @@ func (e *Engine) Append(ctx context.Context, id ID, offset int64, frames []byte,
 			return err
 		}
 		if room == Twice {
-			e.bookings.add(id, int64(len(frames)))
+			e.ledger.book(id, int64(len(frames)))
 		}
 		if durability == Deferred {
 			startWriting(h.file, offset, frames)

@@ -38,7 +38,6 @@ func (e *Engine) remove(h *handle) error {
 		return err
 	}
 	e.ledger.forget(h.id)
-	e.bookings.forget(h.id)
 	e.handles.retire(h)
 	return nil
 }

@@ -17,12 +17,11 @@ import (
 // copy take turns; everything else runs concurrently. It is never closed: what was
 // acknowledged is durable, so a process may end at any moment.
 type Engine struct {
-	dir      disk.Dir
-	logger   *slog.Logger
-	handles  *handleCache
-	ledger   *ledger
-	freer    *freer
-	bookings bookings
+	dir     disk.Dir
+	logger  *slog.Logger
+	handles *handleCache
+	ledger  *ledger
+	freer   *freer
 
 	failed atomic.Bool
 	drafts atomic.Uint64

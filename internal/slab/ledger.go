@@ -33,6 +33,9 @@ type ledger struct {
 	mu          sync.Mutex
 	copies      *btree.BTreeG[holding]
 	storedBytes int64
+	// bookings has the staging copies' bytes, and bookedBytes their sum.
+	bookings    map[ID]int64
+	bookedBytes int64
 	// tallies has one for each shard that is home to some of the copies.
 	tallies map[uint32]*entry.Tally
 	// growing holds the end of each copy that takes appends. A restart empties
@@ -46,7 +49,10 @@ func newLedger() *ledger {
 	// Only a size below one is an error.
 	growing, _ := simplelru.NewLRU[ID, int64](rememberedCopies, nil)
 	closed, _ := simplelru.NewLRU[ID, struct{}](rememberedCopies, nil)
-	return &ledger{copies: btree.NewG(32, holding.before), tallies: map[uint32]*entry.Tally{}, growing: growing, closed: closed}
+	return &ledger{
+		copies: btree.NewG(32, holding.before), bookings: map[ID]int64{}, tallies: map[uint32]*entry.Tally{},
+		growing: growing, closed: closed,
+	}
 }
 
 // appendable reports whether a copy takes an append at offset, and whether that
@@ -65,6 +71,19 @@ func (l *ledger) grow(id ID, end int64) {
 	defer l.mu.Unlock()
 	l.growing.Add(id, end)
 	l.put(holding{id, entry.Growing, end})
+}
+
+func (l *ledger) book(id ID, bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bookings[id] += bytes
+	l.bookedBytes += bytes
+}
+
+func (l *ledger) booked() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bookedBytes
 }
 
 func (l *ledger) close(id ID) {
@@ -94,6 +113,8 @@ func (l *ledger) put(h holding) {
 func (l *ledger) forget(id ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.bookedBytes -= l.bookings[id]
+	delete(l.bookings, id)
 	if old, known := l.copies.Delete(holding{id: id}); known {
 		l.storedBytes -= old.storedBytes
 		l.addToTally(id, -old.mark())

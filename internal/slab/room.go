@@ -1,11 +1,6 @@
 package slab
 
-import (
-	"sync"
-	"sync/atomic"
-
-	"fernhill.example/quarry/internal/disk"
-)
+import "fernhill.example/quarry/internal/disk"
 
 // A repack must write before it can free, so a disk counts as full well before its end:
 //
@@ -18,42 +13,19 @@ const (
 	// Once is free room for the bytes.
 	Once Room = iota
 	// Twice is for staged bytes. It also books the room that their repack will take,
-	// as their slab goes only when all of its files have moved.
+	// as their slab goes only when all of its files have moved. A restart forgets that,
+	// which the reserve covers.
 	Twice
 	// Reserve lets the repacks of a full cluster use what is booked, and the reserve.
 	Reserve
 )
-
-// bookings are the bytes in staging copies. A restart forgets them; the reserve covers that.
-type bookings struct {
-	mu         sync.Mutex
-	bytesByID  map[ID]int64
-	totalBytes atomic.Int64
-}
-
-func (b *bookings) add(id ID, bytes int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.bytesByID == nil {
-		b.bytesByID = map[ID]int64{}
-	}
-	b.bytesByID[id] += bytes
-	b.totalBytes.Add(bytes)
-}
-
-func (b *bookings) forget(id ID) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.totalBytes.Add(-b.bytesByID[id])
-	delete(b.bytesByID, id)
-}
 
 // roomBytes is negative once there is no such room.
 func (e *Engine) roomBytes(room Room, space disk.Space) int64 {
 	if room == Reserve {
 		return space.FreeBytes - min(space.TotalBytes/50, 1<<30)
 	}
-	return space.FreeBytes - e.bookings.totalBytes.Load() - min(space.TotalBytes/8, 4<<30)
+	return space.FreeBytes - e.ledger.booked() - min(space.TotalBytes/8, 4<<30)
 }
 
 // hasRoom checks that the disk takes new bytes.
