@@ -1,0 +1,135 @@
+package repack
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/placement"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	claimFiles = 128
+	idlePause  = time.Second
+	// busyPause lets more files come due, so that they share a round. Its three
+	// fsyncs and two commits cost more than a hundred small files' bytes.
+	busyPause = 500 * time.Millisecond
+	// Each claimed file may have a full window. looksAtOnce keeps an answer to a few
+	// megabytes, and heldExtents bounds what waits in memory for its round.
+	looksAtOnce = 16
+	heldExtents = 8 * catalog.MaxPage
+)
+
+// Run works off the queues of the named node's shards until ctx ends.
+func (r *Repacker) Run(ctx context.Context, name string) {
+	_ = r.meta.EachShard(func(shard uint32) error {
+		for ctx.Err() == nil {
+			switch {
+			case !r.onDuty(ctx, name, shard):
+				task.Sleep(ctx, r.rt, deputyPause)
+			case placement.Full(r.meta.Roster()):
+				r.makeRoom(ctx, shard)
+				task.Sleep(ctx, r.rt, idlePause)
+			default:
+				_, rest, err := r.serve(ctx, shard, Tiered)
+				r.restAfter(ctx, shard, rest, err)
+			}
+		}
+		return nil
+	})
+}
+
+// makeRoom serves a shard of a full cluster for as long as it has slabs to empty. Shards
+// take turns, or each might have half emptied a slab when the reserves run out.
+func (r *Repacker) makeRoom(ctx context.Context, shard uint32) {
+	if !r.reserves.Acquire(ctx, task.Forever) {
+		return
+	}
+	defer r.reserves.Release()
+	for placement.Full(r.meta.Roster()) {
+		busy, rest, err := r.serve(ctx, shard, Freeing)
+		if !busy && err == nil {
+			return
+		}
+		if r.restAfter(ctx, shard, rest, err); !busy {
+			return
+		}
+	}
+}
+
+func (r *Repacker) restAfter(ctx context.Context, shard uint32, rest time.Duration, err error) {
+	if err != nil && ctx.Err() == nil {
+		r.logger.Warn("repack failed, and will be tried again", "shard", shard, "cause", err)
+	}
+	task.Sleep(ctx, r.rt, rest)
+}
+
+// serve repacks one window each of the files that are due, and says how long to rest. It
+// was busy if it made a swap, or lacked only the room for one.
+func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (busy bool, rest time.Duration, err error) {
+	if err := r.session.Ensure(ctx, shard); err != nil {
+		return false, idlePause, err
+	}
+	files, state, err := r.meta.Claim(ctx, shard, claimFiles)
+	if err != nil {
+		return false, idlePause, err
+	}
+	if r.throttle.observe(r.rt.Elapsed(), shard, state); len(files) == 0 {
+		return false, idlePause, nil
+	}
+	if rest = busyPause; len(files) == claimFiles {
+		rest = 0
+	}
+	for len(files) > 0 {
+		var jobs []*job
+		var failure error
+		jobs, files, failure = r.serveSome(ctx, shard, files, effort)
+		if err = errors.Join(err, failure); slices.ContainsFunc(jobs, (*job).starved) {
+			return true, meta.ClaimLength, err // The same files then come first again.
+		}
+		busy = busy || slices.ContainsFunc(jobs, (*job).swapped)
+		if slices.ContainsFunc(jobs, func(j *job) bool { return j.plan.Cursor != 0 }) {
+			rest = 0
+		}
+	}
+	if err != nil {
+		rest = idlePause
+	}
+	return busy, rest, err
+}
+
+// serveSome repacks and reviews as many files as memory allows, and returns the others.
+func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, effort Effort) (jobs []*job, others []uint64, err error) {
+	for extents := 0; len(files) > 0 && extents < heldExtents; {
+		cover := r.session.BeginRead(shard)
+		defer cover.End()
+		looks := make([]*catalog.Look, min(len(files), looksAtOnce))
+		for i := range looks {
+			looks[i] = &catalog.Look{Target: byID(files[i]), Resume: true, To: entry.MaxSize}
+		}
+		loaded, err := r.load(ctx, shard, cover, looks, effort)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, j := range loaded {
+			extents += j.extents
+		}
+		jobs, files = append(jobs, loaded...), files[len(looks):]
+	}
+	err = r.carryOut(ctx, shard, jobs)
+	var reviews []*catalog.Command
+	for _, j := range jobs {
+		if !j.starved() { // It keeps its place in the queue, so that slabs are emptied one after another.
+			reviews = append(reviews, &catalog.Command{Kind: &catalog.Command_Review{Review: j.review()}})
+		}
+	}
+	_, reviewErr := r.meta.DoAll(ctx, shard, reviews)
+	return jobs, files, errors.Join(err, reviewErr)
+}
+
+func byID(file uint64) *catalog.Target { return &catalog.Target{Pointer: &catalog.Pointer{File: file}} }
