@@ -132,7 +132,7 @@ func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 		return Outcome_OUTCOME_STALE_ROSTER
 	case startsAnew && c.Target.Rules > s.rules().GetRevision():
 		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
-	case !c.Conditions.Hold(describe(e)):
+	case !c.Conditions.Met(describe(e)):
 		return Outcome_OUTCOME_CONDITION_FAILED
 	case startsAnew && c.Expiry.Deadline(now, now) <= now,
 		c.Verb == Verb_VERB_SET_EXPIRY && c.Expiry.Deadline(e.CreatedAt, e.ModifiedAt) <= now:

@@ -58,9 +58,8 @@ func (s *Shard) dropLayout(e *entry.Entry) {
 }
 
 // sweepLayout lets go of about limit extents of a dropped layout, and returns how many.
-func (s *Shard) sweepLayout(file, layout uint64, limit int) (swept int) {
-	key := droppedQueue.key(file, layout)
-	from := s.loadOffset(key)
+func (s *Shard) sweepLayout(key []byte, limit int) (swept int) {
+	file, layout, from := number(key, 0), number(key, 1), s.loadOffset(key)
 	s.scanPages(file, layout, from, func(end int64, extents []*entry.Extent) bool {
 		for _, x := range extents {
 			s.loseBytes(x)

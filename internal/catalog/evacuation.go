@@ -134,3 +134,13 @@ func (s *Shard) evict(slab uint64, tenant *Tenant) {
 	}
 	s.entries.put(e.Id, e)
 }
+
+func (s *state) evacuableSlabs(limit int) (slabs []uint64) {
+	s.r.Scan(sparseQueue.key(), sparseQueue.end(), func(key, _ []byte) bool {
+		if slab := number(key, 0); s.evacuable(slab) {
+			slabs = append(slabs, slab)
+		}
+		return len(slabs) < limit
+	})
+	return slabs
+}

@@ -87,24 +87,3 @@ func (s *Shard) releaseHold(slab uint64) {
 	}
 	s.notify(entry.ShardOf(slab), &Command{Kind: &Command_Released{&Released{Slab: slab, Shard: s.Shard}}})
 }
-
-func (s *state) scanTenants(slab uint64, from int64, visit func(offset int64, tenant *Tenant) bool) {
-	s.r.Scan(tenantSpace.key(slab, uint64(from)), tenantSpace.key(slab+1), func(key, value []byte) bool {
-		return visit(int64(number(key, 1)), decode[Tenant](key, value))
-	})
-}
-
-// forgetTenants deletes up to limit tenants of a released slab, and returns how many.
-func (s *Shard) forgetTenants(slab uint64, limit int) int {
-	queued := vacatedQueue.key(slab)
-	keys := firstKeys(s.r, tenantSpace.key(slab, uint64(s.loadOffset(queued))), tenantSpace.key(slab+1), limit)
-	for _, key := range keys {
-		s.w.Delete(key)
-	}
-	if len(keys) < limit {
-		s.w.Delete(queued)
-	} else {
-		s.saveOffset(queued, int64(number(keys[limit-1], 1)))
-	}
-	return len(keys)
-}

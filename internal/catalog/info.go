@@ -28,9 +28,9 @@ func (i *Info) ETag() string {
 	return entry.ETag(i.File, i.ContentVersion)
 }
 
-// Hold reports whether the conditions hold for a file, nil if there is none. A
+// Met reports whether a file meets the conditions; it is nil if there is none. A
 // missing file has size zero.
-func (c *Conditions) Hold(info *Info) bool {
+func (c *Conditions) Met(info *Info) bool {
 	if c == nil {
 		return true
 	}

@@ -113,3 +113,21 @@ func (s *Shard) review(c *Review) {
 		s.wantRepack(e)
 	}
 }
+
+// Due visits the files whose repack is due, oldest first, each with its round.
+// It visits none while repacking is paused.
+func (v *View) Due(visit func(file, round uint64) bool) {
+	if v.summary.RepackPaused {
+		return
+	}
+	v.r.Scan(v.repackQueueStart(), repackQueue.key(uint64(v.now)+1), func(key, value []byte) bool {
+		round, _ := binary.Uvarint(value)
+		return visit(number(key, 1), round)
+	})
+}
+
+// Queued returns the round of a file that awaits a repack and may have it now, due or not.
+func (v *View) Queued(file uint64) (round uint64, ok bool) {
+	p := v.liveEntry(file).GetProgress()
+	return p.GetRound(), p.GetDue() != 0 && p.Refusals == 0 && !v.summary.RepackPaused
+}

@@ -87,20 +87,6 @@ func (s *Shard) closeSlab(c *CloseSlab) *Result {
 	return &Result{Slab: slab}
 }
 
-// gaps returns what lies between the committed chunks of a fenced slab that only
-// this shard may name: the output of repacks that were refused or never finished.
-func (s *state) gaps(slab uint64) (gaps []*Gap) {
-	var end int64
-	s.scanTenants(slab, 0, func(offset int64, tenant *Tenant) bool {
-		if offset > end {
-			gaps = append(gaps, &Gap{Offset: end, Length: offset - end})
-		}
-		end = tenant.End
-		return true
-	})
-	return gaps
-}
-
 func (s *Shard) markSealed(c *MarkSealed) {
 	if slab := s.slab(c.Slab); slab.GetState() == SlabState_SLAB_STATE_CLOSED {
 		slab.State = SlabState_SLAB_STATE_SEALED
@@ -129,43 +115,25 @@ func (s *Shard) suspectSlab(id uint64) {
 	}
 }
 
-// reserveCopy gives a new copy its id before its first byte. An earlier
-// reservation lapses, and whatever was made of it is swept.
-func (s *Shard) reserveCopy(c *ReserveCopy) *Result {
-	slab := s.slab(c.Slab)
-	if !slab.Final() {
-		return ended(Outcome_OUTCOME_NOT_FOUND)
+// slabPage returns the records of the next slabs that have a key in a space.
+func (v *View) slabPage(of space, page *Page) *Answer {
+	keys := firstKeys(v.r, of.key(page.GetAfter()+1), of.end(), chorePage)
+	a := &Answer{More: len(keys) == chorePage}
+	for _, key := range keys {
+		a.LastId = number(key, 0)
+		a.Slabs = append(a.Slabs, v.slab(a.LastId))
 	}
-	if s.barred(&Copy{Store: c.Store}) {
-		return ended(Outcome_OUTCOME_CONDITION_FAILED)
-	}
-	slab.Pending = &Copy{Store: c.Store, Id: slab.Code.CopyID(entry.FragmentOf(c.Old), slab.NextCopy)}
-	slab.NextCopy++
-	s.saveSlab(slab)
-	return &Result{Slab: slab}
+	return a
 }
 
-func (s *Shard) abandonCopy(c *AbandonCopy) {
-	if slab := s.slab(c.Slab); slab.GetPending() != nil && slab.Pending.Id == c.Copy {
-		slab.Pending = nil
-		s.saveSlab(slab)
+func (v *View) slabs(ids []uint64) *Answer {
+	a := &Answer{}
+	for _, id := range ids {
+		if slab := v.slab(id); slab != nil {
+			a.Slabs = append(a.Slabs, slab)
+		} else if v.deleted(id) {
+			a.Deleted = append(a.Deleted, id)
+		}
 	}
-}
-
-func (s *Shard) replaceCopy(c *ReplaceCopy) *Result {
-	slab := s.slab(c.Slab)
-	if !slab.Final() {
-		return ended(Outcome_OUTCOME_NOT_FOUND)
-	}
-	old := slices.IndexFunc(slab.Copies, func(held *Copy) bool { return held.Id == c.Old })
-	if old < 0 || slab.Pending == nil || slab.Pending.Id != c.New || entry.FragmentOf(c.New) != entry.FragmentOf(c.Old) {
-		return ended(Outcome_OUTCOME_CONDITION_FAILED)
-	}
-	doubled := func(held *Copy) bool { return held.Id != c.Old && held.Store == slab.Pending.Store }
-	if slices.ContainsFunc(slab.Copies, doubled) {
-		return ended(Outcome_OUTCOME_EXISTS)
-	}
-	slab.Copies[old], slab.Pending = slab.Pending, nil
-	s.saveSlab(slab)
-	return &Result{Slab: slab}
+	return a
 }

@@ -75,3 +75,15 @@ func (s *Shard) countRefusal(input uint32) {
 		s.summary.Refusals[input]++
 	}
 }
+
+// check is the swap's comparison made ahead of time. It walks the extents only
+// if a user may have changed them.
+func (v *View) check(c *Swap) *Answer {
+	if e := v.liveEntry(c.GetFile()); e != nil && e.RewriteVersion == c.RewriteVersion {
+		if input, _ := entry.DigestOf(e, c.To, nil).Changed(c.Digest); input == entry.InputExtents {
+			return &Answer{}
+		}
+	}
+	_, _, refusal := v.compare(c)
+	return &Answer{Result: refusal}
+}

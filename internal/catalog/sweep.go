@@ -14,16 +14,6 @@ func (s *state) queued(queue space, limit int) [][]byte {
 	return firstKeys(s.r, queue.key(), queue.end(), limit)
 }
 
-func (s *state) evacuableSlabs(limit int) (slabs []uint64) {
-	s.r.Scan(sparseQueue.key(), sparseQueue.end(), func(key, _ []byte) bool {
-		if slab := number(key, 0); s.evacuable(slab) {
-			slabs = append(slabs, slab)
-		}
-		return len(slabs) < limit
-	})
-	return slabs
-}
-
 func (s *state) sweepDue(now int64) bool {
 	return s.hasOldReceipts() || len(s.dueExpiries(now, 1)) > 0 || len(s.dueKeys(formerQueue, now, 1)) > 0 ||
 		len(s.dueKeys(declineQueue, now, 1)) > 0 || len(s.queued(vacatedQueue, 1)) > 0 ||
@@ -38,29 +28,24 @@ func (s *Shard) sweep() *Result {
 		s.forgetFormers(string(key[len(formerQueue.key(0)):]))
 	}
 	s.sweepRules()
-	budget := 16 * sweepLimit // Extents and tenants are cheaper than files.
-	for _, key := range s.queued(droppedQueue, sweepLimit) {
-		if budget > 0 {
-			budget -= s.sweepLayout(number(key, 0), number(key, 1), budget)
-		}
-	}
-	budget = 8 * sweepLimit
-	for _, key := range s.queued(vacatedQueue, sweepLimit) {
-		if budget > 0 {
-			budget -= s.forgetTenants(number(key, 0), budget)
-		}
-	}
+	// Extents and tenants are cheaper than files.
+	spend(16*sweepLimit, s.queued(droppedQueue, sweepLimit), s.sweepLayout)
+	spend(8*sweepLimit, s.queued(vacatedQueue, sweepLimit), s.forgetTenants)
 	for _, key := range s.dueKeys(declineQueue, s.summary.Now, sweepLimit) {
 		s.w.Delete(key)
 		s.judgeDecline(number(key, 1))
 	}
-	budget = sweepLimit
-	for _, slab := range s.evacuableSlabs(sweepLimit) {
+	spend(sweepLimit, s.evacuableSlabs(sweepLimit), s.evacuate)
+	return &Result{SweepAgain: s.sweepDue(s.summary.Now)}
+}
+
+// spend shares a budget among items, first come, first served.
+func spend[Item any](budget int, items []Item, work func(item Item, limit int) (spent int)) {
+	for _, item := range items {
 		if budget > 0 {
-			budget -= s.evacuate(slab, budget)
+			budget -= work(item, budget)
 		}
 	}
-	return &Result{SweepAgain: s.sweepDue(s.summary.Now)}
 }
 
 // loadOffset returns how far the work under a queue's key has come.

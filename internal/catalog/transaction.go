@@ -90,7 +90,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return nil
 	case detour != nil:
 		return detour
-	case c.Unmet || !t.Conditions.Hold(describe(e)):
+	case c.Unmet || !t.Conditions.Met(describe(e)):
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	case c.Replaced != nil && !c.MayReplace:
 		return ended(Outcome_OUTCOME_EXISTS)

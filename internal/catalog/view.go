@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
-	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/entry"
@@ -78,90 +76,9 @@ func (a *Answer) Outcome() Outcome { return a.GetResult().GetOutcome() }
 // Version returns a file's version, or zero if it is gone.
 func (v *View) Version(file uint64) uint64 { return v.liveEntry(file).GetVersion() }
 
-func (v *View) look(q *Look) *Answer {
-	e, link, detour := v.locate(q.GetTarget())
-	if origin := q.GetTarget().GetOrigin(); origin != 0 && e != nil &&
-		!slices.ContainsFunc(e.Links, func(l *entry.Link) bool { return l.Origin == origin }) {
-		e = nil
-	}
-	switch {
-	case detour != nil:
-		return &Answer{Result: detour}
-	case e == nil:
-		return answered(Outcome_OUTCOME_NOT_FOUND)
-	case e.ExpiresAt() <= v.now:
-		// Saying "gone" now would let a leader with a slower clock bring it back.
-		return answered(Outcome_OUTCOME_TIME_UNCOMMITTED)
-	case e.ExpiresAt() <= v.latest:
-		return answered(Outcome_OUTCOME_TIME_UNKNOWN)
-	case q.ConfinedTo != "" && q.ConfinedTo != e.Bucket():
-		return answered(Outcome_OUTCOME_OTHER_BUCKET)
-	case q.Limit > 0 && v.leases.get(v.r, q.Reader) == nil:
-		return answered(Outcome_OUTCOME_NO_LEASE)
-	}
-	a := &Answer{Result: &Result{Info: describe(e)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
-	a.Result.Info.Label = e.Label
-	switch {
-	case q.Resume && e.Progress.Cursor != 0:
-		a.From = e.Progress.Cursor
-	case q.Resume:
-		a.From = e.Progress.DirtyFrom
-	case q.From < 0:
-		a.From = max(e.Size+q.From, 0)
-	}
-	if limit := min(int(q.Limit), MaxPage); limit > 0 {
-		v.scanExtents(e, a.From, a.To, func(x *entry.Extent) bool {
-			if a.More = len(a.Extents) == limit; !a.More {
-				a.Extents = append(a.Extents, x)
-			}
-			return !a.More
-		})
-	}
-	if q.Detail {
-		a.Entry, a.Now = e, v.now
-		for _, slab := range entry.Slabs(a.Extents) {
-			a.Holds = append(a.Holds, v.holds.get(v.r, slab))
-		}
-	}
-	return a
-}
-
-// check is the swap's comparison made ahead of time. It walks the extents only
-// if a user may have changed them.
-func (v *View) check(c *Swap) *Answer {
-	if e := v.liveEntry(c.GetFile()); e != nil && e.RewriteVersion == c.RewriteVersion {
-		if input, _ := entry.DigestOf(e, c.To, nil).Changed(c.Digest); input == entry.InputExtents {
-			return &Answer{}
-		}
-	}
-	_, _, refusal := v.compare(c)
-	return &Answer{Result: refusal}
-}
-
-// Due visits the files whose repack is due, oldest first, each with its round.
-// It visits none while repacking is paused.
-func (v *View) Due(visit func(file, round uint64) bool) {
-	if v.summary.RepackPaused {
-		return
-	}
-	v.r.Scan(v.repackQueueStart(), repackQueue.key(uint64(v.now)+1), func(key, value []byte) bool {
-		round, _ := binary.Uvarint(value)
-		return visit(number(key, 1), round)
-	})
-}
-
-// Queued returns the round of a file that awaits a repack and may have it now, due or not.
-func (v *View) Queued(file uint64) (round uint64, ok bool) {
-	p := v.liveEntry(file).GetProgress()
-	return p.GetRound(), p.GetDue() != 0 && p.Refusals == 0 && !v.summary.RepackPaused
-}
-
 func (v *View) summarize() *Answer {
 	return &Answer{Summary: v.summary, Overdue: v.now - v.oldestRepack(v.now)}
 }
-
-// Query wraps a look.
-func (q *Look) Query() *Query { return &Query{Kind: &Query_Look{q}} }
 
 // SummaryQuery asks for a shard's summary, and how late its repacks are.
 func SummaryQuery() *Query { return &Query{Kind: &Query_Summary{&Page{}}} }

@@ -37,7 +37,7 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 			decide.Replaced, replaced = held.Pointer, frozen.Info
 		}
 	}
-	decide.Unmet, decide.Assembly = !w.request.DestinationConditions.Hold(replaced), w.request.assembly
+	decide.Unmet, decide.Assembly = !w.request.DestinationConditions.Met(replaced), w.request.assembly
 	result, err := w.take(s.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
 	switch {
 	case result.GetOutcome() != catalog.Outcome_OUTCOME_CONDITION_FAILED:

@@ -68,12 +68,12 @@ func (x *exchange) admitRead(info *catalog.Info) error {
 		}
 		conditions.NoneMatch = nil
 	}
-	if !conditions.Hold(info) {
+	if !conditions.Met(info) {
 		return files.ErrConditionFailed
 	}
 	x.showVersion(info)
 	x.w.Header().Set("Quarry-Extents", strconv.FormatInt(info.Extents, 10))
-	if !changed.Hold(info) {
+	if !changed.Met(info) {
 		return errNotModified
 	}
 	return nil

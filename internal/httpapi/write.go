@@ -129,7 +129,7 @@ func (x *exchange) repack() error {
 	if err != nil {
 		return err
 	}
-	if !conditions.Hold(info) {
+	if !conditions.Met(info) {
 		return files.ErrConditionFailed
 	}
 	if err := x.Repacker.File(x.r.Context(), info); err != nil {

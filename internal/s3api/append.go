@@ -67,7 +67,7 @@ func (x *exchange) explainAppend(found *catalog.Info) error {
 	switch {
 	case found == nil:
 		return files.ErrNotFound
-	case !x.conditions("").Hold(found):
+	case !x.conditions("").Met(found):
 		return files.ErrConditionFailed
 	}
 	return badRequest("InvalidWriteOffset", "the offset is not the object's size")

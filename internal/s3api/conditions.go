@@ -19,11 +19,11 @@ func (x *exchange) conditions(prefix string) *catalog.Conditions {
 func (x *exchange) judgeRead(prefix string, info *catalog.Info) (unchanged bool, err error) {
 	c, at := x.conditions(prefix), modified(info.ModifiedAt)
 	if before, err := http.ParseTime(x.header(prefix + "if-unmodified-since")); c.Match == nil && err == nil && at.After(before) ||
-		!(&catalog.Conditions{Match: c.Match}).Hold(info) {
+		!(&catalog.Conditions{Match: c.Match}).Met(info) {
 		return false, files.ErrConditionFailed
 	}
 	if c.NoneMatch != nil {
-		return !(&catalog.Conditions{NoneMatch: c.NoneMatch}).Hold(info), nil
+		return !(&catalog.Conditions{NoneMatch: c.NoneMatch}).Met(info), nil
 	}
 	since, err := http.ParseTime(x.header(prefix + "if-modified-since"))
 	return err == nil && !at.After(since), nil

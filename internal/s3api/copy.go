@@ -86,7 +86,7 @@ func (x *exchange) copy() error {
 		if directive == "COPY" && named == "" && !x.has("X-Amz-Storage-Class") {
 			return invalidRequest("a copy of an object onto itself must change its metadata or storage class")
 		}
-		if !conditions.Hold(from.info) {
+		if !conditions.Met(from.info) {
 			return files.ErrConditionFailed
 		}
 		// It means to change attributes only, so it must not undo an append that comes between.
