@@ -30,8 +30,9 @@ func (q *List) Past(name string) string {
 // list seeks past a group as soon as it has a live name of it, so that a folder of
 // a million files costs no more than one of a single file.
 func (v *View) list(q *List) *Answer {
-	// Names that only remember their formers are passed over, but not without end.
-	const mostVisited = 16 * MaxPage
+	// Names that have expired, or only remember their formers, are passed over. Each may
+	// take a read from the disk, and the answer must come before its caller gives up.
+	const mostVisited = MaxPage
 	a, visited := &Answer{}, 0
 	for after, seek := string(q.GetAfter()), true; seek; {
 		seek = false

@@ -70,8 +70,14 @@ func (s *Shard) review(c *Review) {
 	for _, input := range c.Refusals {
 		s.countRefusal(input)
 	}
-	e := s.liveEntry(c.File)
-	if e == nil || c.Round != e.Progress.Round {
+	e := s.entries.get(s.r, c.File)
+	switch {
+	case e == nil:
+		return
+	case e.ExpiresAt() <= s.summary.Now:
+		s.checkExpiry(e.Id) // Sweeps may be minutes behind, and it would block the queue's head until then.
+		return
+	case c.Round != e.Progress.Round:
 		return
 	}
 	defer s.entries.put(e.Id, e)

@@ -89,3 +89,17 @@ func TestASlabThatDiedAndGotALittleMoreIsEmptied(t *testing.T) {
 		t.Errorf("one byte keeps the slab for ever: %v", hold)
 	}
 }
+
+func TestAReviewTakesAnExpiredFileOutOfTheRepackQueue(t *testing.T) {
+	h := newHarness(time.Minute)
+	h.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1}, Ticket: new(uint64(0))}})
+	slab := h.do(&Command_CreateSlab{&Slab{Writer: 1}}).Slab
+	file := h.change(&Change{Target: &Target{Name: "f"}, Writer: 1, Chunks: []*NewChunk{h.chunk(slab, 1)}, Expiry: &entry.Expiry{Ttl: int64(time.Hour)}}).Info.File
+	for _, want := range []int64{1, 0} {
+		h.now = h.now.Add(30 * time.Minute)
+		if h.do(&Command_Review{&Review{File: file}}); h.view().summary.BacklogFiles != want {
+			t.Fatalf("want %d files in the queue: %v", want, h.view().summary)
+		}
+		checkInvariants(t, h.view(), []*Slab{slab})
+	}
+}

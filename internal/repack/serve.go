@@ -105,6 +105,7 @@ func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (busy
 
 // serveSome repacks and reviews as many files as memory allows, and returns the others.
 func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, effort Effort) (jobs []*job, others []uint64, err error) {
+	var reviews []*catalog.Review
 	for extents := 0; len(files) > 0 && extents < heldExtents; {
 		cover := r.session.BeginRead(shard)
 		defer cover.End()
@@ -119,16 +120,24 @@ func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, 
 		for _, j := range loaded {
 			extents += j.extents
 		}
+		for _, file := range files[:len(looks)] {
+			if !slices.ContainsFunc(loaded, func(j *job) bool { return j.entry.Id == file }) {
+				reviews = append(reviews, &catalog.Review{File: file}) // If it has expired, this takes it out of the queue.
+			}
+		}
 		jobs, files = append(jobs, loaded...), files[len(looks):]
 	}
 	err = r.carryOut(ctx, shard, jobs)
-	var reviews []*catalog.Command
 	for _, j := range jobs {
 		if !j.starved() { // It keeps its place in the queue, so that slabs are emptied one after another.
-			reviews = append(reviews, &catalog.Command{Kind: &catalog.Command_Review{Review: j.review()}})
+			reviews = append(reviews, j.review())
 		}
 	}
-	_, reviewErr := r.meta.DoAll(ctx, shard, reviews)
+	commands := make([]*catalog.Command, len(reviews))
+	for i, review := range reviews {
+		commands[i] = &catalog.Command{Kind: &catalog.Command_Review{Review: review}}
+	}
+	_, reviewErr := r.meta.DoAll(ctx, shard, commands)
 	return jobs, files, errors.Join(err, reviewErr)
 }
 

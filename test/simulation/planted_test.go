@@ -89,7 +89,7 @@ func plantedBugs() []plantedBug {
 			{"store/rebuild.go", "stripe.Recover(r.fragment, at, rest)", "stripe.Recover((r.fragment+1)%len(rest), at, rest)"},
 		}},
 		{"parity taken for data", wrongAnswer + `|` + lostBytes, []edit{
-			{"slab/stripe.go", "return cells[fragment]", "return cells[fragment+min(1, len(cells)-1-fragment)]"},
+			{"slab/stripe_read.go", "return cells[fragment]", "return cells[fragment+min(1, len(cells)-1-fragment)]"},
 		}},
 		{"a rack takes too many fragments", `too many fragments`, []edit{
 			{"placement/placement.go", "most := perRack(code, ring)", "most := code.Width()"},
