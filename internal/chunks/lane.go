@@ -23,7 +23,7 @@ const (
 	fullSlabBytes = 128 << 20
 	// fullSlabChunks bounds the work of closing or releasing a slab whose chunks are indexed.
 	fullSlabChunks = 4096
-	maxFlights     = 3
+	usualFlights   = 3
 	// After this many stores have had no room for a batch, none will. A store does
 	// not call itself full while smaller batches still fit.
 	mostFullRefusals = 16
@@ -203,7 +203,7 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 				backoff.Sleep(ctx, c.rt)
 			}
 		}
-		if stores != nil && len(flights) < maxFlights {
+		if stores != nil && l.mayAdd(len(flights), timeouts, stores) {
 			slab, failure := c.open(ctx, l.kind, l.code, l.home, stores)
 			if failure != nil {
 				err = failure
@@ -217,6 +217,14 @@ func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *
 		return nil, ErrNoSpace
 	}
 	return nil, fmt.Errorf("%w to a write: %w", ErrUnavailable, errors.Join(err, ctx.Err()))
+}
+
+// mayAdd bounds a write's flights. Where all stores are busy, more than a few would only
+// add to that. But a few may each have met a silent store: then every timeout, twice as
+// long as the last, earns one more, to stores that have given no trouble.
+func (l *Lane) mayAdd(flights, timeouts int, stores []string) bool {
+	troubled := func(name string) bool { return !l.client.picker.Responsive(name) }
+	return flights < usualFlights || flights <= timeouts && !slices.ContainsFunc(stores, troubled)
 }
 
 // laggards returns the stores that a flight waits for although another has answered it.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/test/rig"
 )
@@ -121,5 +122,23 @@ func TestADetourOnABusyClusterCostsOneCommit(t *testing.T) {
 		c.Processes[c.Stores(file)[0]].Pause()
 		slowest := slowestAppend(c, file, 1)
 		c.Check(slowest < 3*commit, "a write waited %v of simulated time", slowest)
+	})
+}
+
+// No rack explains these silences, so one detour after another may meet another of them.
+func TestAWriteGoesOnPastThreeSilentStores(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 30}, func(c *rig.Cluster) {
+		silent := 0
+		c.Overhear = func(_ string, _, response rpc.Message) {
+			answer, _ := response.(*meta.Response)
+			for _, result := range answer.GetResults() {
+				if result.Slab != nil && silent < 4 {
+					c.Processes[result.Slab.Copies[0].Store].Pause()
+					silent++
+				}
+			}
+		}
+		slowest := slowestAppend(c, "default/log", 1)
+		c.Check(silent == 4 && slowest < time.Second, "a write met %d silent stores, and waited %v of simulated time", silent, slowest)
 	})
 }
