@@ -107,3 +107,37 @@ steps there, but make reads wait for whichever follower stalls. The limit is as 
 - **1007409 and 1031361 still fail,** on the limit of steps, as 821650 above. They stop there, so their answers were checked only that far.
 
 The first two pass with these fixes; no test was changed.
+
+### The two storms were none
+
+Both still replay on fab3093, so every step and message of the failing 30 s was counted there. (821650 replays on none of the eight commits tried.)
+
+| | 1007409 | 1031361 |
+|---|---|---|
+| requests; nodes running; most replicas of a group | 967; 25; 6 | 984; 19; 6 |
+| proposals, and appends that Raft sent | 1,474 and 6,205 | 1,582 and 6,777 |
+| reads, and heartbeats that confirmed them | 1,227 and 5,171 | 1,286 and 5,381 |
+| other heartbeats (300 ticks, four groups) | 4,559 | 4,757 |
+| appends without entries | 540 | 601 |
+| steps, in the whole window | 122,219 | 125,389 |
+| steps in a window after the load | 43,117 | 38,522 |
+
+That is 4.2 or 4.3 messages for each commit and each read, in groups with four or five followers: one each, and one answer. Nothing repeats, and with the limit lifted both
+seeds pass every other check. I had expected waste, and found little to take out. Asking only a majority to confirm a read would make reads wait for
+a follower that stalls; sending without the outbox would save 18,000 steps and not one message.
+
+So the check was wrong: it bounded all work by one number, chosen for small clusters, while the requests are drawn without a bound. Over 17,562 windows of 3,000
+seeds a request costs 48 to 62 steps. The limit is now 95,000 and 50 a request. That is **lower than before in 95 % of windows**, and it is higher only
+beyond 857 requests.
+
+To compare them, four storms were planted, and both limits judged the same 300 seeds of `TestReshaping` for each:
+
+| planted | seeds failed by the old limit | by the new | by the old alone |
+|---|---|---|---|
+| a vote from an old disk | 29 | 29 | 0 |
+| detours without waiting | 0 | 1 | 0 |
+| a lane that backs off for 5 ms | 3 | 3 | 0 |
+| a call to a group repeated every 10 ms | 38 | 45 | 0 |
+
+My first version rose above 120,000 from 500 requests on, and missed one of the third kind (120,399 steps for 731 requests). The threshold of 857 was
+chosen after seeing that.

@@ -31,13 +31,20 @@ func (r *record) checkPrompt() error {
 // watchForStorms fails a cluster in which nodes answer each other as fast as
 // the network allows, without end. That would burn cores in a real one.
 func (c *cluster) watchForStorms() {
-	const window, looks, mostSteps = 30 * time.Second, 300, 120_000
+	const window, looks = 30 * time.Second, 300
 	for {
-		before := c.world.Steps()
+		stepsBefore, requestsBefore := c.world.Steps(), c.requests
 		for range looks { // Often, as time all but stops in a storm that grows.
-			if c.sleep(window / looks); c.world.Steps()-before > mostSteps {
-				c.world.Fail(fmt.Errorf("a storm of messages: %d steps within %v", c.world.Steps()-before, window))
+			c.sleep(window / looks)
+			if steps, requests := c.world.Steps()-stepsBefore, c.requests-requestsBefore; steps > mostSteps(requests) {
+				c.world.Fail(fmt.Errorf("a storm of messages: %d steps for %d requests within %v", steps, requests, window))
 			}
 		}
 	}
+}
+
+// mostSteps allows each request about what one costs on three replicas. But only the very
+// busiest clients, whose requests alone can explain it, may take a cluster past 120,000.
+func mostSteps(requests uint64) uint64 {
+	return min(95_000+50*requests, max(120_000, 140*requests))
 }

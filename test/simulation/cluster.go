@@ -27,6 +27,8 @@ type cluster struct {
 	config   config.Cluster
 	machines []*machine
 	coder    *slab.Coder
+	// requests counts those that have reached a gateway.
+	requests uint64
 }
 
 func oneOf[T any](world *sim.World, choices ...T) T { return choices[world.Rand().IntN(len(choices))] }
@@ -103,6 +105,7 @@ func ask[T any](m *machine, patience time.Duration, work func(context.Context, *
 	if gateway == nil {
 		return value, errGatewayDown
 	}
+	m.cluster.requests++
 	ctx, cancel := context.WithCancel(context.Background())
 	process.Go(func() {
 		defer close(done)
