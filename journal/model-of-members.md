@@ -41,3 +41,6 @@ The code shrank: a leader no longer reports on joiners, and a drop needs no cond
   only narrow this, as a machine can be frozen with its clocks, so it is now part of the assumption in the guarantees. It has not been played on the code.
 - **Two voters bear no stale disk while they become three,** or the reverse: an entry on two of the three can be on only one of the two.
   `quarry node replicas` allows 3 and 5, so this concerns only a cluster that was founded with fewer and grows.
+
+Three larger searches ran out of their 6 GB at over 30 million states, without an error and so without a verdict: five nodes that all may
+campaign, three entries with two rollbacks, and three entries among four voters that all may campaign. The README lists those that ended.
