@@ -63,3 +63,21 @@ Both together against fab3093, alternately, at 80,000 appends a second for 70 s 
 | p99, ms | 255, 54, 50 | 45, 48, 46 |
 
 The host withheld 20 core-seconds in the first of those runs, and about one in each of the others.
+
+## Receipts in files of their own
+
+In the fifth minute at 75,000 appends a second, compactions were 15 % of a meta node, a third of that in writing. Receipts
+never change, but they shared Pebble's files with entries, and were rewritten whenever those were. To compare remedies, a
+throwaway program gave Pebble keys and values shaped like seven minutes of that load on 16 shards. One run each:
+
+| | flushed, GB | compacted, GB | files |
+|---|---|---|---|
+| as it was | 3.6 | 10.5 | 88 |
+| a first level four times as large | 3.6 | 13.7 | 112 |
+| values over 800 bytes in blob files | 2.2 | 2.5, and 2.7 of blobs in all | 88, and the blobs' |
+| **files end where a shard's receipts begin and end** | 3.6 | 3.7 | 1,182 |
+| no receipts at all, for comparison | 2.0 | 2.0 | 12 |
+
+Blob files save as much, but only while a log entry has a dozen appends, and in a large cluster it has one or two. So receipts
+became a shard's last keys, with a **seam** on either side. Their files now sink through the levels without being rewritten.
+*The price:* many more files, two for each replica at every flush.

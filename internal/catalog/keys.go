@@ -11,7 +11,7 @@ const (
 	bindingSpace     space = 'n' // name                   → Binding
 	entrySpace       space = 'e' // file                   → Entry
 	pageSpace        space = 'x' // file, layout, end      → ExtentPage
-	receiptSpace     space = 'i' // period, log index      → a page of Receipts
+	receiptSpace     space = 'z' // period, log index      → a page of Receipts
 	transactionSpace space = 't' // transaction            → Transaction
 	leaseSpace       space = 'l' // holder                 → Lease
 	holdSpace        space = 'h' // slab                   → Hold
@@ -56,6 +56,10 @@ func (s space) end() []byte { return []byte{byte(s) + 1} }
 
 // number returns the i'th number of a key.
 func number(key []byte, i int) uint64 { return binary.BigEndian.Uint64(key[1+8*i:]) }
+
+// FirstReceiptKey is where the receipts begin, behind all other keys. They are most of what
+// a shard writes, and never change, so a store does well to keep them in files of their own.
+func FirstReceiptKey() []byte { return receiptSpace.key() }
 
 func bindingKey(name string) []byte {
 	return append(append(make([]byte, 0, 1+len(name)), byte(bindingSpace)), name...)

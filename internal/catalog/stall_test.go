@@ -20,7 +20,7 @@ type shape struct {
 
 // longFile returns a shard on Pebble, just restarted, with an upload of so many pieces.
 func longFile(b *testing.B, of shape, pieces int) (*harness, *Target, *Assembly) {
-	store, err := kv.OpenPebble(b.TempDir(), slog.New(slog.DiscardHandler))
+	store, err := kv.OpenPebble(b.TempDir(), func([]byte) []byte { return nil }, slog.New(slog.DiscardHandler))
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -14,11 +14,19 @@ import (
 
 func openPebble(t *testing.T, path string) kv.Store {
 	t.Helper()
-	store, err := kv.OpenPebble(path, slog.New(slog.DiscardHandler))
+	store, err := kv.OpenPebble(path, beforeB, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
 	return store
+}
+
+// beforeB makes a seam among each run's keys, which many deleted ranges cross.
+func beforeB(key []byte) []byte {
+	if len(key) < 2 || string(key[2:]) >= "b" {
+		return nil
+	}
+	return []byte{key[0], key[1], 'b'}
 }
 
 // model is what a store should hold.
@@ -91,6 +99,9 @@ func TestStoreAgreesWithAMap(t *testing.T) {
 				}
 				before.check(t, kv.ReaderWithin(store, prefix))
 				batch.Commit()
+				if rapid.IntRange(0, 3).Draw(t, "flush") == 0 {
+					store.Flush()
+				}
 				committed.check(t, kv.ReaderWithin(store, prefix))
 				before.check(t, snapshot)
 				snapshot.Close()

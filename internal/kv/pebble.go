@@ -16,9 +16,13 @@ const (
 	bloomBitsPerKey = 10
 )
 
+// Seams returns the first place after a key that no file of a store should span, or nil.
+// Keys that are written in order, between two seams, then need no compaction.
+type Seams func(key []byte) (next []byte)
+
 // OpenPebble opens or creates a Store in a directory. Pebble's own log is off:
 // the Raft log above it already makes every change durable.
-func OpenPebble(path string, logger *slog.Logger) (Store, error) {
+func OpenPebble(path string, seams Seams, logger *slog.Logger) (Store, error) {
 	options := &pebble.Options{
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -30,6 +34,9 @@ func OpenPebble(path string, logger *slog.Logger) (Store, error) {
 		LBaseMaxBytes:               2 * memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{logger},
+	}
+	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, seams(key), nil
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	for level := range options.Levels {

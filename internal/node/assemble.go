@@ -7,11 +7,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/httpapi"
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/metrics"
+	"fernhill.example/quarry/internal/raftgroup"
 	"fernhill.example/quarry/internal/s3api"
 )
 
@@ -43,7 +45,7 @@ func assembleMeta(w World, identity *config.Identity, path string, registry prom
 	if _, err := openPart(w.Config, path, "state"); err != nil {
 		return nil, err
 	}
-	state, err := kv.OpenPebble(filepath.Join(path, "state"), w.Logger)
+	state, err := kv.OpenPebble(filepath.Join(path, "state"), raftgroup.SeamsAt(catalog.FirstReceiptKey()), w.Logger)
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,10 @@
 package raftgroup
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/rpc"
@@ -27,6 +29,19 @@ func stateKey(group uint32) []byte { return binary.BigEndian.AppendUint32([]byte
 func slotPrefix(group, slot uint32) []byte {
 	prefix := append(make([]byte, 0, slotPrefixBytes), dataTag)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(prefix, group), slot)
+}
+
+// SeamsAt keeps each machine's keys from one on apart from those before it, and from other machines'.
+func SeamsAt(machineKey []byte) kv.Seams {
+	return func(key []byte) []byte {
+		if len(key) < slotPrefixBytes || key[0] != dataTag {
+			return nil
+		}
+		if bytes.Compare(key[slotPrefixBytes:], machineKey) < 0 {
+			return slices.Concat(key[:slotPrefixBytes], machineKey)
+		}
+		return slotPrefix(binary.BigEndian.Uint32(key[1:]), binary.BigEndian.Uint32(key[5:])+1)
+	}
 }
 
 func decodeState(value []byte) *State {

@@ -54,7 +54,7 @@ func startRealCluster(tb testing.TB, segmentBytes int64) *realCluster {
 
 func (c *realCluster) start(i int, founding map[uint32][]uint64) {
 	logger, path := slog.New(slog.DiscardHandler), filepath.Join(c.path, address(uint64(i+1)))
-	store, storeErr := kv.OpenPebble(filepath.Join(path, "store"), logger)
+	store, storeErr := kv.OpenPebble(filepath.Join(path, "store"), raftgroup.SeamsAt([]byte("m")), logger)
 	dir, dirErr := disk.Open(path)
 	if err := errors.Join(storeErr, dirErr); err != nil {
 		c.tb.Fatal(err)

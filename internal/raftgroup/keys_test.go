@@ -1,0 +1,22 @@
+package raftgroup
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+)
+
+func TestSeamsEncloseEachMachinesLastKeys(t *testing.T) {
+	seams, prefix := SeamsAt([]byte("m")), slotPrefix(7, 2)
+	for key, want := range map[string][]byte{
+		"": slices.Concat(prefix, []byte("m")), "lz": slices.Concat(prefix, []byte("m")),
+		"m": slotPrefix(7, 3), "\xff\xff": slotPrefix(7, 3),
+	} {
+		if got := seams(slices.Concat(prefix, []byte(key))); !bytes.Equal(got, want) {
+			t.Errorf("the seam after %q is %x, want %x", key, got, want)
+		}
+	}
+	if got := seams(stateKey(7)); got != nil {
+		t.Errorf("a seam at %x lies among the replicas' states", got)
+	}
+}
