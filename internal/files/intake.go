@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -71,7 +72,10 @@ func (in *intake) next(ctx context.Context) (arrival, error) {
 }
 
 func (in *intake) newArrival(giveBack func()) arrival {
-	buffer := in.buffers.Get(int(in.chunkLength))
+	if in.chunkLength < chunks.MaxLength {
+		return arrival{make([]byte, in.chunkLength), giveBack} // The pool's would be up to twice what was reserved.
+	}
+	buffer := in.buffers.Get(chunks.MaxLength)
 	return arrival{*buffer, func() {
 		in.buffers.Put(buffer)
 		giveBack()
