@@ -35,3 +35,8 @@ runs; five were read. In four it had overlooked one fault's cutting off of a met
 leader its quorum back and nothing else, and it took all whom it could not hear for down. That is older than relays and remains: it is a
 fault of those nodes' links, and the checker now counts it so. 1,200 runs then passed, and a node that trusts a silent relay is caught
 within six seeds. Later seeds showed one more oversight of the checker's: a node that joins during a bad network is touched by it too.
+
+**Then it found a defect.** In `TestReshaping` seed 68 of b870f3c, the leader woke from a pause while two other meta nodes were
+paused. A store lost 0.7 s at a silent relay and 1.5 s at a silent replica, and was heard 0.13 s after it had been taken for down.
+The constants allowed for one silent replica, and a group of five may have two. A node may now miss seven checks, not five, and
+that seed passes. *The price:* the repair of a dead store starts two seconds later.

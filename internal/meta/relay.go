@@ -19,8 +19,8 @@ const (
 	relayTimeout = 700 * time.Millisecond
 	maxRelayed   = 16 << 10
 
-	// Asserts that a node which waited in vain has time for an attempt at the leader.
-	_ = uint(silentChecks*heartbeatPause*3/4 - heartbeatPause - relayTimeout - attemptTimeout)
+	// Asserts that a node which waited in vain has time to find the leader, past two silent replicas of five.
+	_ = uint(silentChecks*heartbeatPause*3/4 - heartbeatPause - relayTimeout - 2*attemptTimeout)
 )
 
 var relayLimits = task.BatchLimits{
