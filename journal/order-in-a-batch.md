@@ -20,3 +20,9 @@ it could overtake: a batch refuses it, and the Go client sends it alone.
 
 A bad value in a header first refused the whole batch. The client's `Batcher` mixes callers, and one caller's
 `IfSize(-1)` would have failed the others; now only what makes the body unreadable does.
+
+## A wait for holds is a refusal too
+
+Found by reading. An append that waited for its file's holds to be raised left no receipt for its attempt, while one behind it, whose `If-Size`
+counted on it, left its refusal. If that entry was proposed again, the first landed and the second got a false 412
+(`TestARepeatedEntryRepeatsItsWaitForARaise`, which failed). The wait now leaves a receipt as well.
