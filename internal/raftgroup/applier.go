@@ -87,7 +87,7 @@ func (a *applier) run(ctx context.Context) {
 		jobs := a.queue
 		a.queue = nil
 		a.mu.Unlock()
-		rest := len(jobs) > 0 && jobs[len(jobs)-1].canWait
+		rest := mayRestAfter(jobs)
 		for len(jobs) > 0 {
 			count := 1
 			switch first := jobs[0]; {
@@ -110,6 +110,18 @@ func (a *applier) run(ctx context.Context) {
 			rt.Wait(ctx, a.hurry, followerRest/2+time.Duration(rt.Random()%uint64(followerRest)))
 		}
 	}
+}
+
+// mayRestAfter is false of a run that is long already. The library hands over no more than
+// maxApplyingBytes at a time, so a rest after each would cap a follower's speed below its leader's.
+func mayRestAfter(jobs []job) bool {
+	var bytes int
+	for _, j := range jobs {
+		for _, entry := range j.entries {
+			bytes += len(entry.Data)
+		}
+	}
+	return len(jobs) > 0 && jobs[len(jobs)-1].canWait && bytes < maxApplyingBytes/4
 }
 
 // apply commits the jobs' entries as one batch.
