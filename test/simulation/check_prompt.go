@@ -43,8 +43,5 @@ func (c *cluster) watchForStorms() {
 	}
 }
 
-// mostSteps allows each request about what one costs on three replicas. But only the very
-// busiest clients, whose requests alone can explain it, may take a cluster past 120,000.
-func mostSteps(requests uint64) uint64 {
-	return min(95_000+50*requests, max(120_000, 140*requests))
-}
+// mostSteps allows each request about what one costs on three replicas, up to a ceiling.
+func mostSteps(requests uint64) uint64 { return min(95_000+50*requests, 120_000) }

@@ -178,7 +178,7 @@ func (n *nemesis) sickenDisk() bool {
 
 // fillStores leaves the stores only their reserves, for long enough that files come due.
 func (n *nemesis) fillStores() bool {
-	defer n.disturb(n.with(config.Gateway)...)()
+	defer n.disturb()()
 	n.note("the cluster is full")
 	for _, m := range n.with(config.Store) {
 		disk := m.disk

@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/sim"
 )
 
@@ -17,9 +19,10 @@ func (n *nemesis) cut(directions []direction) (mend func()) {
 		n.note("cut %s to %s", d.from.Name, d.to.Name)
 		n.network.Cut(d.from.Address, d.to.Address)
 	}
-	n.cuts++
+	n.cuts = append(n.cuts, &directions)
 	return func() {
-		if n.cuts--; n.cuts > 0 {
+		n.cuts = slices.DeleteFunc(n.cuts, func(cut *[]direction) bool { return cut == &directions })
+		if slices.ContainsFunc(directions, n.cutBetweenMetas) {
 			n.touchAll() // This may give an isolated leader its quorum back, and nothing else.
 		}
 		n.note("mend %d cuts", len(directions))
@@ -27,6 +30,12 @@ func (n *nemesis) cut(directions []direction) (mend func()) {
 			n.network.Mend(d.from.Address, d.to.Address)
 		}
 	}
+}
+
+// cutBetweenMetas reports whether a way joins two meta nodes, and some fault is still cutting it.
+func (n *nemesis) cutBetweenMetas(d direction) bool {
+	return d.from.Role == config.Meta && d.to.Role == config.Meta &&
+		slices.ContainsFunc(n.cuts, func(cut *[]direction) bool { return slices.Contains(*cut, d) })
 }
 
 // around returns the ways out of a machine and the ways into it.

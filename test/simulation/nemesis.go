@@ -20,8 +20,8 @@ type nemesis struct {
 	staleMeta *machine
 	// storeLosses counts the times that a store has lost data.
 	storeLosses int
-	// cuts counts the faults that are cutting the network now.
-	cuts  int
+	// cuts holds what each fault is cutting now.
+	cuts  []*[]direction
 	traps []*trap
 }
 
