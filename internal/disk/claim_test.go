@@ -18,7 +18,7 @@ func TestClaimRefusesWhatIsNotItsOwn(t *testing.T) {
 		`{"version":4,"kind":"meta","cluster":"c","node":"n"}`:  disk.ErrForeign,
 		`{"version":4,"kind":"store","cluster":"x","node":"n"}`: disk.ErrForeign,
 		`{"version":4,"kind":"store","cluster":"c","node":"x"}`: disk.ErrForeign,
-		`{"version":2,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
+		`{"version":3,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
 		`{"some":"thing"}`:             disk.ErrForeign,
 		`{"version":5,"novelty":true}`: disk.ErrNewerFormat,
 	} {
