@@ -51,6 +51,10 @@ now lets commands gather for about 200 ms, unless an entry concerns the group it
 meanwhile is stored once, and so are the shard's summary and its holds. Changed records are written in the order of their keys.
 *The price:* a new leader first has up to 300 ms of commands to apply.
 
+*A second price, found in review:* Raft's library hands over at most 4 MiB at a time, so the rest capped a follower at about 20 MB a
+second, and beyond that it fell behind without end. After 50 MiB in 0.42 s of simulated time, followers were 2.38 s late. They now rest only
+after a run of under 1 MiB, and are 0.08 s late (`TestFollowersKeepUpWithABusyLeader`). No real load was seen to reach the cap.
+
 The receipts' index was 5 % after three minutes, and grew: a load that starts from nothing leaves eight layers behind, not one.
 A lookup waited for each layer's cache miss in turn. Touching them all first took it from 2.85 to 1.0 µs, in a single run
 on tables filled as by a quarter of an hour at 50,000 a second.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	probeKey = ".quarry-ready"
 	probeTTL = 10 * time.Minute
 )
+
+// errDiskFull ends the wait at once, as the disk is shared and no wait would help.
+var errDiskFull = errors.New("the disk is full: a store needs 4 GiB free, or an eighth of a small disk; make room, or choose another --dir")
 
 // awaitReady waits until the cluster is healthy and each gateway has taken a write.
 func (c *Cluster) awaitReady(ctx context.Context) error {
@@ -82,15 +86,22 @@ func (c *Cluster) awaitHealth(ctx context.Context, prober *client.Client) error 
 
 func untilHealthy(ctx context.Context, prober *client.Client) error {
 	var why error
-	if poll(ctx, func() bool {
+	var healthy bool
+	poll(ctx, func() bool {
 		status, err := prober.Status(ctx)
 		if err == nil {
 			why = fmt.Errorf("not healthy: %+v", status.Problems)
 		} else if why == nil || ctx.Err() == nil {
 			why = err
 		}
-		return status.Healthy
-	}) {
+		if slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Disk == "full" }) {
+			why = errDiskFull
+			return true
+		}
+		healthy = status.Healthy
+		return healthy
+	})
+	if healthy {
 		return nil
 	}
 	return why

@@ -14,7 +14,7 @@ const (
 	Once Room = iota
 	// Twice is for staged bytes. It also books the room that their repack will take,
 	// as their slab goes only when all of its files have moved. A restart forgets that,
-	// which the reserve covers.
+	// which the reserve covers unless repacking is far behind.
 	Twice
 	// Reserve lets the repacks of a full cluster use what is booked, and the reserve.
 	Reserve
