@@ -22,7 +22,7 @@ const (
 )
 
 const exitCodeHelp = `Exit codes:
-  0  done                  3  no such file or bucket    6  cluster unavailable or full
+  0  done                  3  no such file or bucket    6  cluster unavailable
   1  any other failure     4  conflict or condition     7  a write's outcome is unknown
   2  wrong command line    5  token refused             8  status or fsck found trouble`
 
@@ -47,6 +47,8 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 	switch {
 	case errors.As(err, new(usageError)):
 		return exitUsage, fmt.Sprintf("See %q.", cmd.CommandPath()+" --help")
+	case is(client.ErrUnknownOutcome) && is(client.ErrNoSpace):
+		return exitUnknownOutcome, `Delete files or add stores. Then look at what is there, as with "quarry stat", before you repeat it.`
 	case is(client.ErrUnknownOutcome):
 		return exitUnknownOutcome, `Look at what is there, as with "quarry stat", before you repeat it.`
 	case is(client.ErrNoSuchBucket):
@@ -57,8 +59,10 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return exitConflict, "Someone else wrote to the file meanwhile; try again."
 	case is(client.ErrRefused, client.ErrExists, client.ErrPreconditionFailed, client.ErrIdempotencyConflict):
 		return exitConflict, ""
-	case is(client.ErrUnauthorized, client.ErrForbidden):
-		return exitDenied, "Check that the token is this cluster's; \"quarry key list\" says what each key may do."
+	case is(client.ErrUnauthorized):
+		return exitDenied, "Check $" + tokenVariable + ", or name the running cluster's own cluster.json with --cluster."
+	case is(client.ErrForbidden):
+		return exitDenied, `"quarry key list", with the admin token, says what each key may do.`
 	case is(client.ErrNoSpace):
 		return exitUnavailable, "Delete files or add stores."
 	case is(syscall.ECONNREFUSED):

@@ -45,14 +45,14 @@ func describeMembers(w io.Writer, list client.Membership) {
 func holdings(node client.Member) string {
 	switch role := config.Role(node.Role); {
 	case role == config.Meta:
-		return fmt.Sprintf("%d replicas, leads %d", node.Replicas, node.Leads)
+		return fmt.Sprintf("%s, leads %d", formatCount(int64(node.Replicas), "replica"), node.Leads)
 	case role != config.Store:
 		return "-"
 	case node.State != client.Draining:
 		return formatBytes(node.StoredBytes)
 	case node.UncountedShards > 0:
-		return fmt.Sprintf("%s, %d shards still counting", formatBytes(node.StoredBytes), node.UncountedShards)
+		return fmt.Sprintf("%s, %s still counting", formatBytes(node.StoredBytes), formatCount(int64(node.UncountedShards), "shard"))
 	default:
-		return fmt.Sprintf("%s, %d copies to move", formatBytes(node.StoredBytes), node.CopiesLeft)
+		return fmt.Sprintf("%s, %s to move", formatBytes(node.StoredBytes), formatCount(node.CopiesLeft, "copy"))
 	}
 }

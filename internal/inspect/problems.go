@@ -40,7 +40,7 @@ func (o observation) problems() []Problem {
 				"Its slabs are being copied to other stores.", "Replace the disk, and start the store on an empty directory."})
 		case node.Disk == roster.Disk_DISK_FULL:
 			problems = append(problems, Problem{node.Name + " is full.",
-				"Writes go to the other stores. Reads, deletes and reclamation go on.", "Delete files, or add stores."})
+				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", "Delete files, or add stores."})
 		// Without a root group no node can report, and that problem has been named already.
 		case leaders[roster.RootGroup] != nil && (node.Down || node.Boot != report.Boot):
 			problems = append(problems, Problem{node.Name + " has not yet reported to the root group.",
@@ -142,7 +142,7 @@ func (o observation) slabProblems() (problems []Problem) {
 	}
 	if endangered > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", endangered),
-			"They are being copied, the most endangered first.", "Keep at least three stores up, with free space; for stripes, as many as they are wide."})
+			"They are being copied, the most endangered first; those of a store that is down, after a minute.", "Keep at least three stores up, with free space; for stripes, as many as they are wide."})
 	}
 	if unsurveyed > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d shards have not checked their slabs since a store or a leader changed.", unsurveyed),
