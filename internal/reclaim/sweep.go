@@ -16,7 +16,7 @@ const (
 	mostSweepRest  = 100 * time.Millisecond
 	// For each patientPasses that a shard stays behind, a commit carries one sweep more:
 	// users come first, but cannot make garbage faster than it goes for ever.
-	patientPasses    = 120
+	patientPasses    = 300
 	mostSweepsAtOnce = 32
 )
 
