@@ -51,6 +51,7 @@ reading the roster and its compare-and-swap, which stops one that had stalled. W
 its change and its receipt is made again by its retry, and a stalled one may still create an empty bucket. An upload's id
 holds the time, so it cannot be derived from the key; the receipt carries it. `test/s3/retry_test.go` and
 `files/once_test.go` fail without the fixes. Aborts, parts, completions, copies and renames had their receipts.
+(Those receipts [later moved to the root group](calls-that-take-effect-once.md), and `once.go` went.)
 
 ## The append to nothing
 

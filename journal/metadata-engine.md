@@ -26,5 +26,6 @@ simulation and behind the gate of [coming-back.md](coming-back.md). Appends and 
 - *Receipts by period.* Ten minutes of idempotency keys at 50,000 a second are 30 million random keys. Filing them
   under three-minute periods lets one range deletion drop each period, and a Bloom filter in memory spares nearly all
   lookups. The filters are not rebuilt at a restart, so for the next quarter of an hour that replica applies more slowly.
+  (They were [later put in the order of the log](cheaper-commits.md#receipts-in-the-order-of-the-log).)
 - *A fixed number of shards.* Splitting a shard whose entries never move, and whose slabs every other shard may name,
   looked far harder than starting with enough: 16 for `quarry up`, 64 for `quarry init`.
