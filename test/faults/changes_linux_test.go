@@ -3,6 +3,10 @@ package faults
 import (
 	"slices"
 	"time"
+
+	"fernhill.example/quarry/test/faults/history"
+	"fernhill.example/quarry/test/faults/promise"
+	"fernhill.example/quarry/test/testcluster"
 )
 
 const (
@@ -12,6 +16,9 @@ const (
 	// siege is long enough to tell a write that waits for an election, or
 	// for a client's timeout, from one that waits for the end of the fault.
 	siege = 20 * time.Second
+
+	// repairWait is how long a store is down before it is repaired around.
+	repairWait = time.Minute
 )
 
 // changes takes a cluster of three racks from three replicas to five and back,
@@ -48,6 +55,20 @@ func (n *nemesis) changes() []fault {
 		})},
 		{bear + "a dead rack, after shrinking", func() func() { return n.killFor(siege, n.rack("rack-1")...) }},
 	}
+}
+
+// loseStore kills a store for good, and leaves the cluster to make up for it alone.
+// The store is removed only after clients have had time to see the result.
+func (n *nemesis) loseStore(victim *node) {
+	start := n.recorder.Now()
+	victim.Kill(n.t)
+	time.Sleep(repairWait)
+	n.cluster.WaitFsck(n.t, "full redundancy without "+victim.Name, func(fsck testcluster.Fsck) bool { return fsck.UnderReplicatedChunks == 0 })
+	end := n.recorder.Now()
+	n.recorder.Record(history.Event{Fault: &history.Fault{Kind: "lose a store for good", Start: start, End: end, Lost: victim.Name}})
+	n.t.Logf("%s was made up for after %.1f s", victim.Name, (end - start).Seconds())
+	time.Sleep(promise.Unattended)
+	n.cluster.ChangeNodes(n.t, "remove", victim.Name)
 }
 
 // during begins a change of the nodes, strikes, and sees the change through.

@@ -38,8 +38,11 @@ func TestPromisesHoldWhileTheClusterChanges(t *testing.T) {
 	trial{
 		cluster: testcluster.Options{Meta: 3, Stores: 9, Gateways: 3, Repackers: 2, ExpiryGranularity: time.Second, Flags: []string{"--racks", "3"}},
 		load:    (*workload.Workload).RunWide,
-		faults:  func(n *nemesis) { n.run(n.changes(), 1) }, // each builds on the one before
-		check:   promise.CheckWide,
+		faults: func(n *nemesis) {
+			n.run(n.changes(), 1) // each builds on the one before
+			n.loseStore(n.inRack("rack-2", "store")[0])
+		},
+		check: promise.CheckWide,
 	}.run(t)
 }
 

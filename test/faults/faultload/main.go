@@ -34,7 +34,10 @@ clock of the machine that ran the load:
   {"Fault": {"Kind": "power cut of a store", "Start": 1799058151000000000, "End": 1799058171000000000}}
 
 Add "Bearable": true to one that the cluster promises to serve through, such as
-the loss of a rack, if it lasts 20 s or more.`,
+the loss of a rack, if it lasts 20 s or more. Add "Full": true to one that left
+the stores without room for 20 s or more, and "Lost": "store-3" to one that lasts
+from that store's death until fsck finds all data with its full redundancy;
+remove the store 10 s after that.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, paths []string) error {
 			record, err := history.Load(paths...)
@@ -53,6 +56,6 @@ the loss of a rack, if it lasts 20 s or more.`,
 			return nil
 		},
 	}
-	command.Flags().BoolVar(&wide, "wide", false, `the history is of "run --wide", and a store was removed in it`)
+	command.Flags().BoolVar(&wide, "wide", false, `the history is of "run --wide", and a store was lost and one removed in it`)
 	return command
 }

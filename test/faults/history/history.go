@@ -19,6 +19,7 @@ type History struct {
 	Faults []Fault
 	Audits []Audit
 	Keys   []Key
+	Calls  []Call
 }
 
 // Fault is something done to the cluster at Start and undone by End.
@@ -28,6 +29,13 @@ type Fault struct {
 
 	// Bearable says that the documents promise service throughout.
 	Bearable bool `json:",omitzero"`
+
+	// Full says that the stores had no room.
+	Full bool `json:",omitzero"`
+
+	// Lost names a store that died at Start, for good. End is when fsck first found
+	// nothing short of copies or fragments, and no operator had acted by then.
+	Lost string `json:",omitzero"`
 }
 
 // Audit is one look at the cluster's status and fsck.
@@ -57,6 +65,7 @@ type Event struct {
 	Fault *Fault `json:",omitzero"`
 	Audit *Audit `json:",omitzero"`
 	Key   *Key   `json:",omitzero"`
+	Call  *Call  `json:",omitzero"`
 }
 
 // Load reads history files and merges them. There can be several, because the
@@ -71,6 +80,7 @@ func Load(paths ...string) (*History, error) {
 	slices.SortFunc(h.Ops, func(a, b *Op) int { return cmp.Compare(a.Call, b.Call) })
 	slices.SortFunc(h.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortFunc(h.Audits, func(a, b Audit) int { return cmp.Compare(a.At, b.At) })
+	slices.SortFunc(h.Calls, func(a, b Call) int { return cmp.Compare(a.Call, b.Call) })
 	return h, nil
 }
 
@@ -96,6 +106,8 @@ func (h *History) load(path string) error {
 			h.Audits = append(h.Audits, *event.Audit)
 		case event.Key != nil:
 			h.Keys = append(h.Keys, *event.Key)
+		case event.Call != nil:
+			h.Calls = append(h.Calls, *event.Call)
 		}
 	}
 }

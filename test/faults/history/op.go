@@ -30,6 +30,9 @@ type Op struct {
 	// Such an attempt may have taken effect, or may still do so.
 	Doubts int `json:",omitzero"`
 
+	// NoSpace is when an attempt last got 507.
+	NoSpace Time `json:",omitzero"`
+
 	Answer Answer
 }
 
@@ -41,6 +44,7 @@ type Answer struct {
 	Message string  `json:",omitzero"`
 	Version Version `json:",omitzero"`
 	Offset  int64   `json:",omitzero"` // of an append
+	Extents int64   `json:",omitzero"` // of a get or a head
 	Body    Body    `json:",omitzero"`
 
 	// ChunksExpire is the earliest expiry in a layout; zero if there is none.

@@ -76,6 +76,10 @@ type Request struct {
 	// Upload is the id of the multipart upload that a put completes.
 	Upload string `json:",omitzero"`
 
+	// Assembled says that a put is the renaming, onto a free name, of a file that
+	// was made of its body in many small appends.
+	Assembled bool `json:",omitzero"`
+
 	// Batch is shared by the appends that were first sent together, and
 	// Position is the place of this one among them.
 	Batch    uint64 `json:",omitzero"`

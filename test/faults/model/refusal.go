@@ -44,6 +44,7 @@ func (s state) groundsToRefuse(op *history.Op) grounds {
 		g.may(f.exists() && expires.mayHavePassed(now), http.StatusBadRequest)
 		g.must(f.exists() && expires.hasPassed(now), http.StatusBadRequest)
 	default:
+		g.may(op.Assembled && span{op.Expiry.At, op.Expiry.At}.mayHavePassed(now), http.StatusNotFound)
 		g.may(span{op.Expiry.At, op.Expiry.At}.mayHavePassed(now), http.StatusBadRequest)
 		g.test(op.Condition, f)
 	}

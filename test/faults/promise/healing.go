@@ -12,6 +12,9 @@ const (
 	// be whole again and rid of its orphans.
 	HealingLimit = 10 * time.Minute
 
+	// Unattended is how long a lost store is left in the cluster after it was made up for.
+	Unattended = 10 * time.Second
+
 	// recovery is how long after its end a fault can still explain a broken read.
 	recovery = time.Minute
 )
@@ -44,4 +47,26 @@ func requireInTime(r *record, v *Verdict, well func(history.Audit) bool, complai
 	}
 	last, healed := r.Audits[len(r.Audits)-1], r.Healed()
 	v.require(well(last) && healed < last.At && last.At <= healed+HealingLimit, complaint, last)
+}
+
+// rebuilt: with no operator, what a dead store held is made anew on others, fragments of stripes too.
+// It counts the layouts, between that and the store's removal, of files that had a fragment on it.
+func rebuilt(r *record, v *Verdict) {
+	for _, fault := range r.Faults {
+		if fault.Lost == "" {
+			continue
+		}
+		v.require(fault.End-fault.Start <= HealingLimit, "a lost store was not made up for in ten minutes", fault)
+		for _, f := range r.files {
+			hadFragment := false
+			for _, op := range f.ops {
+				for _, place := range op.Answer.Storage.Places {
+					named := slices.Contains(place.Stores, fault.Lost)
+					hadFragment = hadFragment || named && place.Redundancy != history.Copies
+					v.require(!named || op.Call < fault.End, "fsck missed bytes that are still on a lost store", fault, op)
+				}
+				v.count(hadFragment && op.Answer.Storage.Striped() && fault.End < op.Call && op.Return < fault.End+Unattended)
+			}
+		}
+	}
 }

@@ -36,6 +36,7 @@ var promises = []promise{
 	{"at most once", atMostOnce},
 	{"conditions", conditions},
 	{"not early", notEarly},
+	{"whole life", wholeLife},
 	{"stays expired", staysExpired},
 	{"identity", identity},
 	{"follow", follow},
@@ -59,7 +60,13 @@ var widePromises = []promise{
 	{"revoked keys", revokedKeys},
 	{"removed stores", removedStores},
 	{"keeps serving", keepsServing},
+	{"calls once", callsOnce},
+	{"long files", longFiles},
+	{"rebuilt", rebuilt},
 }
+
+// fullPromise is judged wherever a fault filled the stores, which takes disks of their own.
+var fullPromise = promise{"full cluster", fullCluster}
 
 // Verdict is how one promise fared.
 type Verdict struct {
@@ -101,6 +108,9 @@ func Check(h *history.History) Report { return check(h, promises) }
 func CheckWide(h *history.History) Report { return check(h, slices.Concat(promises, widePromises)) }
 
 func check(h *history.History, promises []promise) Report {
+	if slices.ContainsFunc(h.Faults, func(f history.Fault) bool { return f.Full }) {
+		promises = append(slices.Clip(promises), fullPromise)
+	}
 	r := index(h)
 	report := Report{Ops: len(h.Ops), Pauses: pauses(h)}
 	for _, promise := range promises {

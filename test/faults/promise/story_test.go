@@ -91,10 +91,21 @@ func tell() *story {
 }
 
 func (s *story) tellOfTheBasics() {
+	s.tellOfATTL()
+	version, content := s.version, s.content
 	s.tellOfALog()
+	s.family, s.version, s.content = "ttl", version, content
+	s.readBack("a")
 	s.tellOfNames()
 	s.tellOfExpiries()
 	s.Audits = append(s.Audits, history.Audit{At: s.now, Orphans: 3}, history.Audit{At: s.now + time.Minute, Healthy: true})
+}
+
+func (s *story) tellOfATTL() {
+	s.begin("ttl")
+	s.version.Expires = s.now + time.Hour
+	put := s.do("put with a TTL", history.Request{Kind: history.Put, Length: cell, Expiry: history.Expiry{TTL: time.Hour}})
+	s.Faults = append(s.Faults, history.Fault{Kind: "a wrong clock", Start: put.Call, End: put.Return})
 }
 
 func (s *story) tellOfALog() {

@@ -12,6 +12,8 @@ import (
 func tellWidely() *story {
 	s := &story{op: map[string]*history.Op{}, now: time.Hour}
 	s.tellOfTheCold()
+	s.tellOfALostStore()
+	s.tellOfFullDisks()
 	version, content := s.version, s.content
 	s.tellOfTheBasics()
 	s.family, s.version, s.content = "cold", version, content
@@ -20,6 +22,8 @@ func tellWidely() *story {
 	s.tellOfABatch()
 	s.tellOfARule()
 	s.tellOfAKey()
+	s.tellOfABucket()
+	s.tellOfALongFile()
 	return s
 }
 
@@ -97,4 +101,48 @@ func (s *story) tellOfAKey() {
 		use(history.Get, revoked+RevocationLimit-time.Second, http.StatusOK),
 		use(history.Get, revoked+RevocationLimit+time.Second, http.StatusUnauthorized),
 	}}}
+}
+
+// tellOfALostStore goes on with the cold file, one of whose fragments was on the store.
+func (s *story) tellOfALostStore() {
+	s.do("chill again", history.Request{Kind: history.SetTier, Target: "cold"})
+	s.Faults = append(s.Faults, history.Fault{Kind: "a lost store", Start: s.now, End: s.now + time.Minute, Lost: "store-0"})
+	s.now += time.Minute
+	stripe := history.Place{Redundancy: "6+3", Stores: append([]string{"store-9"}, s.op["cold layout"].Answer.Storage.Places[0].Stores[1:]...)}
+	s.do("mended layout", history.Request{Kind: history.Layout}).Answer.Storage = history.Storage{Tier: "cold", Places: []history.Place{stripe}}
+}
+
+func (s *story) tellOfFullDisks() {
+	start := s.now
+	s.do("link before the delete", history.Request{Kind: history.Link, Target: "b"})
+	s.now += 10 * time.Second
+	s.do("read without room", history.Request{Kind: history.Get})
+	s.do("delete without room", history.Request{Kind: history.Delete, Name: "b"})
+	s.do("append without room", history.Request{Kind: history.Append, Length: cell}).NoSpace = s.now
+	s.Faults = append(s.Faults, history.Fault{Kind: "full disks", Start: start, End: s.now + time.Second, Full: true})
+}
+
+// tellOfABucket has a rule set, another, and then a late attempt at the first.
+func (s *story) tellOfABucket() {
+	for _, call := range []history.Call{
+		{Verb: history.SetRule, Change: 1, State: "1 days"},
+		{Verb: history.SetRule, Change: 2, State: "2 days"},
+		{Verb: history.SetRule, Change: 1, State: "1 days"},
+		{Verb: history.Look, State: "2 days"},
+	} {
+		s.now += time.Second
+		call.Subject, call.Call, call.Return, call.Status = "bucket", s.now, s.now+time.Millisecond, http.StatusOK
+		s.Calls = append(s.Calls, call)
+	}
+}
+
+func (s *story) tellOfALongFile() {
+	s.begin("long")
+	s.do("assembly", history.Request{Kind: history.Put, Length: 9000 * cell, Assembled: true, Expiry: history.Expiry{At: s.now + time.Minute}})
+	s.do("long head", history.Request{Kind: history.Head}).Answer.Extents = 9000
+	s.do("longer life", history.Request{Kind: history.SetExpiry})
+	s.do("long layout", history.Request{Kind: history.Layout})
+	s.do("whole long read", history.Request{Kind: history.Get})
+	s.do("cut", history.Request{Kind: history.Truncate, Offset: 5000 * cell})
+	s.readBack("a")
 }

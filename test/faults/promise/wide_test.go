@@ -2,6 +2,7 @@ package promise
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,8 +49,20 @@ var wideForgeries = []forgery{
 	{"a revoked key that was let in", keyGets(4, http.StatusOK), []string{"revoked keys"}},
 	{"a write that waited for a rack", func(s *story) { s.op["put in a fault"].End += time.Minute }, []string{"keeps serving"}},
 	{"a read that broke for a rack", func(s *story) { s.op["cold read"].Answer.Body = history.Body{Broken: true} }, []string{"keeps serving"}},
+	{"a late attempt that set its rule again", func(s *story) { s.Calls[3].State = "1 days" }, []string{"calls once"}},
+	{"a bucket that vanished", func(s *story) { s.Calls[3].Status, s.Calls[3].State = http.StatusNotFound, "" }, []string{"calls once"}},
+	{"a late attempt that was judged anew", func(s *story) { s.Calls[2].Status = http.StatusConflict }, []string{"calls once"}},
+	{"a key that was made twice", func(s *story) { s.Calls[2].State = "another id" }, []string{"calls once"}},
+	{"a cut that was half done", bodyOf("last read of long/a", "whole long read"), []string{"long files", "linearizable"}},
+	{"a longer life that was half given", func(s *story) { s.op["long layout"].Answer.ChunksExpire = s.now }, []string{"long files", "chunks outlive"}},
+	{"an old expiry on a new version", func(s *story) { s.op["whole long read"].Answer.Version.Expires = s.now }, []string{"long files", "linearizable"}},
+	{"a fragment left on a lost store", func(s *story) { s.op["mended layout"].Answer.Storage.Places[0].Stores[0] = "store-0" }, []string{"rebuilt"}},
+	{"a repair that took too long", func(s *story) { s.Faults[1].Start -= HealingLimit }, []string{"rebuilt"}},
+	{"a full cluster that cannot delete", notFound("delete without room"), []string{"full cluster"}},
+	{"a full cluster that cannot read", func(s *story) { s.op["read without room"].Answer = history.Answer{} }, []string{"full cluster"}},
+	{"a cluster that stays full", func(s *story) { s.op["native put"].NoSpace = s.op["native put"].Call }, []string{"full cluster"}},
 }
 
 func TestEachWideCheckerRejectsAForgery(t *testing.T) {
-	requireRejection(t, tellWidely, wideForgeries, widePromises)
+	requireRejection(t, tellWidely, wideForgeries, append(slices.Clip(widePromises), fullPromise))
 }

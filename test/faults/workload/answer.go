@@ -25,7 +25,7 @@ func (w *Workload) readAnswer(ctx context.Context, op *history.Op, response *htt
 	if !op.Succeeded() {
 		return readRefusal(op, response.Body)
 	}
-	answer.Offset = number(header.Get("Quarry-Offset"))
+	answer.Offset, answer.Extents = number(header.Get("Quarry-Offset")), number(header.Get("Quarry-Extents"))
 	if op.Kind != history.Delete {
 		answer.Version = history.Version{
 			FileID:   header.Get("Quarry-File-Id"),

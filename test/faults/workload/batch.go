@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -122,7 +123,11 @@ func (c *client) sendBatch(ctx context.Context, gateway string, ops []*history.O
 		body.WriteString("\n")
 		body.Write(payload(op))
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, gateway+"/v1/appends", &body)
+	return c.postBatch(ctx, gateway, &body, len(ops))
+}
+
+func (c *client) postBatch(ctx context.Context, gateway string, body io.Reader, appends int) ([]result, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, gateway+"/v1/appends", body)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +139,7 @@ func (c *client) sendBatch(ctx context.Context, gateway string, ops []*history.O
 	defer response.Body.Close()
 	var answer struct{ Results []result }
 	err = json.NewDecoder(response.Body).Decode(&answer)
-	for len(answer.Results) < len(ops) {
+	for len(answer.Results) < appends {
 		answer.Results = append(answer.Results, result{Status: response.StatusCode, Code: "no result"})
 	}
 	return answer.Results, err

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"fernhill.example/quarry/test/faults/history"
@@ -87,6 +88,9 @@ func (c *client) attempt(ctx context.Context, op *history.Op, gateway string, ti
 			return err
 		}
 		defer response.Body.Close()
+		if response.StatusCode == http.StatusInsufficientStorage {
+			op.NoSpace = op.Return
+		}
 		switch op.Kind {
 		case history.Get:
 			timer.Reset(op.Linger + patience)

@@ -33,6 +33,9 @@ func (w *Workload) route(r history.Request) (method, path string) {
 	file := bucket + prefix + r.Name
 	switch r.Kind {
 	case history.Put:
+		if r.Assembled {
+			return http.MethodPost, fmt.Sprintf("/v1/files/%s?rename=%s/%s%s", w.workbench(r.Family), w.bucket(r.Family), prefix, r.Name)
+		}
 		return http.MethodPut, file
 	case history.Overwrite:
 		return http.MethodPatch, fmt.Sprintf("%s?offset=%d", file, r.Offset)
@@ -68,6 +71,8 @@ func (w *Workload) idempotencyKey(op *history.Op) string {
 
 func payload(op *history.Op) []byte {
 	switch {
+	case op.Assembled:
+		return nil
 	case op.OtherBody:
 		return content.Payload(op.ID, op.Length)
 	case op.Kind.WritesContent():
@@ -108,7 +113,7 @@ func setRange(header http.Header, r history.Request) {
 
 func setExpiry(header http.Header, r history.Request) {
 	switch {
-	case r.Ruled:
+	case r.Ruled, r.Assembled:
 		return
 	case r.Expiry.At != 0:
 		header.Set("Quarry-Expires-At", time.Unix(0, int64(r.Expiry.At)).UTC().Format(time.RFC3339Nano))

@@ -88,12 +88,14 @@ func (w *Workload) Run(ctx context.Context) {
 }
 
 // RunWide is Run with more of the contract: both doors, batches, bytes that do
-// not compress, the cold tier, buckets' rules and keys.
+// not compress, the cold tier, buckets, their rules, keys and very long files.
 func (w *Workload) RunWide(ctx context.Context) {
 	var group sync.WaitGroup
 	for lane := range uint64(2 * w.options.Scale) {
 		group.Go(func() { w.newClient(1<<32+lane, "").revisitCold(ctx) })
 		group.Go(func() { w.newClient(2<<32+lane, "").useKeys(ctx) })
+		group.Go(func() { w.newClient(3<<32+lane, "").administer(ctx) })
+		group.Go(func() { w.newClient(4<<32+lane, "").shred(ctx) })
 	}
 	w.play(ctx, []scenario{
 		{"scramble", scramble}, {"scramble", noisy(scramble)}, {"log", noisy(busyLog)}, {"contest", contestedRepack},
@@ -101,6 +103,7 @@ func (w *Workload) RunWide(ctx context.Context) {
 		{"doors", bothDoors}, {"doors", bothDoors}, {"doors", noisy(bothDoors)}, {"upload", upload},
 		{"batch", batches}, {"batch", noisy(batches)},
 		{coldScenario, chill}, {coldScenario, noisy(chill)}, {ruledScenario, underRules},
+		{"long", longFile}, {spareScenario, spare},
 	})
 	group.Wait()
 }
