@@ -112,13 +112,13 @@ func (a *administrator) look(ctx context.Context, find finder) {
 func (a *administrator) rules(ctx context.Context, gateway string) (string, error) {
 	var bucket struct {
 		Rules []struct {
-			Seconds time.Duration `json:"ttl_seconds"`
+			Seconds int64 `json:"ttl_seconds"`
 		}
 	}
 	err := a.admin(ctx, http.MethodGet, gateway+"/v1/buckets/"+a.subject, nil, &bucket)
 	var ttl time.Duration
 	for _, rule := range bucket.Rules {
-		ttl += rule.Seconds * time.Second
+		ttl += time.Duration(rule.Seconds) * time.Second
 	}
 	return lifeOf(ttl), err
 }
