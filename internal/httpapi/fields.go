@@ -57,7 +57,7 @@ func (f fields) expiry() (expiry *entry.Expiry, err error) {
 		return nil, invalid("Quarry-TTL-Anchor is created or modified, and goes with Quarry-TTL")
 	case hasAt:
 		moment, err := time.Parse(time.RFC3339Nano, strings.ToUpper(at))
-		if err != nil || moment.After(time.Unix(0, entry.LatestExpiry)) {
+		if err != nil || !moment.Before(time.Unix(0, entry.LatestExpiry)) {
 			return nil, invalid("Quarry-Expires-At must be an RFC 3339 time before the year 2200, not %q", at)
 		}
 		if moment.Unix() < 1 {
