@@ -10,9 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,25 +136,30 @@ func (c *Client) choose(now time.Time) *server {
 	if turn%blindOdds == 0 {
 		return c.willing(turn/blindOdds, now)
 	}
-	least := time.Duration(math.MaxInt64)
-	for i := range uint64(len(c.servers)) {
-		least = min(least, c.willing(i, now).latency.Value())
-	}
-	best := c.willing(turn, now)
+	best, usual := c.willing(turn, now), c.medianLatency()
 	for i := uint64(1); i < uint64(len(c.servers)); i++ {
-		if next := c.willing(turn+i, now); next.cost(least) < best.cost(least) {
+		if next := c.willing(turn+i, now); next.cost(usual) < best.cost(usual) {
 			best = next
 		}
 	}
 	return best
 }
 
+func (c *Client) medianLatency() time.Duration {
+	latencies := make([]time.Duration, 0, 64)
+	for _, s := range c.servers {
+		latencies = append(latencies, s.latency.Value())
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
+}
+
 // cost follows a stall at once, by the requests in flight, and lasting slowness by the
-// latency. Near the least of all that counts for nothing, so that sound servers share
-// the load. Beyond, it rises steeply: even a small share would be the p99.
-func (s *server) cost(least time.Duration) float64 {
+// latency. Being quicker than usual earns nothing: a server that has yet to answer
+// looks so too. Being slower costs dearly, since even a small share would be the p99.
+func (s *server) cost(usual time.Duration) float64 {
 	const tolerated = 1.25
-	slowness := max(float64(s.latency.Value())/float64(least)/tolerated, 1)
+	slowness := max(float64(s.latency.Value())/float64(usual)/tolerated, 1)
 	return float64(s.inFlight.Load()+1) * slowness * slowness * slowness * slowness
 }
 

@@ -111,3 +111,21 @@ func TestASlowServerGetsOnlyEnoughToShowItsRecovery(t *testing.T) {
 		t.Errorf("after it recovered: %v", got)
 	}
 }
+
+func TestAServerThatHasNeverAnsweredIsNotTakenForTheQuickest(t *testing.T) {
+	client, err := NewClient(t.Context(), []string{"http://a", "http://b", "http://c", "http://silent"}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range client.servers[:3] {
+		for range 1000 {
+			s.latency.Note(20 * time.Millisecond)
+		}
+	}
+	for range 1000 {
+		client.choose(time.Now()).inFlight.Add(1)
+	}
+	if got := client.servers[3].inFlight.Load(); got > 500 {
+		t.Errorf("it got %d of 1,000 requests", got)
+	}
+}
