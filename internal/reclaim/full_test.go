@@ -113,3 +113,33 @@ func TestAClusterFilledWithStagedBytesCanRepackThem(t *testing.T) {
 		c.Until("room", time.Minute, func() bool { return c.Append("default/new", content) == nil })
 	})
 }
+
+// All the survivors come due at once, and together are more than the reserves hold.
+func TestABacklogLargerThanTheReservesMakesRoom(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+		ctx, content := context.Background(), make([]byte, 20<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+		for _, store := range []string{"store-1", "store-2", "store-3"} {
+			c.Disks[store].CapacityBytes = 6 << 20
+		}
+		written := 0
+		fill := func() {
+			for refusals := 0; refusals < 120; c.Sleep(time.Second) {
+				if refusals++; c.Append(fmt.Sprint("default/", written), content) == nil {
+					written, refusals = written+1, 0
+				}
+			}
+		}
+		fill()
+		first := written
+		c.Must(c.Repacker.Pause(ctx))
+		for i := 0; i < written; i += 3 {
+			_, err := c.Files.Change(ctx, &files.Request{Verb: catalog.Verb_VERB_DELETE, Name: fmt.Sprint("default/", i)})
+			c.Must(err)
+		}
+		c.Sleep(2 * time.Minute)
+		c.Must(c.Repacker.Resume(ctx))
+		fill()
+		c.Check(written-first >= first/4, "deleting a third of %d files made room for %d", first, written-first)
+	})
+}

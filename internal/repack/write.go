@@ -69,6 +69,10 @@ func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error
 	return errors.Join(errs...)
 }
 
+// freeingBatchBytes is small because a batch lands whole or not at all. One that is larger
+// than what is left of the reserves would be refused for ever.
+const freeingBatchBytes = 128 << 10
+
 // writeLane writes in batches of about one full chunk.
 func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lane, swaps []*swap) error {
 	var payloads [][]byte
@@ -78,9 +82,13 @@ func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lan
 			payloads, outputs = append(payloads, o.stored), append(outputs, o)
 		}
 	}
+	batchBytes := chunks.MaxLength
+	if swaps[0].effort == Freeing {
+		batchBytes = freeingBatchBytes
+	}
 	for len(payloads) > 0 {
-		count, bytes := 0, 0
-		for ; count < len(payloads) && bytes+len(payloads[count]) <= chunks.MaxLength; count++ {
+		count, bytes := 1, len(payloads[0])
+		for ; count < len(payloads) && bytes+len(payloads[count]) <= batchBytes; count++ {
 			bytes += len(payloads[count])
 		}
 		turn, pace := r.throttle.allowance(shard)
