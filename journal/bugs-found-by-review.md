@@ -104,3 +104,26 @@ Seen, and left; only the last was observed:
   with three racks is copies. Room is checked only when the drain begins.
 - 32 senders with a right to write, each stalled in an XML body of 4 MiB, make other requests with such bodies get `SlowDown`.
 - With too little room for its output, the repacker opened about 300 slabs in four minutes, and each was reclaimed.
+
+## The changes from fab3093 to 16d1693
+
+Each suspicion was tried before it was believed.
+
+| what went wrong | fix | test |
+|---|---|---|
+| **A full cluster could stay full for ever.** Once more survivors were due than the reserves held, they went out in one batch of up to 8 MiB, which never fitted. Deleting a third of 269 files made room for 1 | Such repacks write 128 KiB at a time, so those that fit are swapped | `TestABacklogLargerThanTheReservesMakesRoom` |
+| Followers that rest between runs could apply only about 20 MB a second ([more](cheaper-commits.md)) | No rest after a long run | `TestFollowersKeepUpWithABusyLeader` |
+| With under 4 GiB free, a first `quarry up` said nothing while it waited for health, for up to three minutes | It fails within a second, and says why | `TestAFullDiskEndsTheWaitForHealth` |
+
+The first takes disks of under about 100 MB. I had guessed at another cause, a store with no reserve left, and that is real too. Seen, and left:
+
+- If one of exactly six stores has no byte left, as when something else fills its disk, no stripe can be emptied, and the hot files wait behind those. With that store
+  stopped instead, all dead bytes were freed.
+- A restart forgets the room that is booked for staged bytes. With repacking paused, 90 files filled a cluster, and after a restart 45 more. It was still full
+  fifteen minutes after repacking resumed, and after a third of the files were deleted. A store cannot tell which of its copies are staged.
+- Four of five meta nodes that come back from a power cut with clocks 150 ms apart refuse writes until those are set; 30 ms apart they do not. With all nodes back,
+  even 5 s did no harm, nor did the loss of one afterwards.
+
+Wrong guesses: that results depend on where a flush falls (the catalog's tests, mirrored on a second shard that flushed and restarted at random, gave the same answers
+and keys), that compressible uploads leave a cluster full (it compressed them all), and that the door refuses something ordinary (of some 55 requests by curl, it refused
+only `If-Unmodified-Since`, as documented).

@@ -146,9 +146,46 @@ It is looser about time: a metric that came late, or only now and then, would pa
 
 The served-metrics test's wait was then cut from three minutes to 20 s.
 
-## A bad network also touches the nodes that join during it: not yet checked by someone else
+## A bad network also touches the nodes that join during it: accepted
 
 `TestReshaping` failed on seeds 58, 168, 174 and 355 of 400: a new meta node was "taken for down, though no fault has touched it". Each had
 joined after the network began to lose a tenth of all messages, and that fault marked only the machines that there were at its start. The checker now
 also marks those that it finds while the network is bad. The four seeds then pass, with the same product and histories. The 400 had passed
 before joining nodes asked for their own admission, which changes every history; seed 1332 had failed in the same way without that change.
+
+Checked by someone else: the test was at fault. A network that loses a tenth of all messages does so for a node that joins later too, and the checker
+speaks only of nodes that no fault has touched.
+
+## Every change to an existing test from fab3093 to 16d1693
+
+Read by someone who made none of them. Renames, added checks and changes that follow a signature are not listed.
+
+| change | verdict |
+|---|---|
+| The limit on a storm grows with the requests (71953bf) | **Looser beyond 857 requests, and restored.** That threshold was chosen after the failures. The lower limit for quiet windows stays, under the old ceiling of 120,000. See below |
+| `check_hearing.go` excuses all nodes once any cut is mended during another (278e665) | **Wider than its reason, and narrowed** to a mend that opens a way between two meta nodes which another fault is still cutting. For that case the test was at fault: the nodes' links to the leader are cut. See below |
+| It excuses a machine that `takeAway` cuts off | The test was at fault: that is a fault of that machine |
+| The new fault "full cluster" excused reads that lost their data, on every gateway | **Wider than its reason, and taken out.** Full stores keep nobody from renewing a lease |
+| Stores are lost with none to spare, and the operator no longer restocks | Stricter: the cluster must now become whole alone, in the same ten minutes. A paused repacker is resumed in every kind of run, but still only for a stripe that is too wide: 21 times in 1,000 seeds of `TestReshaping` |
+| `disk/claim_test.go` expects format 4, and still tried 2 as the older one | **Not quite as strict, and restored.** It tries 3, which real folders have |
+| `catalog/parts_test.go` asks whether an eviction finds each extent, not where its tenant says it is | As strict for what tenants are for. It fails if an assembled file is not marked so |
+| The catalog's harness repeats a change that waits for a raise | As strict: a gateway does the same, and the invariants are unchanged |
+| `files/once_test.go` became `buckets_test.go` | Stricter: the attempt stalls after each exchange in turn, and comes again at the end of the window |
+| Rules for a bucket that is deleted meanwhile may succeed | As strict: they are one commit now, which comes before the deletion. They must go with the bucket, and the next call must be refused |
+| `meta/leaders_test.go` counts late commits, not slow ones; `news_test.go` also asks from older versions | As strict, and stricter |
+| The checks of `ChangeMembers` moved into `raftgroup/export_test.go` | As strict: the product's `members.with` still decides what is impossible. `Steer`'s own guards against a second change, and a leader that is not established, can be taken out and no test of the package fails; the model has the first |
+| `test/testcluster` decodes with the client's types | As strict: they are still a second spelling of each field |
+| Two planted bugs edit moved lines | The same bugs |
+| `test/faults` gains calls, long files, a lost store and a full cluster | Stricter: an expiry is early by 250 ms, not a second. The one new excuse is for the new kind of put. The wide trial's ten minutes now count from the lost store's end, a minute or two after the older faults |
+| `model/` | Only additions |
+
+With all of that restored, seeds 1 to 2,000 of `TestSeeds` passed, and 2,999 of 3,000 of `TestReshaping`.
+
+**Seed 2137 of 784fd16 fails, and is not mended:** 120,681 steps for 587 requests, which the loosened limit would have failed too. With the limit lifted
+it passes every other check, and its window comes to 144,507 steps. I looked for a loop and found none: after a power cut, the operator is replacing all meta
+nodes, and Raft's heartbeats and appends are two to three times those of the first minute. Slower retries of heartbeats during the root's election, tried
+on that very history, saved nothing. So work also grows with replicas and moves, which neither limit knows. The limit was left as it is.
+
+**Is a false death a defect?** With six stores cut off from the root's leader alone, the two whose relay it is were taken for down until the cut was mended;
+with a single meta node, all six. Writes and reads went on. It costs needless repairs and no answer, so it is now among the limits in the guarantees.
+Mending it takes a second relay, and relays that also carry a node's return. That was not built.
