@@ -74,3 +74,29 @@ that outlives one postponement now gets no second.
 Truncations and moves of the horizon came [later](long-files.md).
 
 "About 2a5c59e" is that change before it was rebased over others.
+
+## Two million files expire
+
+Trying it on an overloaded machine, where the repacker had not finished when the files expired, showed two faults:
+
+- **Expired files blocked the repack queue.** A repacker found them gone and said nothing, so they stayed at its head until
+  they were swept. Each claim stepped over all that had been claimed before: 44 % of a meta node's CPU. A file that is
+  about to expire is put off until its expiry, so this needs no overload. The repacker now reviews such a file, which removes it.
+- **A listing got 503.** One answer passed over up to 65,536 expired names, each a cold read, and its caller had given up
+  by then. It is 4,096 now. Neither fix was tried on such a machine again.
+
+Then four runs of `scripts/bench.sh expiry` on quiet machines of 32 cores, each cut off after five minutes. They give append p99 in ms for
+each ten seconds; here are the range and the median, by the time since the first expiry:
+
+| | 30 s before | 0 to 120 s | from 120 s | files left |
+|---|---|---|---|---|
+| 22276d0, `--lead 130s --window 2000h`: next to none expire | 8.2–10.0 | 8.3–10.0, 9.4 | 9.0, 10.8, then **78 and 26** | |
+| 22276d0, `--lead 130s` | 8.5–9.2 | 9.4–11.5, 10.1 | 10.3–12.0 | 803,000 at 162 s |
+| 22276d0, `--lead 85s` | still repacking | 9.9–11.4, 10.9 | 11.4–13.0, **12.5** | 231,000 at 211 s |
+| 3ab6c79, `--lead 100s` | 9.0–10.8 | 10.4–11.5, 10.9 | 10.0–11.4, 10.9 | 838,000 at 195 s |
+
+The first pace costs a tenth to a fifth. After two minutes behind it doubled, and then cost a third, which is a miss. It now doubles after
+five (3ab6c79). That moves the miss to more than two million files, and does not remove it. The two bad windows of the run without expiry were not explained.
+
+No quiet run saw the end. On a busy machine, with files of 128 B, the last file was swept after 266 s and the space was back
+after 314 s with the old pace, and after 334 s and 380 s with the new one. The p99 of those runs says nothing (22 then 58 ms; 185 then 80).
