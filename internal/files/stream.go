@@ -72,7 +72,7 @@ func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, 
 	turn, hash := 0, xxhash.New()
 	defer func() {
 		for i := range lanes {
-			err = errors.Join(err, lanes[(turn+i)%len(lanes)].collect(b))
+			err = cmp.Or(err, lanes[(turn+i)%len(lanes)].collect(b))
 		}
 		b.fingerprint = hash.Sum64()
 	}()
