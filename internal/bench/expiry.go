@@ -101,7 +101,7 @@ func (b Expiry) preload(ctx context.Context, s *session, first time.Time) error 
 				strings.TrimPrefix(s.path("doomed", i), "/v1/files/"), len(content), idempotencyKey(), expiry.Format(time.RFC3339Nano), content)
 		}
 		if time.Until(first) < expiryRunUp {
-			return fmt.Errorf("only %d files were written in time: give a longer --lead", batch*perBatch)
+			return fmt.Errorf("the files were not written in time: give a longer --lead, whose last %v go to the appends", expiryRunUp)
 		}
 		return s.mustBatch(ctx, body)
 	})
