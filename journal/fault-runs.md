@@ -226,7 +226,7 @@ and the shorter pauses say nothing about the code.
 | **none** | | **1.04**; the 99th percentile was 0.05 |
 
 The bad network (0.81 before) and no fault at all (0.66) were worse this time. Twice some 15 appends stood still for up to a second with every
-node up: about 19 s after the cluster's first start, and 25 s after its restart from the last power cut of everything. The logs name no cause, and none is known.
+node up: about 19 s after the cluster's first start, and 25 s after its restart from the last power cut of everything. The logs name no cause; it was [very likely the network](slow-machines.md#the-pauses-that-had-no-cause).
 The checker's table charges the second to the power cut of two stores, as 1.00 s, because it goes by planned times; it had ended 1.4 s before
 that cut was made. The 0.12 s above is from the real times.
 

@@ -50,7 +50,7 @@ nodes. Runs 4 and 6 differ in more than this, so the gain is not known. At 400 s
 within two minutes, which was not enough: others had a commit p99 of 20 to 38 ms, under the threshold, and no gateway can
 hand its clients over. **Why p99 is 30 ms on 100 stores and 80 on 400 at the same rate for each is only partly
 understood.** A gateway saw a commit take 12 ms at the median and 35 at p99, against 8 and 18, and time lost to the hosts
-was higher. There was no second run to tell the design from the machines.
+was higher. There was no second run to tell the design from the machines; [slow-machines.md](slow-machines.md) goes on from here.
 
 **A false alarm.** Three times in run 7, status said that a slab had no copy within reach, while fsck found nothing missing.
 A survey reads records and then asks the stores, and a slab can be deleted in between. A test that holds a survey there gave

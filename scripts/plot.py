@@ -76,7 +76,23 @@ def timeline():
     save(figure, "timeline")
 
 
+def slow():
+    t = table("slow")
+    figure, plot = plt.subplots(figsize=(9, 3.4))
+    for build, colour in (("before", "C1"), ("after", "C0")):
+        for run in (1, 2, 3):
+            plot.plot(t["second"], t[f"{build}_{run}_p99_ms"], color=colour, label=build if run == 1 else None)
+    for second, label in ((51, "meta nodes and stores stutter"), (76, "a gateway too")):
+        plot.axvline(second, color="grey", linewidth=0.8)
+        plot.text(second + 0.5, 3, label, fontsize=8)
+    plot.axhline(50, color="grey", linestyle="--")
+    plot.set(xlabel="seconds (two peaks, of 1,139 and 418 ms, are cut off)", ylabel="append p99 of 5 s, ms", ylim=(0, 80))
+    plot.legend(frameon=False, loc="upper center", ncol=2, fontsize=8)
+    save(figure, "slow")
+
+
 idle()
+slow()
 sizes()
 timeline()
 latency()

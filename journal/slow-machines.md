@@ -1,0 +1,99 @@
+# Slow machines
+
+On 400 machines append p99 was 89 ms, and on 100 it was 31 ([many-machines.md](many-machines.md)). Either the fan-out costs
+that much, or the p99 belongs to the few worst machines and the design does not go around them. 400 machines were
+not to be had again, so this used a simulation, and 400 store processes on 20 machines.
+
+## In the simulation
+
+22 meta nodes, 64 shards of five replicas, 100 stores, 8 gateways, 2 ms a round trip and 4,000 appends a second, judged over
+30 s. A sick process stops for 15 ms at a time on average: one in eleven of a role for 25 % of the time, and another for 8 %.
+Nothing costs CPU there. A figure is one seed, and a range two or three. It was a throwaway test, since a run takes minutes.
+
+| sick | design | p99, ms | p99.9, ms |
+|---|---|---|---|
+| none | as it was | 14 | 43 |
+| stores | as it was¹ | 15–17 | 45–54 |
+| | with hedged writes | 16–17 | 30–41 |
+| stores and meta nodes | as it was | 36–38 | 68–72 |
+| | with hedged writes | 36 | 75 |
+| | with leaders judged against each other | **20–23** | 57–60 |
+| | with both | 21 | 45 |
+| gateways too | as it was | 47 | 90 |
+| | with leaders judged | 36 | 72 |
+| | and gateways weighed against the quickest; against the median | 28; 31 | 67; 62 |
+| all of them, for 5 % | as it was; with leaders judged | 57; 58 | 91; 91 |
+
+¹ But for the leaders' rule, which no node met.
+
+**Hedged writes: built, and thrown away.** A batch that was late by twice the median and 2 ms went to a second lane as well, whose
+slab was already open; one batch in ten at most. *Wrong guess:* that a detour after a fixed 40 ms must break a bound of 50.
+One detour takes the lane off that store for good, so few batches ever pay it. Hedging cut the appends over 35 ms from 0.24 to
+0.10 %, and left p99 where it was. It cost 200 lines, a copy of each batch, and up to a third more slabs.
+
+**Leaders: kept.** A node used to time its own commits, and rest if one in ten took 25 ms. No stuttering node ever did. A stop of
+30 ms delays only the one or two entries under way, while many rounds of requests wait outside, where it cannot see them. Now each
+client calls its slowest commits late, one in forty over all shards, and says so with its next one. A node rests if one in ten
+is late for three seconds. Hardly more than a quarter of the traffic can be so, whatever the load, and it needs no message of its own.
+Of the four sick nodes, three or four rested. Where all were alike, none rested needlessly in two runs and one did in a third.
+
+**Gateways: kept, in the benchmark only.** Fewest requests in flight still gives a third of a share to one that is three times
+slower, and that is the p99. With the other two remedies in place, the less busy of two gave 33 ms, the least busy of all 33,
+weighing that by latency 29, and by its cube 22. The Go client still stays with a gateway until it fails.
+
+## Is it the fan-out?
+
+The machines of [scaling.md](../docs/scaling.md#400-stores-on-20-machines-some-made-slow), with three cores for each 20 stores, at
+150,000 appends a second. One run of 163 s, of a build with timers, leaders judged, and five switches that went through all their
+combinations, four seconds each. Its files were not read back.
+
+| | p50; p99 with it off, ms | on | |
+|---|---|---|---|
+| hedged writes | 13.8; 26.1 | 13.7; 25.0 | |
+| eight commits under way to a shard, not three | 13.7; 25.3 | 13.8; 25.9 | |
+| the leader merges every 2 ms, not 4 | 14.0; 24.4 | 13.5; 27.0 | meta nodes' CPU up a fifth |
+| gateways batch every 2.5 ms, not 5 | 14.3; 25.1 | 13.2; 26.2 | stores' CPU up a sixth |
+| all gateways by the cube of their latency, not three by requests | 13.1; 25.0 | 14.4; 26.1 | so small differences now count for nothing |
+
+**No.** On sound machines this fan-out has a p99 of 25 ms, and none of the timers is worth moving. A collection on a meta node took
+about 30 ms, every 2.6 s, with the default settings. One of the 16 was slow by itself, with a commit p99 of 35 ms against 9 to
+17, though it lost only 3 % to its host. It rested, came back after two minutes, and rested again.
+
+## Before and after
+
+Six runs, fab3093 and c5df5a2 in turn, each on a fresh cluster; the figures are in scaling.md. The second has other work too, which
+accounts for its lower CPU, and may for some of its p99. The meta node that stood still for 25 % of the time rested within 3 s in all three
+runs of the new build, and in none of the old. **The one that stood still for 8 % never did.** The hosts were quiet: one
+machine lost 4 % in the first run, one 3 % in the second, and no other 2 %. So the old build also kept under 50 ms until a gateway
+was made slow. That points at the machines for the 89 ms, some of which lost a third of their time, but does not prove it.
+
+**The new balancing flooded a gateway.** In the first second of the second run, one gateway ran out of descriptors. It must have been late
+with its first answers: having no latency yet, it was then the quickest, and the drivers sent it everything. Some appends waited
+20 s, and one driver began 21 s late. The same driver later ran out of descriptors itself, and failed to dial 38 times, 34 of them just after the
+freeze. Gateways are now held against the median, and being quicker earns nothing. A test shows the flood and its end; **that form has not
+run on separate machines.** The mean was tried first, and left a slow one of three 7 % of the requests.
+
+## The pauses that had no cause
+
+**A write that waited out a freeze.** In a rehearsal on one machine, four of 20 stores were frozen for six seconds, and an append
+took 5.8. A write had three flights at most, and never gave one up: if each met a silent store, it waited for one to wake. In the
+simulation it fails after 20 s, beside any number of sound stores. Now each further timeout earns one more flight, but only to stores
+that have given no trouble, so that a cluster which is merely busy gets no more than before. With a rack of ten frozen, a new slab meets it
+three times in ten, and the build of the 11.3 s append did not yet leave out a silent rack. So this is its likely cause; one
+simulated freeze of that build did not show it.
+
+**A store's fault on a busy cluster.** The detour needs a new slab, and gave its record 50 ms in one shard, then 75 in the next, and so
+on. Where every commit takes 300 ms, it abandoned five, and the append took 1.85 s. It now starts from twice what its commits have lately
+taken, and the append takes under 0.9 s, of which two commits are 0.6. The pauses of 0.4 to 0.9 s, and the 2.4 s with a draining store, came on machines that
+were busy enough for this. They were not measured again.
+
+**Stalls of a second.** In both that [fault-runs.md](fault-runs.md) records, nearly all who waited had come through one gateway. It went on
+serving some shards, and the other gateways served the stalled ones. All seven runs here had such stalls too, two to seven each,
+of very nearly 0.5, 1.0 or 1.5 s, and once 3. In the run that had timers, each was one gateway waiting for one to five meta nodes at once, each on a connection
+of its own, while those answered all others promptly. Nothing in Quarry's path counts half seconds, nor does TCP. It is very likely the tunnels
+between these machines, and has nothing to do with a start; no packets were captured.
+
+## Seen, and left
+
+While the 400 stores were nearly empty, rebalancing planned rounds of 6 to 8 GB every 15 to 40 s. Probably a store that has no slab yet
+looks like a new one.
