@@ -8,9 +8,14 @@ import (
 	"fernhill.example/quarry/internal/roster"
 )
 
-// call names a change to the path's bucket.
+// call names a change to the path's bucket. Putting and deleting its lifecycle both set
+// its rules, so the method tells their ids apart.
 func (x *exchange) call() files.Call {
-	return files.Call{Bucket: x.bucket, IdempotencyKey: x.idempotencyKey()}
+	call := files.Call{Bucket: x.bucket}
+	if id := x.idempotencyKey(); id != "" {
+		call.IdempotencyKey = x.r.Method + " " + id
+	}
+	return call
 }
 
 func (x *exchange) createBucket() error {
