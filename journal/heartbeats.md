@@ -38,5 +38,10 @@ within six seeds. Later seeds showed one more oversight of the checker's: a node
 
 **Then it found a defect.** In `TestReshaping` seed 68 of b870f3c, the leader woke from a pause while two other meta nodes were
 paused. A store lost 0.7 s at a silent relay and 1.5 s at a silent replica, and was heard 0.13 s after it had been taken for down.
-The constants allowed for one silent replica, and a group of five may have two. A node may now miss seven checks, not five, and
-that seed passes. *The price:* the repair of a dead store starts two seconds later.
+The constants allowed for one silent replica, and a group of five may have two. My first mend let a node miss seven checks instead of
+five. `TestRelayedNodesAreMissedAndHearOfChanges`, which wants a frozen store down within 7 s, passed once and then failed. So it is five
+again, and a beat that has nothing to commit waits 700 ms at a replica, as at a relay.
+
+**And another,** in seed 2015948 of e8b3692. The root's new leader had joined a moment before, and a store that had not heard of it was told
+its id sixty times, but not its address. The search for a newer roster drew a silent node each time. A client now asks whoever names an
+unknown leader for its roster (`TestAClientLearnsWhereAnUnknownLeaderIsFromWhoeverNamedIt`).

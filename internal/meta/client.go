@@ -123,6 +123,8 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 			return nil, false, ErrOverloaded
 		case err == nil && response.Status == Status_STATUS_UNKNOWN, err != nil && !errors.Is(err, rpc.ErrNotSent):
 			repeated = true
+		case response.Leader != 0 && c.address(response.Leader) == "":
+			c.borrowRoster(ctx, c.address(node)) // Whoever names a leader knows where it is.
 		}
 		c.groups[group].missedAt.CompareAndSwap(0, int64(c.rt.Elapsed()))
 		if c.missedFor(group) > longOutage {

@@ -56,13 +56,19 @@ func (s *Seeker) Seek(ctx context.Context) {
 	if missedFor > longOutage {
 		addresses = append(addresses, anyOf(c.rt, known.Nodes).Address)
 	}
+	task.Each(c.rt, len(addresses), len(addresses), func(i int) { c.borrowRoster(ctx, addresses[i]) })
+}
+
+// borrowRoster adopts a node's roster, if that is newer.
+func (c *Client) borrowRoster(ctx context.Context, address string) {
 	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
 	defer cancel()
-	task.Each(c.rt, len(addresses), len(addresses), func(i int) {
-		if response := (&Response{}); c.network.Call(ctx, addresses[i], hearsayRoute, &RosterRequest{Version: known.Version}, response) == nil {
-			c.adopt(response.Roster)
-		}
-	})
+	if response := (&Response{}); c.network.Call(ctx, address, hearsayRoute, &RosterRequest{Version: c.Roster().Version}, response) == nil {
+		c.adopt(response.Roster)
+	}
 }
+
+// InTouch reports whether the root group answered when it was last asked.
+func (c *Client) InTouch() bool { return c.missedFor(roster.RootGroup) == 0 }
 
 func anyOf[T any](rt task.Runtime, choices []T) T { return choices[rt.Random()%uint64(len(choices))] }

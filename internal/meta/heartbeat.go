@@ -27,8 +27,11 @@ func (c *Client) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
 }
 
 func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
-	known := c.Roster()
-	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Version: known.Version, Node: node}, attemptTimeout)
+	known, timeout := c.Roster(), attemptTimeout
+	if node != nil && known.Reflects(node) { // The leader has nothing to commit.
+		timeout = beatTimeout
+	}
+	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Version: known.Version, Node: node}, timeout)
 	if !response.completeRoster(known) {
 		response, _, err = c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Node: node}, attemptTimeout)
 	}

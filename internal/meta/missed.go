@@ -14,7 +14,7 @@ const (
 	heartbeatPause = time.Second
 	// silentChecks is how many of the leader's checks, a second apart, a node may
 	// miss before it is down. Counting checks forgives a leader's own pauses.
-	silentChecks = 7
+	silentChecks = 5
 )
 
 // missedBeats is for how many checks the root group's leader has not heard each node.

@@ -15,12 +15,12 @@ import (
 // and no fault of a relay can look like the death of its nodes.
 const (
 	relayPace = 200 * time.Millisecond
-	// relayTimeout is all that a silent relay can add to the time between two beats.
-	relayTimeout = 700 * time.Millisecond
-	maxRelayed   = 16 << 10
+	// beatTimeout is all that a silent relay, or a silent replica, can add to the time between two beats.
+	beatTimeout = 700 * time.Millisecond
+	maxRelayed  = 16 << 10
 
 	// Asserts that a node which waited in vain has time to find the leader, past two silent replicas of five.
-	_ = uint(silentChecks*heartbeatPause*3/4 - heartbeatPause - relayTimeout - 2*attemptTimeout)
+	_ = uint(silentChecks*heartbeatPause*3/4 - heartbeatPause - 3*beatTimeout)
 )
 
 var relayLimits = task.BatchLimits{
@@ -36,7 +36,7 @@ func (c *Client) beatThroughRelay(ctx context.Context, account *roster.Node) boo
 	if account.Role == string(config.Meta) || relay.Down || !known.Reflects(account) {
 		return false
 	}
-	ctx, cancel := c.rt.WithTimeout(ctx, relayTimeout)
+	ctx, cancel := c.rt.WithTimeout(ctx, beatTimeout)
 	defer cancel()
 	response := &Response{}
 	err := c.network.Call(ctx, relay.Address, relayRoute, &RosterRequest{Version: known.Version, Alive: []uint64{account.Id}}, response)
@@ -59,7 +59,7 @@ type relayedBeat struct {
 
 func (s *Server) relay(ctx context.Context, request *RosterRequest) (*Response, error) {
 	beat := &relayedBeat{request: request, done: make(chan struct{})}
-	if !s.relayed.Add(beat, 1) || !s.rt.Wait(ctx, beat.done, relayTimeout) {
+	if !s.relayed.Add(beat, 1) || !s.rt.Wait(ctx, beat.done, beatTimeout) {
 		return nil, ErrUnavailable
 	}
 	if beat.err != nil {
@@ -78,7 +78,7 @@ func (s *Server) passOn(_ int, beats []*relayedBeat) {
 	for _, beat := range beats {
 		request.Version, request.Alive = min(request.Version, beat.request.Version), append(request.Alive, beat.request.Alive...)
 	}
-	ctx, cancel := s.rt.WithTimeout(context.Background(), relayTimeout)
+	ctx, cancel := s.rt.WithTimeout(context.Background(), beatTimeout)
 	defer cancel()
 	response, _, err := s.client.call(ctx, roster.RootGroup, rosterRoute, request, attemptTimeout)
 	for _, beat := range beats {

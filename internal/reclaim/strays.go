@@ -26,7 +26,7 @@ const (
 
 	// longestStrayLife holds for any number of copies: a round that a fault spoils, a
 	// pause, and one that finds the stray. Only the strays themselves take longer.
-	longestStrayLife = 2*straysTimeout + longestStraysPause + 2*straysTimeout
+	longestStrayLife = 2*straysTimeout + longestStraysPause + time.Second + 2*straysTimeout
 
 	_ = uint64(10*time.Minute/3 - longestStrayLife) // Asserts that the promised ten minutes have slack.
 )
@@ -45,7 +45,11 @@ type StoreSweeper struct {
 
 // Run sweeps until ctx ends.
 func (s StoreSweeper) Run(ctx context.Context) {
-	for ctx.Err() == nil {
+	for task.Sleep(ctx, s.Runtime, time.Second) {
+		// After a power cut, all stores would otherwise keep calling all shards until those are back.
+		if !s.Meta.InTouch() {
+			continue
+		}
 		if err := s.round(ctx); err != nil {
 			s.Logger.Debug("the sweep for strays is incomplete", "cause", err)
 		}
