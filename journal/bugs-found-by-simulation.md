@@ -141,3 +141,18 @@ To compare them, four storms were planted, and both limits judged the same 300 s
 
 My first version rose above 120,000 from 500 requests on, and missed one of the third kind (120,399 steps for 731 requests). The threshold of 857 was
 chosen after seeing that.
+
+## After the tallies and the relays
+
+16,000 new seeds on e8b3692, half of them `TestReshaping`, had two failures; 32,000 on a8fdc31, three quarters `TestReshaping`, had seven. All
+nine were in `TestReshaping`, and none gave a wrong byte. The two [false deaths](heartbeats.md) are told elsewhere.
+
+- **2003315, a storm for 164 requests.** After each of many power cuts, every store's sweep for strays kept calling every shard: 4,050 calls in 29 s,
+  from ten stores. At 400 stores and 64 shards that would be a real storm. A store now sweeps only while the root group answers.
+- **2020007, a requested repack that should have been refused.** Its first plan needed more stores than were left. A truncation committed between the
+  check of that plan and the making of the next, which took it in and succeeded. The bytes were right. The next plan now compares the file that it reads with the last one's.
+- **2027957, writes that never came back.** The test was wrong. It lost one of four stores for good while another was dead and being replaced, and nobody
+  replaced the lost one: two stores cannot take a write. Its operator now does, if fewer than three are left.
+- **2018797, 2020698, 2022446 and 2030926 passed the limit of 120,000 steps,** with 800 to 1,000 requests in the window. **These are not mended.** In a seed
+  like them (2137 of 784fd16), three quarters of the messages were Raft's. Heartbeats every 200 ms instead of 100 would save the most, but
+  would change how soon a silent leader is noticed, and were not tried.

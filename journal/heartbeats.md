@@ -45,3 +45,7 @@ again, and a beat that has nothing to commit waits 700 ms at a replica, as at a 
 **And another,** in seed 2015948 of e8b3692. The root's new leader had joined a moment before, and a store that had not heard of it was told
 its id sixty times, but not its address. The search for a newer roster drew a silent node each time. A client now asks whoever names an
 unknown leader for its roster (`TestAClientLearnsWhereAnUnknownLeaderIsFromWhoeverNamedIt`).
+
+**And a third,** in seed 2012086 of a8fdc31: the lead went to a node that heard its two replicas and hardly anyone else, and it took seven
+nodes for down. That is the case excused above. A node that cannot reach the leader now beats through all of the root's replicas as well
+(`TestANodeThatCannotReachTheLeaderAloneIsNotTakenForDown`, which failed before).

@@ -12,12 +12,15 @@ import (
 // Heartbeat tells the root group about this node, and keeps the client's roster
 // fresh, until ctx ends.
 func (c *Client) Heartbeat(ctx context.Context, describe func() *roster.Node) {
-	task.Every(ctx, c.rt, heartbeatPause, func() {
+	beat := func() {
 		// Only the leader can record a change, such as that the node is not down after all.
 		if account := describe(); !c.beatThroughRelay(ctx, account) || !c.Roster().Reflects(account) {
 			_ = c.fetchRoster(ctx, account) // The next beat is the retry.
 		}
-	})
+	}
+	task.All(c.rt,
+		func() { task.Every(ctx, c.rt, heartbeatPause, beat) },
+		func() { task.Every(ctx, c.rt, heartbeatPause, func() { c.beatAround(ctx, describe) }) })
 }
 
 // RefreshRoster returns a roster that has every change made before the call.

@@ -33,13 +33,25 @@ func (c *Client) beatThroughRelay(ctx context.Context, account *roster.Node) boo
 	metas := known.WithRole(config.Meta)
 	relay := metas[account.Id%uint64(len(metas))]
 	// Meta nodes are few, and their beats also tell each other of new addresses.
-	if account.Role == string(config.Meta) || relay.Down || !known.Reflects(account) {
-		return false
+	return account.Role != string(config.Meta) && !relay.Down && known.Reflects(account) && c.beatThrough(ctx, relay.Address, account)
+}
+
+// beatAround serves a node that cannot reach the leader. A leader hears most of its replicas.
+func (c *Client) beatAround(ctx context.Context, describe func() *roster.Node) {
+	if missedFor := c.missedFor(roster.RootGroup); missedFor == 0 || missedFor > patience {
+		return // After that long, there is more likely no leader.
 	}
+	known, account := c.Roster(), describe()
+	replicas := known.Groups[roster.RootGroup].Holders()
+	task.Each(c.rt, len(replicas), len(replicas), func(i int) { c.beatThrough(ctx, c.address(replicas[i]), account) })
+}
+
+func (c *Client) beatThrough(ctx context.Context, relay string, account *roster.Node) bool {
+	known := c.Roster()
 	ctx, cancel := c.rt.WithTimeout(ctx, beatTimeout)
 	defer cancel()
 	response := &Response{}
-	err := c.network.Call(ctx, relay.Address, relayRoute, &RosterRequest{Version: known.Version, Alive: []uint64{account.Id}}, response)
+	err := c.network.Call(ctx, relay, relayRoute, &RosterRequest{Version: known.Version, Alive: []uint64{account.Id}}, response)
 	if err != nil || response.Status != Status_STATUS_ANSWERED || !response.completeRoster(known) {
 		return false
 	}

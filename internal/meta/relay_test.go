@@ -55,6 +55,24 @@ func TestNoFaultOfARelayLooksLikeTheDeathOfItsNodes(t *testing.T) {
 	}
 }
 
+func TestANodeThatCannotReachTheLeaderAloneIsNotTakenForDown(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 12}, func(c *rig.Cluster) {
+		for i := range 3 { // One of them leads.
+			for store := range 12 {
+				c.Cut(fmt.Sprint("store-", store+1), fmt.Sprint("meta-", i+1))
+			}
+			for range 300 {
+				c.Sleep(100 * time.Millisecond)
+				for _, n := range c.Meta.Roster().Nodes {
+					c.Check(!n.Down, "%s was taken for down", n.Name)
+				}
+			}
+			c.Heal()
+			c.Sleep(10 * time.Second)
+		}
+	})
+}
+
 func TestRelayedNodesAreMissedAndHearOfChanges(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 6}, func(c *rig.Cluster) {
 		for i := range 6 {

@@ -15,21 +15,18 @@ import (
 func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 	const mostSetbacks = 16
 	shard, setbacks := entry.ShardOf(info.File), 0
+	var planned *entry.Entry // The file as it was when this window was last planned.
 	for from := int64(0); ; {
-		j, err := r.window(ctx, shard, &catalog.Look{Target: byID(info.File), From: from, To: info.Size})
-		if err != nil && j != nil && setbacks < mostSetbacks && j.code > placement.ColdCode(r.meta.Roster()) {
-			// A store has gone meanwhile, and the next plan has a narrower code. It
-			// would also take in what a user has changed since, which must refuse the repack.
-			_, err = r.check(ctx, shard, slices.DeleteFunc(slices.Clone(j.swaps), func(s *swap) bool { return s.result != nil }))
-		}
-		if err != nil {
+		j, err := r.window(ctx, shard, &catalog.Look{Target: byID(info.File), From: from, To: info.Size}, planned)
+		// If a store has gone meanwhile, the next plan has a narrower code.
+		if err != nil && (j == nil || setbacks == mostSetbacks || j.code <= placement.ColdCode(r.meta.Roster())) {
 			return err
 		}
 		switch failed, refused := slices.IndexFunc(j.swaps, (*swap).failed), slices.IndexFunc(j.swaps, (*swap).refused); {
 		case failed < 0 && j.plan.Cursor == 0:
 			return nil
 		case failed < 0:
-			from = j.plan.Cursor
+			from, planned = j.plan.Cursor, nil
 		case refused >= 0:
 			// This review has no round, and only counts the refusals.
 			review := &catalog.Review{File: info.File, Refusals: j.review().Refusals}
@@ -38,12 +35,15 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 		case setbacks == mostSetbacks:
 			return fmt.Errorf("%w: the swap ended with %v", meta.ErrUnavailable, j.swaps[failed].result.GetOutcome())
 		default:
-			setbacks++ // Another repack came first, the lease had lapsed, or the code was too wide.
+			// Another repack came first, the lease had lapsed, or the code was too wide.
+			setbacks, planned = setbacks+1, j.entry
 		}
 	}
 }
 
-func (r *Repacker) window(ctx context.Context, shard uint32, look *catalog.Look) (*job, error) {
+// window repacks one window. A second plan of it would take in what a user has changed
+// since the first, so that must refuse the repack here.
+func (r *Repacker) window(ctx context.Context, shard uint32, look *catalog.Look, planned *entry.Entry) (*job, error) {
 	cover := r.session.BeginRead(shard)
 	defer cover.End()
 	jobs, err := r.load(ctx, shard, cover, []*catalog.Look{look}, Thorough)
@@ -53,5 +53,18 @@ func (r *Repacker) window(ctx context.Context, shard uint32, look *catalog.Look)
 	if len(jobs) == 0 {
 		return nil, fmt.Errorf("%w: it is gone", ErrInputsChanged)
 	}
+	if planned != nil {
+		if input, changed := changedBetween(planned, jobs[0].entry); changed {
+			return nil, fmt.Errorf("%w: its %v", ErrInputsChanged, input)
+		}
+	}
 	return jobs[0], r.carryOut(ctx, shard, jobs)
+}
+
+// changedBetween overlooks appends and repacks.
+func changedBetween(before, after *entry.Entry) (entry.Input, bool) {
+	if before.RewriteVersion != after.RewriteVersion {
+		return entry.InputExtents, true
+	}
+	return entry.DigestOf(before, 0, nil).Changed(entry.DigestOf(after, 0, nil))
 }

@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/placement"
 )
 
 // mostMetas keeps a world small enough to run by the thousand.
@@ -130,6 +131,10 @@ func (o *operator) replace(old *machine) {
 	o.insist(func(by members.Operator, ctx context.Context) error { return by.Remove(ctx, old.Name) })
 	o.note("%s is removed", old.Name)
 	old.removed = true
+	// One that was lost meanwhile was drawn while this one still counted.
+	if left := slices.DeleteFunc(o.with(config.Store), func(m *machine) bool { return m.lost }); len(left) < placement.Copies {
+		o.replaceLostStores()
+	}
 }
 
 // replaceDead keeps a node down until it has been removed, and then lets it come
