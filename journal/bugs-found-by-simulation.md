@@ -156,3 +156,7 @@ nine were in `TestReshaping`, and none gave a wrong byte. The two [false deaths]
 - **2018797, 2020698, 2022446 and 2030926 passed the limit of 120,000 steps,** with 800 to 1,000 requests in the window. **These are not mended.** In a seed
   like them (2137 of 784fd16), three quarters of the messages were Raft's. Heartbeats every 200 ms instead of 100 would save the most, but
   would change how soon a silent leader is noticed, and were not tried.
+
+Another 15,000 seeds on cc2b589 had one more over that limit (2014556), and **2014375, a drain that came back.** The network held one attempt at it
+for seconds. The retry drained the node, the operator called that off, and then the first attempt arrived. Draining, undraining and setting the number
+of replicas now carry a receipt, as calls on buckets do (`TestALateAttemptAtADrainDoesNotUndoItsCallingOff`).

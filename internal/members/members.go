@@ -5,6 +5,7 @@ package members
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,7 +42,7 @@ func (o Operator) Drain(ctx context.Context, name string) error {
 			return err
 		}
 	}
-	if current, err = o.Meta.ChangeRoster(ctx, drain); err != nil {
+	if current, err = o.change(ctx, drain); err != nil {
 		return err
 	}
 	if err := current.CheckDrain(name); err != nil || current.Node(name).Draining() {
@@ -72,7 +73,10 @@ func (o Operator) checkRoom(ctx context.Context, planned *roster.Roster) error {
 
 // Undrain takes a draining node back into service.
 func (o Operator) Undrain(ctx context.Context, name string) error {
-	current, err := o.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Undrain{Undrain: name}})
+	current, err := o.Meta.RefreshRoster(ctx)
+	if err == nil && current.Node(name).Draining() {
+		current, err = o.change(ctx, &roster.Command{Kind: &roster.Command_Undrain{Undrain: name}})
+	}
 	if err == nil && current.Node(name) == nil {
 		return fmt.Errorf("%w: %s", ErrNoSuchNode, name)
 	}
@@ -114,11 +118,18 @@ func (o Operator) SetReplicas(ctx context.Context, count int) error {
 	if err := current.CheckReplicas(count); err != nil {
 		return err
 	}
-	current, err = o.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Replicas{Replicas: int32(count)}})
+	current, err = o.change(ctx, &roster.Command{Kind: &roster.Command_Replicas{Replicas: int32(count)}})
 	if err == nil && current.WantedReplicas() != count {
 		return errOvertaken
 	}
 	return err
+}
+
+// change commits a command under a receipt, so that an attempt at it which arrives late undoes no later one.
+func (o Operator) change(ctx context.Context, command *roster.Command) (*roster.Roster, error) {
+	command.Receipt = &roster.Receipt{Key: binary.BigEndian.AppendUint64(nil, o.Runtime.Random())}
+	current, _, err := o.Meta.ChangeRosterOnce(ctx, command)
+	return current, err
 }
 
 func (o Operator) leaders(ctx context.Context, current *roster.Roster) map[uint32]*inspect.GroupReport {

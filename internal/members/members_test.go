@@ -16,6 +16,8 @@ import (
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/members"
+	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/store"
@@ -129,6 +131,23 @@ func TestADrainThatIsCalledOffAtOnceLeavesNoBar(t *testing.T) {
 			c.Sleep(3 * time.Second)
 			c.Check(createSlab(c) == catalog.Outcome_OUTCOME_DONE, "the bar outlasts a drain of %v", pause)
 		}
+	})
+}
+
+func TestALateAttemptAtADrainDoesNotUndoItsCallingOff(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+		ctx, late := context.Background(), &roster.Command{}
+		c.Overhear = func(from string, request, _ rpc.Message) {
+			if proposal, ok := request.(*meta.ProposeRequest); ok && from == "gateway-1" && proposal.Group == roster.RootGroup {
+				c.Must(late.UnmarshalVT(proposal.Command))
+			}
+		}
+		c.Must(c.Operator().Drain(ctx, "store-4"))
+		c.Overhear = nil
+		c.Must(c.Operator().Undrain(ctx, "store-4"))
+		current, err := c.Meta.ChangeRoster(ctx, late)
+		c.Must(err)
+		c.Check(late.GetDrain() == "store-4" && !current.Node("store-4").Draining(), "after a late %v, the store is draining", late)
 	})
 }
 
