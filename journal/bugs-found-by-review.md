@@ -21,7 +21,7 @@ clusters had shown none of these. Unless a row says otherwise, its test was seen
 ## Seen, and left
 
 All by reading; none was measured. All but the fourth were taken up later: [long files](long-files.md), [slow clients](slow-clients.md),
-[giving way](giving-way.md#a-million-files-expire), and [a full cluster](../docs/guarantees.md#other-limits).
+[giving way](giving-way.md#a-million-files-expire), and [a full cluster](a-full-cluster.md).
 
 - A truncation to more than zero, an overwrite and a move of the horizon walk every extent that they touch in one
   commit. A million extents, which takes a paused repacker or terabytes, stall the shard meanwhile.
