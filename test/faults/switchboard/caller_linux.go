@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,15 +19,33 @@ func (s *Switchboard) identify(connection net.Conn) string {
 	if inode == 0 {
 		return ""
 	}
+	// One search serves all who called before it began. With one each, callers on a
+	// slow machine gave up and called again faster than they could be named.
+	called := time.Now()
+	s.holders.Lock()
+	defer s.holders.Unlock()
+	if !s.holders.searched.After(called) {
+		s.holders.searched = time.Now()
+		s.holders.byTarget = s.searchDescriptors()
+	}
+	return s.holders.byTarget[fmt.Sprintf("socket:[%d]", inode)]
+}
+
+// searchDescriptors returns the party for each thing that one has open.
+func (s *Switchboard) searchDescriptors() map[string]string {
 	s.mutex.Lock()
 	parties := maps.Clone(s.parties)
 	s.mutex.Unlock()
+	byTarget := map[string]string{}
 	for name, pid := range parties {
-		if holds(pid(), fmt.Sprintf("socket:[%d]", inode)) {
-			return name
+		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid())) // the pattern is valid
+		for _, descriptor := range descriptors {
+			if target, err := os.Readlink(descriptor); err == nil {
+				byTarget[target] = name
+			}
 		}
 	}
-	return ""
+	return byTarget
 }
 
 // The kernel's inet_diag_req_v2 and inet_diag_msg, of sock_diag(7).
@@ -78,14 +97,4 @@ func socketInode(local, remote *net.TCPAddr) uint32 {
 		return 0
 	}
 	return answer.Inode
-}
-
-func holds(pid int, socket string) bool {
-	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is valid
-	for _, descriptor := range descriptors {
-		if target, err := os.Readlink(descriptor); err == nil && target == socket {
-			return true
-		}
-	}
-	return false
 }

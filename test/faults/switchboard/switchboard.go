@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Switchboard connects the parties that were added to it.
@@ -22,6 +23,13 @@ type Switchboard struct {
 	mutex   sync.Mutex
 	parties map[string]func() (pid int)
 	cuts    map[direction]*cut
+
+	// holders is the last search of the parties' descriptors, and when it began.
+	holders struct {
+		sync.Mutex
+		searched time.Time
+		byTarget map[string]string
+	}
 }
 
 type cut struct {
