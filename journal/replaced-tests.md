@@ -189,3 +189,10 @@ on that very history, saved nothing. So work also grows with replicas and moves,
 **Is a false death a defect?** With six stores cut off from the root's leader alone, the two whose relay it is were taken for down until the cut was mended;
 with a single meta node, all six. Writes and reads went on. It costs needless repairs and no answer, so it is now among the limits in the guarantees.
 Mending it takes a second relay, and relays that also carry a node's return. That was not built.
+
+## A detour's one commit
+
+`TestADetourOnABusyClusterCostsOneCommit` failed from cc2b589 on, which added a timer to each node: 949 ms against its 900. It timed one write in one
+history, and each of the write's two commits may queue behind another's fsync of 300 ms. With 100 to 123 appends before the fault instead of 100, it fails 7 of
+24 times now, and 5 of 24 on e03f0e1, where it was written. So it passed by luck. It now runs all 24, holds their mean to the same 900 ms, and each to 1,250,
+which is both commits queueing once. With the bug put back, the fastest of the 24 takes 1,303 ms.

@@ -110,19 +110,27 @@ func TestAWriteBetweenASilentStoreAndADeadOneOpensFewSlabs(t *testing.T) {
 	})
 }
 
+// The slab's commit and the write's may each queue behind a lease's fsync, so one history proves little.
 func TestADetourOnABusyClusterCostsOneCommit(t *testing.T) {
-	const commit = 300 * time.Millisecond
-	rig.Play(t, rig.Shape{Stores: 4, Metas: 8, Shards: 8}, func(c *rig.Cluster) {
-		for i := 1; i <= 8; i++ {
-			disk := c.Disks[fmt.Sprint("meta-", i)]
-			disk.ShortestSync, disk.LongestSync = commit, commit
-		}
-		const file = "default/log"
-		slowestAppend(c, file, 100)
-		c.Processes[c.Stores(file)[0]].Pause()
-		slowest := slowestAppend(c, file, 1)
-		c.Check(slowest < 3*commit, "a write waited %v of simulated time", slowest)
-	})
+	const commit, histories = 300 * time.Millisecond, 24
+	var total time.Duration
+	for history := range histories {
+		rig.Play(t, rig.Shape{Stores: 4, Metas: 8, Shards: 8}, func(c *rig.Cluster) {
+			for i := 1; i <= 8; i++ {
+				disk := c.Disks[fmt.Sprint("meta-", i)]
+				disk.ShortestSync, disk.LongestSync = commit, commit
+			}
+			const file = "default/log"
+			slowestAppend(c, file, 100+history)
+			c.Processes[c.Stores(file)[0]].Pause()
+			took := slowestAppend(c, file, 1)
+			c.Check(took < 4*commit+50*time.Millisecond, "a write waited %v of simulated time", took)
+			total += took
+		})
+	}
+	if mean := total / histories; mean >= 3*commit {
+		t.Errorf("the writes waited %v of simulated time on average", mean)
+	}
 }
 
 // No rack explains these silences, so one detour after another may meet another of them.
