@@ -235,3 +235,23 @@ that cut was made. The 0.12 s above is from the real times.
 Around bb1ceed, `TestRepackThatWakesAfterItsChunksAreGoneCommitsNothingBroken` and `TestStripesOutliveThreeStoresAndAreMended` failed once
 because their paused nodes died. They had been started in the background of a shell, like the void run of 5bacfbb above; that is the
 likely cause, not a proven one. They were run once more, unchanged and under `setsid`, and passed, as they did in two later runs of `make test`.
+
+## All of `make test` on two cores
+
+There Go runs `test/faults` beside `test/lifecycle`: about 100 processes. The host was busy too, at a load of 40 to 150.
+
+| commit | run | result |
+|---|---|---|
+| 48a7d53 | `make test`, 27 minutes | **failed** twice. In the wide trial 5 of 415 writes outlasted a bearable fault of 20 s; the other 32 promises held. The median append took 1 to 4 s then, also between faults. And `TestLateAttemptsLeaveNewerRulesAlone`, below |
+| f918af4 | those two packages | **both trials failed:** both clusters stood still for the same three minutes. The wide one came back, and broke only `keeps serving` |
+| cc2b589 | the same, with the test's goroutines sampled | **both failed** in the same way, and neither came back |
+| cc2b589 with the proxy of fa6c9fb | the same | no standstill. The first trial passed. The wide one was broken off for lack of time near its end, and **has no verdict** |
+
+**The standstill was the test's proxy again.** To name each caller it searched every node's descriptors. The test's process stopped answering, and the
+first sample afterwards had 273 goroutines in that search. One search now serves all who wait. That had been my first guess, and I had dropped it: 60 busy
+loops on those cores, and freezing the proxy for 25 s, did not bring the standstill about.
+
+The first run's late writes were not looked into further than that median. On two cores, `make test TESTFLAGS=-p=1` should spare the trials their neighbour; it was not run.
+
+**The other failure had nothing to do with cores.** Since receipts moved to the root group, putting and deleting a bucket's lifecycle shared their invocation ids, so
+the second got 400. The test failed every time. The S3 door now tells the two apart.

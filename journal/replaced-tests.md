@@ -196,3 +196,8 @@ Mending it takes a second relay, and relays that also carry a node's return. Tha
 history, and each of the write's two commits may queue behind another's fsync of 300 ms. With 100 to 123 appends before the fault instead of 100, it fails 7 of
 24 times now, and 5 of 24 on e03f0e1, where it was written. So it passed by luck. It now runs all 24, holds their mean to the same 900 ms, and each to 1,250,
 which is both commits queueing once. With the bug put back, the fastest of the 24 takes 1,303 ms.
+
+## fa6c9fb, the proxy names all waiting callers by one search: not yet checked by someone else
+
+It stalled both trials on two cores ([fault-runs.md](fault-runs.md#all-of-make-test-on-two-cores)). A caller is still named by a search that began after
+it called, and dropped if that does not find it. No limit, timing, workload, seed or check changed.
