@@ -133,6 +133,24 @@ func TestADetourOnABusyClusterCostsOneCommit(t *testing.T) {
 	}
 }
 
+// Where nothing queues, every history must keep to the limit.
+func TestNoDetourCostsASecondCommit(t *testing.T) {
+	const commit, histories = 300 * time.Millisecond, 24
+	for history := range histories {
+		rig.Play(t, rig.Shape{Stores: 4, Metas: 8, Shards: 8}, func(c *rig.Cluster) {
+			c.CommitDelay = commit
+			const file = "default/log"
+			slowestAppend(c, file, 100)
+			// A write that finds its slab too old pays for a new one even without a detour.
+			c.Until("a new slab", time.Minute, func() bool { return slowestAppend(c, file, 1) > 2*commit })
+			slowestAppend(c, file, history)
+			c.Processes[c.Stores(file)[0]].Pause()
+			took := slowestAppend(c, file, 1)
+			c.Check(took > 2*commit && took < 3*commit, "a write waited %v of simulated time", took)
+		})
+	}
+}
+
 // No rack explains these silences, so one detour after another may meet another of them.
 func TestAWriteGoesOnPastThreeSilentStores(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 30}, func(c *rig.Cluster) {

@@ -31,6 +31,8 @@ type Cluster struct {
 	Disks     map[string]*sim.Disk
 	// Overhear, if set, sees each call that got an answer.
 	Overhear func(from string, request, response rpc.Message)
+	// CommitDelay holds back the answer to each proposal. Unlike a slow disk, it makes none queue behind another.
+	CommitDelay time.Duration
 
 	world    *sim.World
 	network  *sim.Network
@@ -92,6 +94,9 @@ type overheard struct {
 
 func (o overheard) Call(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
 	err := o.Network.Call(ctx, address, route, request, response)
+	if delay := o.cluster.CommitDelay; err == nil && delay > 0 && route.Name == "meta.propose" && !task.Sleep(ctx, o.cluster.Processes[o.from], delay) {
+		return ctx.Err()
+	}
 	if err == nil && o.cluster.Overhear != nil {
 		o.cluster.Overhear(o.from, request, response)
 	}
