@@ -197,7 +197,29 @@ history, and each of the write's two commits may queue behind another's fsync of
 24 times now, and 5 of 24 on e03f0e1, where it was written. So it passed by luck. It now runs all 24, holds their mean to the same 900 ms, and each to 1,250,
 which is both commits queueing once. With the bug put back, the fastest of the 24 takes 1,303 ms.
 
-## fa6c9fb, the proxy names all waiting callers by one search: not yet checked by someone else
+## fa6c9fb, the proxy names all waiting callers by one search: accepted
 
 It stalled both trials on two cores ([fault-runs.md](fault-runs.md#all-of-make-test-on-two-cores)). A caller is still named by a search that began after
 it called, and dropped if that does not find it. No limit, timing, workload, seed or check changed.
+
+## Every change to an existing test from b2b29d5 to 24febcb
+
+Read and tried by someone who made none of them. Besides these three, there are only new tests.
+
+**The detour (24febcb): the old test was at fault; the new one was looser for a single write, and that is restored.** The write that failed opened
+one slab, as it should, and 5 of 24 histories pass 900 ms without the new timer too. But a needless commit on top of 645 ms stays under 1,250. Three
+defects were planted that add one to a twelfth of the detours. The new test caught all three, but let three of the six writes that they touched
+pass. `TestNoDetourCostsASecondCommit` now delays the answers instead of the disks, so that nothing queues, and holds each of 24 histories to 900 ms.
+They take 646 to 652, and it catches the first bug and each of the three at the first write that they touch. A fourth, which struck at random, passed
+both tests; no write of the added one was slowed by it.
+
+My first version of it failed on one history, at 951 ms. The trace showed that the slab had reached its age, so the write opened a new one, met the silent
+store there, and then made its one detour. The test now times only writes to a young slab. One of the other test's 24 also opens two slabs, so its 1,250 still
+leaves a little to luck: a change of histories may fail it without a defect.
+
+**The operator replaces a lost store when two are left (cc2b589): accepted.** Seed 2027957 fails on a8fdc31, and passes there with this change alone. Of three
+stores and one new one, one was lost for good and one removed, and writes are promised only with three. The operator acts on the simulation's own count, and only
+below three, where no product could pass. No checker or limit changed, and other histories draw nothing more.
+
+**The proxy (fa6c9fb): accepted.** Cuts are applied as before, and a search that began before a call is never used for it. In five rounds of 600 calls at once from six
+processes, each was named rightly, and those of the one that was no party were not named. The stall itself was not reproduced for this check.
