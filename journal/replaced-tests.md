@@ -207,7 +207,7 @@ it called, and dropped if that does not find it. No limit, timing, workload, see
 Read and tried by someone who made none of them. Besides these three, there are only new tests.
 
 **The detour (24febcb): the old test was at fault; the new one was looser for a single write, and that is restored.** The write that failed opened
-one slab, as it should, and 5 of 24 histories pass 900 ms without the new timer too. But a needless commit on top of 645 ms stays under 1,250. Three
+one slab, as it should, and 3 of 24 histories exceed 900 ms without the new timer too. But a needless commit on top of 645 ms stays under 1,250. Three
 defects were planted that add one to a twelfth of the detours. The new test caught all three, but let three of the six writes that they touched
 pass. `TestNoDetourCostsASecondCommit` now delays the answers instead of the disks, so that nothing queues, and holds each of 24 histories to 900 ms.
 They take 646 to 652, and it catches the first bug and each of the three at the first write that they touch. A fourth, which struck at random, passed
