@@ -255,3 +255,76 @@ The first run's late writes were not looked into further than that median. On tw
 
 **The other failure had nothing to do with cores.** Since receipts moved to the root group, putting and deleting a bucket's lifecycle shared their invocation ids, so
 the second got 400. The test failed every time. The S3 door now tells the two apart.
+
+## After the last round of fixes
+
+The documents had gained promises since fab3093, and some old ones had no checker. Five were added, and nothing was loosened: `calls once`, `whole life`,
+`long files`, `rebuilt` and `full cluster`. `not early` now allows 250 ms, not a second. Each new checker rejects forged histories. The workload is heavier:
+every few seconds it also makes a file of 9,000 to 14,000 pieces, faster than the repacker can follow, so that repacking need not be paused.
+
+| commit | run | load | operations | result |
+|---|---|---|---|---|
+| ed351b9 | both trials as they were, seed 1 | about 55 | 200,284 and 542,817 | passed |
+| ed351b9 | the new workload for 25 s, no faults, to try it out | | 42,884 | no verdict, as what needs a fault or stripes was not exercised. `heals` and `no orphans` count from the last fault, and so objected to a clean fsck; nothing else did |
+| fab3093 | control: the same for 30 s, on the program before the root group kept receipts | | 45,224 | failed, as it must: `calls once` objected 133 times, 13 of them for buckets |
+| c5df5a2 | both trials with the new checkers, seed 1 | 30–240 | 152,440 and 448,733 | passed, in 630 s. A store that was cut off cost 1.8 s; why is not known |
+| c5df5a2 | 24 nodes on loopback, to try out the plan for separate machines; disks were filled, but no clock set and nothing cut | 60–240 | 938,591 | passed: all 38 |
+| e34fa9d | both trials, seed 2 | 45–85 | 224,069 and 720,500 | passed, in 581 s |
+| e8b3692 | both trials, seed 1, on two cores with no other test beside them | about 45 | 49,199 and 145,506 | passed, in 666 s |
+| **7735593** | **25 machines**, 30 faults in 25 minutes | | 1,370,931, of which 160,041 at the S3 door; and 45,834 attempts and looks at buckets and keys | **passed: all 38 promises were exercised, and held** |
+
+### On 25 machines
+
+It was run once. The machines, the changes of nodes and the 23 faults were those of af2dfbe. Seven faults were added, the bold ones below. All eight
+`quarry node` commands were done, in 2 to 80 s, and no node logged an error. The cluster was whole, with no orphan, 91 s after the last fault. Of 116 answers of fsck
+none counted a short-lived chunk. One counted missing ones, while all stores were without power, and the status did not say healthy then.
+
+| | | | | | |
+|---|--:|---|--:|---|--:|
+| `linearizable` | 9,429 | `conditions` | 15,116 | `tiers` | 19,843 |
+| `saved` | 426,225 | `not early` | 22,956 | `spread` | 14,600 |
+| `one version` | 30,243 | `whole life` | 4,377 | `rules` | 1,017 |
+| `slow reader` | 38 | `stays expired` | 793 | `new keys` | 3,094 |
+| `chunks outlive` | 5,438 | `identity` | 7,075 | `rights` | 4,523 |
+| `made permanent` | 429 | `follow` | 1,571 | `revoked keys` | 3,013 |
+| `repack unseen` | 11,571 | `listing` | 8,704 | `removed stores` | 19,392 |
+| `repack refused` | 11,820 | `errors` | 263,353 | `keeps serving` | 20,338 |
+| `writes pass repacks` | 38,473 | `both doors` | 21,830 | `calls once` | 8,055 |
+| `no orphans` | 114 | `uploads` | 605 | `long files` | 877 |
+| `heals` | 30 | `batch order` | 130,121 | `rebuilt` | 65 |
+| `appends` | 208,530 | `compressed reads` | 50,649 | `full cluster` | 631 |
+| `at most once` | 76,303 | `striped reads` | 23,974 | | |
+
+While clocks were wrong, 560 files were made with a TTL. By the client's clock, each one's life counted from between 1 ms before its request and 17 ms after its answer.
+The store that was lost for good was made up for in 137 s, through two faults of meta nodes. That was in 4+2; in 6+3 a dead store was only ever drained by the operator.
+
+| fault | aim | slowest append, in seconds |
+|---|---|---|
+| a store's power cut, or its machine gone | 0.2 | 0.39, 0.46, 0.51, and 1.09 for two at once: all missed |
+| a meta node's power cut, gone, deafened or cut off; two of five | 3 | 1.06–1.65; 0.54 for one that had just joined |
+| a rack without power, cut off or paused | 3 | 1.27–2.46 elsewhere; 5.06–5.20 through its own gateway |
+| a gateway cut off | | 0.34 elsewhere; 5.25 through it |
+| power cut: all, twice, 14 and 15 s; all meta nodes, 8 s; all stores, 7 s | | 16.51 and 17.68; 11.40; 8.42 |
+| each rack alone, 15 s | | 16.75 |
+| a bad network between two racks; a store at 20 IOPS; no repackers | | 0.92; 0.42; 0.64 |
+| **two clocks of five 5 h behind, and a third meta node off** | 3 | 3.04: missed, by one append |
+| **one clock of three 5 h behind, then one ahead, and another meta node off** | 3 | 2.37; 1.46 |
+| **power cut of all meta nodes; four return, two of them 5 h ahead, and the fifth after 22 s** | | 24.29: writes waited for the fifth, as documented |
+| **all stores full for 40 s, and one's power cut** | | 40.17. The first 507 came within a second of the filling, and the last as the room returned |
+| **one store's disk without a free byte** | | 0.56, and no 507 |
+| **a store lost for good** | | not told apart from the clock faults beside it |
+| none | | the 99th percentile was 0.16. The slowest, 2.12, was sent 4.5 s after a rack had come back |
+
+The 3.04 s was sent 0.8 s before the two clocks were set right, and the 2.37 s two seconds after one was. That a jump of the clock stalls the machine is a guess; the cause is not known.
+The meta nodes used 60 to 99 % of their two cores whenever they were looked at, and the 99th percentile without a fault was three times that on af2dfbe.
+The load was heavier and the machines were others, so this does not tell whether the code is slower.
+
+### By hand
+
+On ed351b9: the limits of TTLs, sizes and links, conditions on reads, ranges, idempotency keys with other bodies and other owners, a link's lack of
+rights, and the breaking off of a revoked key's follow. Also 2,100 deletions of a bucket that raced a write into it, 300 whose gateway was frozen on the
+way, and five files of 204,800 pieces that were cut and made permanent at once, three as a meta node was killed. Nothing acknowledged was lost. Two answers
+differed from the documents:
+
+- A bucket that never held a file was called not empty, in 14 of 742 races with a link, a rename or a completion that then got 404. docs/s3.md now says so.
+- An expiry at the very first instant of the year 2200 is accepted.
