@@ -85,3 +85,24 @@ throwaway program gave Pebble keys and values shaped like seven minutes of that 
 Blob files save as much, but only while a log entry has a dozen appends, and in a large cluster it has one or two. So receipts
 became a shard's last keys, with a **seam** on either side. Their files now sink through the levels without being rewritten.
 *The price:* many more files, two for each replica at every flush.
+
+The seams were not timed by themselves on a cluster. With them and the followers' rests, twenty minutes at 60,000 a second cost the meta nodes 94 µs an append,
+where fifteen at 50,000 had cost 123.
+
+## What did not pay, and the runs that went wrong
+
+At 75,000 a second the gateway used 6.5 of its 10 threads, so it was given 16, and its collector three times the headroom. Single runs of 55 s at 90,000:
+
+| threads, headroom | p99, ms | CPU an append, µs | |
+|---|---|---|---|
+| 10, 320 MB | 2,441; 68 | 203; 188 | in the first, the host withheld 109 core-seconds |
+| 16, 320 MB | 1,180; 62 | 198; 193 | and here 117 |
+| 10, 960 MB | 655 | 183 | |
+| 16, 960 MB | 69 | 191 | |
+
+None is under 50 ms, and runs differ more than settings do. Nothing was changed. The run of 275 s at 75,000 that gave the profile had a p99 of 1.2 s, from a
+stretch of 25 s in its first minute, whose cause is not known.
+
+A repack benchmark of 50,000 files, 61 GB, used to fit on the benchmark machine's disk, which has 79 GB free. On 7735593 it had not ended after five minutes, most likely because stores now
+[book room for the repack](a-full-cluster.md) of what is staged. It was killed, and presumably left its data. The eight runs after it, with or without a fault, each failed
+every append beyond the first 1.3 to 1.5 million, which fits a full disk; none gave a wrong answer. Six were repeated on an empty disk, and had no failure.

@@ -49,10 +49,8 @@ def sizes():
 def latency():
     t = table("latency")
     figure, plot = plt.subplots(figsize=(7, 3.6))
-    for column, baseline, starved, style, label in (
-            ("p99_ms", 0, 0, "o-", "p99"), ("p50_ms", 0, 0, "o-", "p50"),
-            ("p99_ms", 0, 1, "x", "p99, with cores withheld by the host"), ("p99_ms", 1, 0, "s", "p99 of v0.1.0")):
-        runs = [i for i, kind in enumerate(zip(t["baseline"], t["starved"])) if kind == (baseline, starved)]
+    for column, baseline, style, label in (("p99_ms", 0, "o-", "p99"), ("p50_ms", 0, "o-", "p50"), ("p99_ms", 1, "s", "p99 of v0.1.0")):
+        runs = [i for i, kind in enumerate(t["baseline"]) if kind == baseline]
         plot.semilogy([t["appends_per_s"][i] for i in runs], [t[column][i] for i in runs], style, label=label)
     plot.axhline(50, color="grey", linestyle="--")
     plot.set(xlabel="appends a second", ylabel="append latency, ms", xlim=0)
