@@ -327,4 +327,4 @@ way, and five files of 204,800 pieces that were cut and made permanent at once, 
 differed from the documents:
 
 - A bucket that never held a file was called not empty, in 14 of 742 races with a link, a rename or a completion that then got 404. docs/s3.md now says so.
-- An expiry at the very first instant of the year 2200 is accepted.
+- An expiry at the very first instant of the year 2200 was accepted. 16d1693 refuses it.
