@@ -97,3 +97,18 @@ between these machines, and has nothing to do with a start; no packets were capt
 
 While the 400 stores were nearly empty, rebalancing planned rounds of 6 to 8 GB every 15 to 40 s. Probably a store that has no slab yet
 looks like a new one.
+
+## A test that was adjusted until it passed
+
+`TestALeaderIsJudgedAgainstTheOthers` failed twice while it was written, and its stutter and load were then made heavier. That should not have been done, and those
+versions were not kept. Someone else checked it afterwards, on 9caf7aa. It fails with the judging off, and with each of six fixed thresholds from 10 to 40 ms.
+But the heavier form hid a limit:
+
+| one node of eight is stopped for | appends a second | does it rest? |
+|---|---|---|
+| 50 % of the time, as in the test | 4,100 | in 8 of 8 seeds, after 2 to 4 s |
+| 25 % | 4,200; 1,190 | always, after 3 to 10 s |
+| 25 % | 865; 565 | **never**: under 100 commits a second, a node is not judged |
+| 8 % | 4,200 | **never**, at a p99 of 11 ms against 10 |
+
+The limit is left, and documented. The test also passed when a resting node kept its groups; it now checks that it leads none.

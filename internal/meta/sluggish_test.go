@@ -1,11 +1,13 @@
 package meta_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/task"
 	"fernhill.example/quarry/test/rig"
 )
@@ -42,6 +44,10 @@ func TestALeaderIsJudgedAgainstTheOthers(t *testing.T) {
 					}
 				}
 				cluster.Check(slices.Equal(resting, c.resting), "resting: %s", fmt.Sprint(resting))
+				cluster.Until("the resting to lead nothing", 5*time.Second, func() bool {
+					list, err := cluster.Operator().List(context.Background())
+					return err == nil && !slices.ContainsFunc(list.Nodes, func(n members.Member) bool { return n.Leads > 0 && slices.Contains(resting, n.Name) })
+				})
 			})
 		})
 	}
