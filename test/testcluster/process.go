@@ -15,6 +15,7 @@ type process struct {
 	done   chan struct{} // nil if adopted
 	exit   error         // set before done closes
 	paused atomic.Bool
+	dead   atomic.Bool // an adopted process was seen to have ended
 }
 
 func startProcess(argv []string, logPath string) (*process, error) {
@@ -52,7 +53,11 @@ func (p *process) signal(signal syscall.Signal) error {
 
 func (p *process) ended() bool {
 	if p.done == nil {
-		return p.handle.Signal(syscall.Signal(0)) != nil || isZombie(p.handle.Pid)
+		// While its parent reaps it, a process takes signals and is no longer a zombie.
+		if p.handle.Signal(syscall.Signal(0)) != nil || isZombie(p.handle.Pid) {
+			p.dead.Store(true)
+		}
+		return p.dead.Load()
 	}
 	select {
 	case <-p.done:
