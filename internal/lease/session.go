@@ -81,7 +81,7 @@ func (s *Session) Run(ctx context.Context) {
 			if s.renew(ctx, shard) {
 				holders := s.meta.Roster().Count(config.Gateway, config.Repacker)
 				pause := min(max(time.Duration(holders)*pausePerHolder, shortestPause), LongestPause)
-				s.rt.Wait(ctx, s.shards[shard].hurry, pause-time.Duration(s.rt.Random()%uint64(pause/4)))
+				s.rt.Wait(ctx, s.shards[shard].hurry, pause-task.Jitter(s.rt, pause/4))
 			} else {
 				task.Sleep(ctx, s.rt, 20*time.Millisecond)
 			}

@@ -5,13 +5,13 @@ package members
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/roster"
 )
@@ -127,7 +127,7 @@ func (o Operator) SetReplicas(ctx context.Context, count int) error {
 
 // change commits a command under a receipt, so that an attempt at it which arrives late undoes no later one.
 func (o Operator) change(ctx context.Context, command *roster.Command) (*roster.Roster, error) {
-	command.Receipt = &roster.Receipt{Key: binary.BigEndian.AppendUint64(nil, o.Runtime.Random())}
+	command.Receipt = keyring.NewReceipt(ctx, o.Runtime, "change the members", "", nil)
 	current, _, err := o.Meta.ChangeRosterOnce(ctx, command)
 	return current, err
 }

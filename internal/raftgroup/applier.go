@@ -107,7 +107,7 @@ func (a *applier) run(ctx context.Context) {
 			jobs = jobs[count:]
 		}
 		if rest { // For a random time, or a node's followers would all work at once.
-			rt.Wait(ctx, a.hurry, followerRest/2+time.Duration(rt.Random()%uint64(followerRest)))
+			rt.Wait(ctx, a.hurry, followerRest/2+task.Jitter(rt, followerRest))
 		}
 	}
 }

@@ -55,8 +55,7 @@ func (s StoreSweeper) Run(ctx context.Context) {
 		}
 		stores := s.Meta.Roster().Count(config.Store)
 		pause := min(max(time.Duration(stores)*straysPausePerStore, shortestStraysPause), longestStraysPause)
-		// Stores that started together drift apart.
-		task.Sleep(ctx, s.Runtime, pause-time.Duration(s.Runtime.Random()%uint64(pause/4)))
+		task.Sleep(ctx, s.Runtime, pause-task.Jitter(s.Runtime, pause/4))
 	}
 }
 

@@ -12,6 +12,11 @@ func Sleep(ctx context.Context, rt Runtime, pause time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// Jitter is a random time under spread. In a pause, it lets those who started together drift apart.
+func Jitter(rt Runtime, spread time.Duration) time.Duration {
+	return time.Duration(rt.Random() % uint64(spread))
+}
+
 // Signal wakes one waiter. Notifications that nobody has taken yet merge.
 type Signal chan struct{}
 
@@ -88,7 +93,7 @@ type Backoff struct {
 // Sleep takes the next pause, and reports whether ctx is still alive.
 func (b *Backoff) Sleep(ctx context.Context, rt Runtime) bool {
 	b.last = min(max(2*b.last, b.First), b.Longest)
-	return Sleep(ctx, rt, b.last/2+time.Duration(rt.Random()%uint64(b.last)))
+	return Sleep(ctx, rt, b.last/2+Jitter(rt, b.last))
 }
 
 // Slots bounds how many goroutines do something at once. With one slot it is
@@ -115,11 +120,10 @@ func (s Slots) Acquire(ctx context.Context, timeout time.Duration) bool {
 // Release returns a slot.
 func (s Slots) Release() { s.free <- struct{}{} }
 
-// Every calls work with a pause in between, until ctx ends. The pauses vary a
-// little, so that loops which start together drift apart.
+// Every calls work with a pause in between, until ctx ends. The pauses vary a little.
 func Every(ctx context.Context, rt Runtime, pause time.Duration, work func()) {
 	for ctx.Err() == nil {
 		work()
-		Sleep(ctx, rt, pause-time.Duration(rt.Random()%uint64(pause/4)))
+		Sleep(ctx, rt, pause-Jitter(rt, pause/4))
 	}
 }

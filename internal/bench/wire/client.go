@@ -42,6 +42,8 @@ type Client struct {
 	dial    func(*server) (*connection, error)
 	servers []*server
 	turn    atomic.Uint64
+	// usual is the servers' median latency. It is found once in a round of turns, in which it can hardly move.
+	usual atomic.Int64
 }
 
 type server struct {
@@ -79,6 +81,7 @@ func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, 
 		}
 		client.servers = append(client.servers, next)
 	}
+	client.findUsual()
 	return client, nil
 }
 
@@ -133,10 +136,13 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 
 func (c *Client) choose(now time.Time) *server {
 	turn := c.turn.Add(1)
+	if turn%uint64(len(c.servers)) == 0 {
+		c.findUsual()
+	}
 	if turn%blindOdds == 0 {
 		return c.willing(turn/blindOdds, now)
 	}
-	best, usual := c.willing(turn, now), c.medianLatency()
+	best, usual := c.willing(turn, now), time.Duration(c.usual.Load())
 	for i := uint64(1); i < uint64(len(c.servers)); i++ {
 		if next := c.willing(turn+i, now); next.cost(usual) < best.cost(usual) {
 			best = next
@@ -145,13 +151,13 @@ func (c *Client) choose(now time.Time) *server {
 	return best
 }
 
-func (c *Client) medianLatency() time.Duration {
+func (c *Client) findUsual() {
 	latencies := make([]time.Duration, 0, 64)
 	for _, s := range c.servers {
 		latencies = append(latencies, s.latency.Value())
 	}
 	slices.Sort(latencies)
-	return latencies[len(latencies)/2]
+	c.usual.Store(int64(latencies[len(latencies)/2]))
 }
 
 // cost follows a stall at once, by the requests in flight, and lasting slowness by the
