@@ -4,9 +4,6 @@ package census
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -23,71 +20,6 @@ type Taker struct {
 	Runtime task.Runtime
 	Meta    *meta.Client
 	Stores  store.Client
-}
-
-// Holding is the sum of all shards' holds on a slab.
-type Holding struct {
-	LiveBytes, WrittenBytes, StoredBytes, DeadBytes int64
-	// End is how long a copy must be to have every committed chunk.
-	End    int64
-	Pinned bool
-}
-
-// Holdings asks every shard that may name the slabs.
-func (t Taker) Holdings(ctx context.Context, slabs []*catalog.Slab) (map[uint64]Holding, error) {
-	byShard := map[uint32][]uint64{}
-	for _, slab := range slabs {
-		for _, shard := range slab.Namers(t.Meta.Shards()) {
-			byShard[shard] = append(byShard[shard], slab.Id)
-		}
-	}
-	var mu sync.Mutex
-	holdings := map[uint64]Holding{}
-	return holdings, t.Meta.EachShard(func(shard uint32) error {
-		if len(byShard[shard]) == 0 {
-			return nil
-		}
-		answer, err := t.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Holds{Holds: &catalog.SlabIDs{Ids: byShard[shard]}}})
-		mu.Lock()
-		defer mu.Unlock()
-		for _, hold := range answer.GetHolds() {
-			sum := holdings[hold.Slab]
-			holdings[hold.Slab] = Holding{
-				sum.LiveBytes + hold.LiveBytes, sum.WrittenBytes + hold.WrittenBytes, sum.StoredBytes + hold.StoredBytes,
-				sum.DeadBytes + hold.DeadBytes(), max(sum.End, hold.End), sum.Pinned || slices.Contains(answer.Pinned, hold.Slab),
-			}
-		}
-		return err
-	})
-}
-
-// Copies returns what the stores say about each copy of each slab, in the records'
-// order. A copy whose store is down or did not answer is nil.
-func (t Taker) Copies(ctx context.Context, slabs []*catalog.Slab) [][]*store.CopyInfo {
-	infos := make([][]*store.CopyInfo, len(slabs))
-	ids, places := map[string][]*store.CopyID{}, map[string][]**store.CopyInfo{}
-	for i, slab := range slabs {
-		infos[i] = make([]*store.CopyInfo, len(slab.Copies))
-		for j, held := range slab.Copies {
-			ids[held.Store] = append(ids[held.Store], CopyID(slab, held))
-			places[held.Store] = append(places[held.Store], &infos[i][j])
-		}
-	}
-	ctx, cancel := t.Runtime.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	names := slices.Sorted(maps.Keys(ids))
-	task.Each(t.Runtime, len(names), 32, func(i int) {
-		node := t.Meta.Roster().Node(names[i])
-		if !node.Serving() {
-			return
-		}
-		if answers, err := t.Stores.Stat(ctx, node.Address, ids[names[i]]); err == nil && len(answers) == len(ids[names[i]]) {
-			for j, info := range answers {
-				*places[names[i]][j] = info
-			}
-		}
-	})
-	return infos
 }
 
 // EachPage visits a shard's slab records, a page at a time.
@@ -115,18 +47,4 @@ func (t Taker) eachPage(ctx context.Context, shard uint32, visit func([]*catalog
 		}
 		after = answer.LastId
 	}
-}
-
-// CopyID is a copy's name on its store.
-func CopyID(slab *catalog.Slab, held *catalog.Copy) *store.CopyID {
-	return &store.CopyID{Slab: slab.Id, Copy: held.Id}
-}
-
-// Shape is what a copy of a closed slab must consist of.
-func Shape(slab *catalog.Slab, held *catalog.Copy) *store.ShapeRequest {
-	shape := &store.Shape{Length: slab.Length}
-	for _, gap := range slab.Gaps {
-		shape.Gaps = append(shape.Gaps, &store.Span{Offset: gap.Offset, Length: gap.Length})
-	}
-	return &store.ShapeRequest{Id: CopyID(slab, held), Shape: shape}
 }

@@ -29,7 +29,7 @@ const warmCopy = 0
 
 // append sends frames to one copy in slices, so that network and disk work at the same time.
 func (c *Client) append(ctx context.Context, record *catalog.Slab, copyIndex int, offset int64, frames []byte, pace Pace) error {
-	place, synced := record.Copies[copyIndex], store.Durability_DURABILITY_SYNCED
+	held, synced := record.Copies[copyIndex], store.Durability_DURABILITY_SYNCED
 	if copyIndex >= warmCopy+record.Code.Needed() && record.Kind != catalog.SlabKind_SLAB_KIND_STAGING {
 		synced = store.Durability_DURABILITY_SHELVED
 	}
@@ -38,11 +38,11 @@ func (c *Client) append(ctx context.Context, record *catalog.Slab, copyIndex int
 		sliceBytes, durability = 512<<10, synced
 	}
 	for len(frames) > 0 {
-		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: place.Id}, Offset: offset, Durability: durability, Room: roomFor(record, pace)}
+		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: held.Id}, Offset: offset, Durability: durability, Room: roomFor(record, pace)}
 		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
 			request.Durability = synced
 		}
-		if err := c.stores.Append(ctx, c.address(place.Store), request); err != nil {
+		if err := c.stores.Append(ctx, c.address(held.Store), request); err != nil {
 			return err
 		}
 		offset += int64(len(request.Frames))

@@ -81,3 +81,6 @@ func slowAfter(bytes int) time.Duration {
 	const slowBytesPerSecond = 25 << 20
 	return 40*time.Millisecond + time.Duration(bytes)*time.Second/slowBytesPerSecond
 }
+
+// silentAfter is how long a read waits for all of a slab's stores before it looks the slab up again.
+func silentAfter(bytes int) time.Duration { return 100 * slowAfter(bytes) }

@@ -2,52 +2,12 @@ package chunks
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 
 	"fernhill.example/quarry/internal/codec"
 	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/task"
 )
-
-const (
-	// fetchedBlockBytes bounds the stored blocks that one read has in memory. A few
-	// bytes of a file can need a whole block.
-	fetchedBlockBytes = 4 << 20
-	decodesAtOnce     = 4
-)
-
-// Read fills the parts with verified bytes, and uses the slice up. Of a compressed
-// chunk it fetches the blocks that the parts touch, each once.
-func (c *Client) Read(ctx context.Context, parts []Part) error {
-	blocks := blocksOf(parts)
-	plain := slices.DeleteFunc(parts, func(p Part) bool { return p.Chunk.Compression != nil })
-	var failure ReadError
-	for len(plain) > 0 || len(blocks) > 0 {
-		count, bytes := 0, 0
-		for ; count < len(blocks) && bytes < fetchedBlockBytes; count++ {
-			bytes += int(blocks[count].StoredLength())
-		}
-		batch, buffer := blocks[:count], c.buffers.Get(bytes)
-		failure.add(c.readStored(ctx, append(plain, storedParts(batch, *buffer)...)))
-		errs := make([]error, count)
-		task.Each(c.rt, count, decodesAtOnce, func(i int) {
-			if !slices.Contains(failure.Slabs, batch[i].chunk.Slab) {
-				errs[i] = batch[i].decode()
-			}
-		})
-		for _, err := range errs {
-			failure.add(err)
-		}
-		c.buffers.Put(buffer)
-		plain, blocks = nil, slices.DeleteFunc(blocks[count:], func(b *block) bool { return slices.Contains(failure.Slabs, b.chunk.Slab) })
-	}
-	if failure.Cause == nil {
-		return nil
-	}
-	return &failure
-}
 
 // block is one block of a compressed chunk, and the parts that want some of it.
 type block struct {
@@ -108,7 +68,7 @@ func (b *block) decode() error {
 		}
 	})
 	if err != nil {
-		return &ReadError{[]uint64{b.chunk.Slab}, fmt.Errorf("slab %x, chunk at %d: %w", b.chunk.Slab, b.chunk.Offset, err)}
+		return fmt.Errorf("slab %x, chunk at %d: %w", b.chunk.Slab, b.chunk.Offset, err)
 	}
 	return nil
 }

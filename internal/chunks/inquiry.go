@@ -27,11 +27,11 @@ func newInquiry(slab uint64, offsets, lengths []int64, copies int) inquiry {
 	return inquiry{slab, offsets, lengths, make(chan reply, copies), make(chan struct{}, copies)}
 }
 
-func (c *Client) ask(ctx context.Context, q inquiry, place *catalog.Copy) {
+func (c *Client) ask(ctx context.Context, q inquiry, held *catalog.Copy) {
 	c.rt.Go(func() {
-		request := &store.ReadRequest{Id: &store.CopyID{Slab: q.slab, Copy: place.Id}, Offsets: q.offsets, Lengths: q.lengths}
-		loan, err := c.stores.Borrow(ctx, c.address(place.Store), request)
-		q.replies <- reply{place.Store, loan, err}
+		request := &store.ReadRequest{Id: &store.CopyID{Slab: q.slab, Copy: held.Id}, Offsets: q.offsets, Lengths: q.lengths}
+		loan, err := c.stores.Borrow(ctx, c.address(held.Store), request)
+		q.replies <- reply{held.Store, loan, err}
 		q.arrived <- struct{}{}
 	})
 }

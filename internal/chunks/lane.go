@@ -2,15 +2,11 @@ package chunks
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/placement"
-	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -23,10 +19,6 @@ const (
 	fullSlabBytes = 128 << 20
 	// fullSlabChunks bounds the work of closing or releasing a slab whose chunks are indexed.
 	fullSlabChunks = 4096
-	usualFlights   = 3
-	// After this many stores have had no room for a batch, none will. A store does
-	// not call itself full while smaller batches still fit.
-	mostFullRefusals = 16
 )
 
 // Lane writes one slab after another, one batch of chunks at a time. So the
@@ -85,7 +77,7 @@ func (l *Lane) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pace) ([
 	if l.current != nil && l.worn(l.current) {
 		l.leave()
 	}
-	landed, err := l.race(ctx, payloads, pace)
+	landed, err := (&race{Lane: l, payloads: payloads, pace: pace}).run(ctx)
 	if err != nil || landed.slab != l.current {
 		l.leave()
 	}
@@ -114,7 +106,7 @@ func (l *Lane) Close() {
 
 func (l *Lane) worn(slab *openSlab) bool {
 	picker := l.client.picker
-	troubled := func(c *catalog.Copy) bool { return !picker.Responsive(c.Store) }
+	troubled := func(held *catalog.Copy) bool { return !picker.Responsive(held.Store) }
 	return slab.length*int64(l.code.Needed()) >= fullSlabBytes || l.client.session.Outdated(slab.record.Serial) ||
 		l.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= fullSlabChunks ||
 		slices.ContainsFunc(slab.record.Copies, troubled) && picker.Pick(l.code, l.code.Width()) != nil
@@ -138,109 +130,5 @@ func (l *Lane) leave() {
 		l.current.release()
 		l.current = nil
 		close(l.left)
-	}
-}
-
-// race returns the first flight to land. It starts with the current slab, and
-// adds a flight to a new slab whenever one fails or a store is slow.
-func (l *Lane) race(ctx context.Context, payloads [][]byte, pace Pace) (landed *flight, err error) {
-	c, changed := l.client, task.NewSignal()
-	var flights []*flight
-	discard := func(f *flight) {
-		if f != landed && f.slab != l.current {
-			f.slab.release()
-		}
-	}
-	defer func() {
-		for _, f := range flights {
-			discard(f)
-		}
-	}()
-	if l.current != nil {
-		flights = append(flights, c.launch(ctx, l.current, payloads, pace, changed))
-	}
-	backoff := task.Backoff{First: time.Millisecond, Longest: time.Second}
-	fullRefusals, timeouts, detours := 0, 0, 0
-	for slow := slowAfter(int(storedLength(payloads))); ctx.Err() == nil; {
-		if len(flights) > 0 && !c.rt.Wait(ctx, changed, slow) {
-			l.blame(flights[len(flights)-1])
-			slow, timeouts = 2*slow, timeouts+1
-		}
-		for i := 0; i < len(flights); i++ {
-			switch waiting, failure := flights[i].state(); {
-			case failure != nil:
-				discard(flights[i])
-				flights, err = slices.Delete(flights, i, i+1), failure
-				i--
-				if errors.Is(failure, store.ErrFull) {
-					fullRefusals++
-				}
-			case len(waiting) == 0:
-				return flights[i], nil
-			}
-		}
-		if fullRefusals >= mostFullRefusals && len(flights) == 0 {
-			return nil, ErrNoSpace
-		}
-		stores := c.picker.Pick(l.code, l.code.Width())
-		if silent := laggards(flights); timeouts > 1 && silent != nil {
-			// A detour may lead to a store that refuses at once, so only waiting earns another.
-			if stores = nil; detours < timeouts {
-				stores, detours = c.picker.PickAround(l.code, silent), detours+1
-			}
-		}
-		if stores == nil && l.code.Striped() && l.code > placement.ColdCode(c.meta.Roster()) {
-			return nil, fmt.Errorf("%w for %s", ErrUnavailable, l.code.Label()) // A narrower code need not wait.
-		}
-		if stores == nil && len(flights) == 0 {
-			if stores = c.picker.PickAny(l.code); stores == nil && pace == Freeing {
-				stores = c.picker.PickReserves(l.code)
-			}
-			if stores == nil {
-				return nil, ErrNoSpace
-			}
-			if err != nil {
-				backoff.Sleep(ctx, c.rt)
-			}
-		}
-		if stores != nil && l.mayAdd(len(flights), timeouts, stores) {
-			slab, failure := c.open(ctx, l.kind, l.code, l.home, stores)
-			if failure != nil {
-				err = failure
-				backoff.Sleep(ctx, c.rt)
-				continue
-			}
-			flights = append(flights, c.launch(ctx, slab, payloads, pace, changed))
-		}
-	}
-	if errors.Is(err, store.ErrFull) {
-		return nil, ErrNoSpace
-	}
-	return nil, fmt.Errorf("%w to a write: %w", ErrUnavailable, errors.Join(err, ctx.Err()))
-}
-
-// mayAdd bounds a write's flights. Where all stores are busy, more than a few would only
-// add to that. But a few may each have met a silent store: then every timeout, twice as
-// long as the last, earns one more, to stores that have given no trouble.
-func (l *Lane) mayAdd(flights, timeouts int, stores []string) bool {
-	troubled := func(name string) bool { return !l.client.picker.Responsive(name) }
-	return flights < usualFlights || flights <= timeouts && !slices.ContainsFunc(stores, troubled)
-}
-
-// laggards returns the stores that a flight waits for although another has answered it.
-func laggards(flights []*flight) (silent []string) {
-	for _, f := range flights {
-		if waiting, _ := f.state(); len(waiting) < len(f.slab.record.Copies) {
-			silent = append(silent, waiting...)
-		}
-	}
-	return silent
-}
-
-// blame has the stores avoided that a flight is still waiting for.
-func (l *Lane) blame(f *flight) {
-	waiting, _ := f.state()
-	for _, name := range waiting {
-		l.client.picker.Avoid(name)
 	}
 }

@@ -2,6 +2,7 @@ package chunks
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/task"
 )
 
 // openSlab is a slab that this process may still name in a commit.
@@ -31,22 +33,42 @@ func (s *openSlab) release() {
 }
 
 // open records a new slab in its home shard, before any byte of it is written.
-// With home zero any shard will do, and one that is electing a leader is passed over;
-// but not one that is only as slow as all the others.
-func (c *Client) open(ctx context.Context, kind catalog.SlabKind, code entry.Code, home uint32, stores []string) (*openSlab, error) {
+// With home zero any shard will do, and the first to answer decides. One that is late may be
+// electing a leader, so another is asked; but it is not given up, as all may be as slow.
+func (c *Client) open(ctx context.Context, kind catalog.SlabKind, code entry.Code, home uint32, stores []string) (slab *openSlab, err error) {
 	if home != 0 {
 		return c.openIn(ctx, kind, code, home, stores)
 	}
-	const shortestTry, longestTry = 50 * time.Millisecond, 2 * time.Second
-	first, timeout := c.rt.Random()%uint64(c.meta.Shards()), min(max(2*c.meta.LateCommit(), shortestTry), longestTry)
-	for i := uint64(0); ; i, timeout = i+1, min(timeout*3/2, longestTry) {
-		attempt, cancel := c.rt.WithTimeout(ctx, timeout)
-		slab, err := c.openIn(attempt, kind, code, uint32((first+i)%uint64(c.meta.Shards()))+1, stores)
-		cancel()
-		if err == nil || ctx.Err() != nil || i == uint64(c.meta.Shards()) {
-			return slab, err
+	const shortestWait, longestWait = 50 * time.Millisecond, 2 * time.Second
+	ctx, end := c.rt.WithTimeout(ctx, patience)
+	defer end()
+	var tries []*task.Future[*openSlab]
+	shards := c.meta.Shards()
+	first := int(c.rt.Random() % uint64(shards))
+	for wait := max(2*c.meta.LateCommit(), shortestWait); len(tries) < shards; wait = wait * 3 / 2 {
+		shard := uint32((first+len(tries))%shards) + 1
+		tries = append(tries, task.Start(c.rt, func() (*openSlab, error) {
+			defer end()
+			return c.openIn(ctx, kind, code, shard, stores)
+		}))
+		if !task.Sleep(ctx, c.rt, min(wait, longestWait)) {
+			break
 		}
 	}
+	for _, try := range tries {
+		switch opened, failure := try.Result(); {
+		case failure != nil:
+			err = errors.Join(err, failure)
+		case slab == nil:
+			slab = opened
+		default:
+			opened.release()
+		}
+	}
+	if slab == nil {
+		return nil, err
+	}
+	return slab, nil
 }
 
 func (c *Client) openIn(ctx context.Context, kind catalog.SlabKind, code entry.Code, home uint32, stores []string) (*openSlab, error) {

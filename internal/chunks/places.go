@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/store"
@@ -39,15 +41,23 @@ func (c *Client) NoteGone(id uint64) { c.gone.Add(id, struct{}{}) }
 // Gone returns the last few such slabs. It is no harm if no file needs them.
 func (c *Client) Gone() []uint64 { return c.gone.Keys() }
 
+// due reports whether a pause has passed since something was last done for a slab, and if so starts the next.
+func (c *Client) due(done *lru.Cache[uint64, time.Duration], id uint64, pause time.Duration) bool {
+	now := c.rt.Elapsed()
+	if last, ok := done.Get(id); ok && now-last < pause {
+		return false
+	}
+	done.Add(id, now)
+	return true
+}
+
 // refresh looks a slab up again now and then, in the background. Reads that succeed
 // by rebuilding would otherwise never learn that repair has made the fragment anew.
 func (c *Client) refresh(id uint64) {
 	const pause = 10 * time.Second
-	now := c.rt.Elapsed()
-	if last, ok := c.refreshed.Get(id); ok && now-last < pause {
+	if !c.due(c.refreshed, id, pause) {
 		return
 	}
-	c.refreshed.Add(id, now)
 	c.rt.Go(func() {
 		ctx, cancel := c.rt.WithTimeout(context.Background(), pause)
 		defer cancel()
@@ -59,10 +69,10 @@ func (c *Client) refresh(id uint64) {
 func (c *Client) byPreference(copies []*catalog.Copy, first int) []*catalog.Copy {
 	var good, troubled []*catalog.Copy
 	for i := range copies {
-		if place := copies[(first+i)%len(copies)]; c.picker.Responsive(place.Store) {
-			good = append(good, place)
+		if held := copies[(first+i)%len(copies)]; c.picker.Responsive(held.Store) {
+			good = append(good, held)
 		} else {
-			troubled = append(troubled, place)
+			troubled = append(troubled, held)
 		}
 	}
 	return append(good, troubled...)
@@ -76,11 +86,9 @@ func (c *Client) complain(id uint64, name string, cause error) {
 		return
 	}
 	c.places.Remove(id)
-	now := c.rt.Elapsed()
-	if last, ok := c.suspected.Get(id); ok && now-last < time.Minute {
+	if !c.due(c.suspected, id, time.Minute) {
 		return
 	}
-	c.suspected.Add(id, now)
 	c.rt.Go(func() {
 		there := func(held *catalog.Copy) bool { return held.Store == name }
 		if copies, err := c.lookUp(context.Background(), id); err == nil && !slices.ContainsFunc(copies, there) {

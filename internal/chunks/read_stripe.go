@@ -26,9 +26,9 @@ type fragmentRead struct {
 
 	cuts []slab.Cut
 	into [][]byte
-	// blocks holds what each copy that has answered has in the cuts' spans.
-	blocks [][]byte
-	// filled counts the cuts that are done, and start is where the next begins in each block.
+	// frames holds what each copy that has answered has in the cuts' spans.
+	frames [][]byte
+	// filled counts the cuts that are done, and start is where the next begins in each answer.
 	filled int
 	start  int64
 }
@@ -44,7 +44,7 @@ func (c *Client) readStripe(ctx context.Context, copies []*catalog.Copy, parts [
 	for _, part := range parts {
 		for _, cut := range stripe.Cuts(part.Chunk.Offset, part.Chunk.Length, part.Skip, part.Length) {
 			if reads[cut.Fragment] == nil {
-				reads[cut.Fragment] = &fragmentRead{stripe: stripe, slabID: id, copies: copies, needed: code.Needed(), blocks: make([][]byte, len(copies))}
+				reads[cut.Fragment] = &fragmentRead{stripe: stripe, slabID: id, copies: copies, needed: code.Needed(), frames: make([][]byte, len(copies))}
 			}
 			r := reads[cut.Fragment]
 			r.cuts, r.into = append(r.cuts, cut), append(r.into, part.Into[cut.From:cut.To])
@@ -71,7 +71,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		offsets[i], lengths[i] = cut.Offset, cut.Length
 		bytes += int(cut.Length)
 	}
-	ctx, cancel := c.rt.WithTimeout(ctx, 100*slowAfter(bytes))
+	ctx, cancel := c.rt.WithTimeout(ctx, silentAfter(bytes))
 	defer cancel()
 	own := r.copies[r.cuts[0].Fragment]
 	order, count, timeout := c.fragmentOrder(r, own, 2*slowAfter(bytes))
@@ -91,9 +91,8 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 			}
 		}
 		for ; asked < min(count, len(order)); asked++ {
-			place := order[asked]
-			waiting = append(waiting, place.Store)
-			c.ask(ctx, q, place)
+			waiting = append(waiting, order[asked].Store)
+			c.ask(ctx, q, order[asked])
 		}
 		if !c.rt.Wait(ctx, q.arrived, timeout) {
 			if ctx.Err() == nil {
@@ -108,7 +107,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		defer answer.Return()
 		waiting = slices.DeleteFunc(waiting, func(name string) bool { return name == answer.from })
 		from := slices.IndexFunc(r.copies, func(held *catalog.Copy) bool { return held.Store == answer.from })
-		r.blocks[from] = answer.Frames
+		r.frames[from] = answer.Frames
 		if answer.err == nil && answer.from != own.Store && r.answers() < r.needed {
 			continue
 		}
@@ -139,8 +138,8 @@ func (c *Client) fragmentOrder(r *fragmentRead, own *catalog.Copy, slow time.Dur
 }
 
 func (r *fragmentRead) answers() (count int) {
-	for _, block := range r.blocks {
-		if block != nil {
+	for _, sent := range r.frames {
+		if sent != nil {
 			count++
 		}
 	}
@@ -149,12 +148,12 @@ func (r *fragmentRead) answers() (count int) {
 
 // fill fills what cuts it can from the answers so far, and reports whether all are done.
 func (r *fragmentRead) fill() bool {
-	spans := make([][]byte, len(r.blocks))
+	spans := make([][]byte, len(r.frames))
 	for ; len(r.cuts) > r.filled; r.filled++ {
 		cut := r.cuts[r.filled]
-		for i, block := range r.blocks {
-			if block != nil {
-				spans[i] = block[r.start : r.start+cut.Length]
+		for i, sent := range r.frames {
+			if sent != nil {
+				spans[i] = sent[r.start : r.start+cut.Length]
 			}
 		}
 		if !r.stripe.Fill(r.into[r.filled], cut, spans) {
@@ -168,5 +167,5 @@ func (r *fragmentRead) fill() bool {
 // sound reports whether a copy's answer is undamaged in the cut that could not be filled.
 func (r *fragmentRead) sound(from int) bool {
 	cut, id := r.cuts[r.filled], slab.ID{Slab: r.slabID, Copy: r.copies[from].Id}
-	return int64(len(slab.SoundPrefix(id.Salt(), cut.Offset, r.blocks[from][r.start:r.start+cut.Length]))) == cut.Length
+	return int64(len(slab.SoundPrefix(id.Salt(), cut.Offset, r.frames[from][r.start:r.start+cut.Length]))) == cut.Length
 }
