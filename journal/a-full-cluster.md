@@ -26,3 +26,17 @@ Deleting a third of the files changed nothing in 90 s. *The wrong guess* was tha
 The same trial then got its first 507 at 2,688 files. A third of them was deleted, and it went on to 5,368 live files, all read back right,
 with the disks at 88 % and the reserve whole. *The price:* near the end a fast writer is refused until its last writes have been repacked,
 and each such round gives it half of what is left. Filling the last megabytes took nine minutes.
+
+## After a restart
+
+Bookings are in memory, and a store cannot tell which of its copies are staged. With repacking paused, a cluster that was filled, restarted and
+filled again never emptied its backlog (`TestAStoreThatRestartsKeepsRoomToRepackItsStagedBytes`). Only the last of these was built:
+
+| | why not |
+|---|---|
+| a bit in the copy's id, and so in its file's name | It would do away with bookings. But the state machine makes the ids, and a log replayed by another version would name other copies than were written: a new format |
+| a file of bookings beside the copies | It is one more thing that an old disk rolls back, and that must be written to a full one |
+| ask the records about every copy | 400 million records after a power cut at the target, which is what tallies had just ended |
+| **ask about each home's newest copies, until 256 in a row are not staged** | chosen; and a store asks nothing while it has room to repack all that it started with |
+
+It can miss old staged bytes behind many newer slabs. Then things are as they were before.

@@ -127,3 +127,33 @@ The first takes disks of under about 100 MB. I had guessed at another cause, a s
 Wrong guesses: that results depend on where a flush falls (the catalog's tests, mirrored on a second shard that flushed and restarted at random, gave the same answers
 and keys), that compressible uploads leave a cluster full (it compressed them all), and that the door refuses something ordinary (of some 55 requests by curl, it refused
 only `If-Unmodified-Since`, as documented).
+
+## Repair and reclaim, every line
+
+No way to lose a byte was found: each deletion rests on a record's verdict, and each replacement on a verified copy. What was found
+delays repair, for ever in two cases. Each test failed before its fix.
+
+| what went wrong | fix | test |
+|---|---|---|
+| **In a busy shard the scrub never came round.** It began again only when no younger slab was left, and slabs are made faster than it reads. Rot in old data waited for a reader | A round ends at the slab that was youngest as it began. The shard keeps that, as a month outlasts any leader | `TestTheScrubComesRoundThoughSlabsAreMadeFasterThanItReads` |
+| **A stripe with four sound fragments of six at each place was never mended.** A short copy cannot be sealed, and so was no source | It is one, as far as it goes | `TestAShortCopyServesAsASourceAsFarAsItGoes` |
+| A suspect that could not be cleared, as with one of three stores down, was read whole every 3 s: 816 MiB a minute on each store, for a file of 40 | A second's rest for each 4 MiB read in vain | `TestASuspectThatCannotBeClearedIsNotReadWithoutPause` |
+| Up to 1,024 suspects were verified one by one before a lost store was even noticed | They get turns of 10 s | `TestManySuspectsDoNotHoldUpTheRepairOfALostStore` |
+| With a shard down, another's survey waited 10 s for it once for each store with an open slab in doubt | Once | `TestASurveyWaitsOnlyOnceForAShardThatIsDown` |
+| **The status could say healthy though a lost slab had been reported.** It checked only the lowest 4,096 reported ids, and those at every call | It checks all, and the harmless ones once a minute | `TestHarmlessReportsNeitherHideALostSlabNorAreCheckedAtEachCall` |
+
+My first fix for the fourth, turns of 30 s, still failed its test: the stores were looked at before a turn, and judged after it. Both were changed.
+That change let the suspects' turn use up the pause in which moves are made, and `TestSlabsThatCannotBeMendedHoldUpNoOthersMoves` failed; now it does not count.
+The same version failed seed 11 of `TestReshaping`, with 120,138 steps for 915 requests while meta nodes were being replaced. No suspect was examined and no
+room booked again in that run, so it is one more of the [storms](replaced-tests.md) that busy clients cause. Nothing here mends it.
+
+**A test that could not fail.** `TestASlabThatIsDeletedDuringASurveyIsNotCalledLost` held a survey at its query for all slabs. Since the tallies, that comes after
+all examining, and the test passed with the code that it guards switched off. It now holds the survey of a store that is down, and fails without that code.
+`TestAShardThatIsDownHoldsUpNoOtherShardsRepairs` caught a planted bug in one history and missed it in another; the survey's new test above catches it too.
+
+Seen, and left:
+
+- A read of that stripe fails until it is mended, if one chunk is damaged in three fragments, though at different frames.
+- A shard hands out only its first 1,024 notices. If all are for a shard that is down, those for the others wait too. Not tried.
+- The new store among 40 does stop at 87 % because rounds end once they gain under 5 %. With 2 % it gets 90 in 16 rounds, with 1 % 92 in 17, and eleven
+  other shapes do not change. But the same figure makes useless rounds rare, and a young cluster has too many already.

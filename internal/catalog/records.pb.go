@@ -165,7 +165,9 @@ type Summary struct {
 	// The last key of the expiry queue that was swept, less its first byte.
 	ExpiriesFrom []byte `protobuf:"bytes,19,opt,name=expiries_from,json=expiriesFrom,proto3" json:"expiries_from,omitempty"`
 	// No file's repack is due before this time.
-	RepacksFrom   int64 `protobuf:"varint,20,opt,name=repacks_from,json=repacksFrom,proto3" json:"repacks_from,omitempty"`
+	RepacksFrom int64 `protobuf:"varint,20,opt,name=repacks_from,json=repacksFrom,proto3" json:"repacks_from,omitempty"`
+	// The scrub's current round reads no slab after this one.
+	ScrubEnd      uint64 `protobuf:"varint,21,opt,name=scrub_end,json=scrubEnd,proto3" json:"scrub_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *Summary) GetExpiriesFrom() []byte {
 func (x *Summary) GetRepacksFrom() int64 {
 	if x != nil {
 		return x.RepacksFrom
+	}
+	return 0
+}
+
+func (x *Summary) GetScrubEnd() uint64 {
+	if x != nil {
+		return x.ScrubEnd
 	}
 	return 0
 }
@@ -1838,7 +1847,7 @@ var File_internal_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\x9a\x05\n" +
+	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\xb7\x05\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -1862,7 +1871,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\rstriped_bytes\x18\x11 \x01(\x03R\fstripedBytes\x12'\n" +
 	"\x0funstriped_files\x18\x12 \x01(\x03R\x0eunstripedFiles\x12#\n" +
 	"\rexpiries_from\x18\x13 \x01(\fR\fexpiriesFrom\x12!\n" +
-	"\frepacks_from\x18\x14 \x01(\x03R\vrepacksFrom\"=\n" +
+	"\frepacks_from\x18\x14 \x01(\x03R\vrepacksFrom\x12\x1b\n" +
+	"\tscrub_end\x18\x15 \x01(\x04R\bscrubEnd\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +

@@ -45,6 +45,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.StripedBytes = m.StripedBytes
 	r.UnstripedFiles = m.UnstripedFiles
 	r.RepacksFrom = m.RepacksFrom
+	r.ScrubEnd = m.ScrubEnd
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -623,6 +624,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.RepacksFrom != that.RepacksFrom {
+		return false
+	}
+	if this.ScrubEnd != that.ScrubEnd {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1373,6 +1377,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScrubEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubEnd))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.RepacksFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepacksFrom))
@@ -2920,6 +2931,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.RepacksFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepacksFrom))
 	}
+	if m.ScrubEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScrubEnd))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3952,6 +3966,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RepacksFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubEnd", wireType)
+			}
+			m.ScrubEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7832,6 +7865,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RepacksFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubEnd", wireType)
+			}
+			m.ScrubEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

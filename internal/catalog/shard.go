@@ -174,7 +174,7 @@ func (s *Shard) apply(command *Command) *Result {
 	case *Command_BarStores:
 		s.barStores(c.BarStores)
 	case *Command_ScrubbedTo:
-		s.summary.ScrubbedTo = c.ScrubbedTo
+		s.scrubbedTo(c.ScrubbedTo)
 	case *Command_AdoptRules:
 		s.adoptRules(c.AdoptRules)
 	case *Command_Reconsider:

@@ -50,9 +50,7 @@ func (v *View) Ask(query *Query) *Answer {
 	case *Query_Tally:
 		return &Answer{Tally: v.tally(q.Tally)}
 	case *Query_Unscrubbed:
-		a := v.slabPage(slabSpace, &Page{After: v.summary.ScrubbedTo})
-		a.Summary = v.summary
-		return a
+		return v.unscrubbed()
 	case *Query_Suspects:
 		return v.slabPage(suspectQueue, q.Suspects)
 	case *Query_Wasteful:

@@ -23,6 +23,7 @@ type Inspector struct {
 	census.Taker
 	// NoteGone has this node report a slab that fsck found lost, so that the status knows of it too.
 	NoteGone func(slab uint64)
+	Harmless *Harmless
 }
 
 // observation is what could be learned in time. Whoever did not answer is nil.

@@ -14,6 +14,8 @@ import (
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -114,4 +116,30 @@ func TestStatusTellsOfALostSlabOnceAnyoneHasMissedIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Sixty-five nodes can report more slabs that were only wanted too late than fit in one question.
+func TestHarmlessReportsNeitherHideALostSlabNorAreCheckedAtEachCall(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		release := &catalog.Released{Slab: upload(c), Shard: 1}
+		_, err := c.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_Released{Released: release}})
+		c.Must(err)
+		asked := 0
+		c.Overhear = func(_ string, request, response rpc.Message) {
+			if report, ok := response.(*inspect.Report); ok {
+				for id := range uint64(5000) {
+					report.GoneSlabs = append(report.GoneSlabs, id+1)
+				}
+				report.GoneSlabs = append(report.GoneSlabs, release.Slab)
+			}
+			ask, _ := request.(*meta.AskRequest)
+			for _, query := range ask.GetQueries() {
+				asked += len(query.GetHolds().GetIds())
+			}
+		}
+		for range 5 {
+			c.Check(says(status(c), "1 slabs are gone"), "%+v", status(c).Problems)
+		}
+		c.Check(asked < 2*5000, "the shard was asked about %d slabs", asked)
+	})
 }

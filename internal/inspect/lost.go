@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 )
@@ -12,6 +14,31 @@ import (
 // beyond those that are promised for. No survey sees that, as surveys walk the records.
 // Whoever wants the slab does, and says so in its report.
 
+// Harmless remembers the reported slabs that no file needed, as nodes go on reporting
+// them. It forgets each minute: a writer may yet commit to a slab whose record is gone.
+type Harmless struct {
+	mu    sync.Mutex
+	since time.Duration
+	slabs map[uint64]bool
+}
+
+func (h *Harmless) leaveOut(ids []uint64, now time.Duration) []uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.slabs == nil || now-h.since > time.Minute {
+		h.since, h.slabs = now, map[uint64]bool{}
+	}
+	return slices.DeleteFunc(ids, func(id uint64) bool { return h.slabs[id] })
+}
+
+func (h *Harmless) add(ids, but []uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, id := range ids {
+		h.slabs[id] = !slices.Contains(but, id)
+	}
+}
+
 // countLost checks the slabs that nodes have found gone. Most were only wanted too late.
 func (in Inspector) countLost(ctx context.Context, reports []*Report) int {
 	var gone []uint64
@@ -19,11 +46,17 @@ func (in Inspector) countLost(ctx context.Context, reports []*Report) int {
 		gone = append(gone, report.GetGoneSlabs()...)
 	}
 	slices.Sort(gone)
-	gone = slices.Compact(gone)
+	gone = in.Harmless.leaveOut(slices.Compact(gone), in.Runtime.Elapsed())
 	ctx, cancel := in.Runtime.WithTimeout(ctx, statusTimeout/4)
 	defer cancel()
-	// A silent shard is a problem of its own.
-	needed, _ := in.stillNeeded(ctx, gone[:min(len(gone), inventoryPage)])
+	var needed []uint64
+	for ids := range slices.Chunk(gone, inventoryPage) {
+		found, err := in.stillNeeded(ctx, ids)
+		if needed = append(needed, found...); err != nil {
+			break // A silent shard is a problem of its own.
+		}
+		in.Harmless.add(ids, found)
+	}
 	records, err := in.Meta.Slabs(ctx, needed)
 	if err != nil {
 		return 0

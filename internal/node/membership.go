@@ -37,5 +37,5 @@ func (n *Node) join() {
 
 // Operator carries out changes of members through this node.
 func (n *Node) Operator() members.Operator {
-	return members.Operator{Inspector: inspect.Inspector{Taker: n.census()}}
+	return members.Operator{Inspector: inspect.Inspector{Taker: n.census(), Harmless: &inspect.Harmless{}}}
 }

@@ -18,6 +18,7 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 	server.Register(n.Mux)
 	n.always(server.Recount)
 	n.always(reclaim.StoreSweeper{Runtime: w.Runtime, Meta: n.Meta, Logger: w.Logger, Name: w.Config.Name, Stock: server.Stock()}.Run)
+	n.always(reclaim.Rebooker{Runtime: w.Runtime, Meta: n.Meta, Stock: server.Stock()}.Run)
 	n.collectors = append(n.collectors, storeMetrics(server))
 	n.disk = func() roster.Disk {
 		switch usage := server.Usage(); {

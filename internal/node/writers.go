@@ -44,6 +44,6 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	n, session, data := newWriter(w)
 	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
 	keys := keyring.New(w.Runtime, n.Meta, w.Config.Token, w.Config.AdminToken)
-	inspector := inspect.Inspector{Taker: n.census(), NoteGone: data.NoteGone}
+	inspector := inspect.Inspector{Taker: n.census(), NoteGone: data.NoteGone, Harmless: &inspect.Harmless{}}
 	return &Gateway{n, keys, service, repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspector}, err
 }

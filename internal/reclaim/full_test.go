@@ -143,3 +143,28 @@ func TestABacklogLargerThanTheReservesMakesRoom(t *testing.T) {
 		c.Check(written-first >= first/4, "deleting a third of %d files made room for %d", first, written-first)
 	})
 }
+
+func TestAStoreThatRestartsKeepsRoomToRepackItsStagedBytes(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 4}, func(c *rig.Cluster) {
+		ctx, content := context.Background(), make([]byte, 100<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+		stores, written := []string{"store-1", "store-2", "store-3"}, 0
+		for _, store := range stores {
+			c.Disks[store].CapacityBytes = 10 << 20
+		}
+		c.Must(c.Repacker.Pause(ctx))
+		for range 3 {
+			for ; c.Append(fmt.Sprint("default/", written), content) == nil; written++ {
+			}
+			for _, store := range stores {
+				c.CutPower(store)
+				c.Start(store)
+			}
+			c.Sleep(10 * time.Second)
+		}
+		c.Must(c.Repacker.Resume(ctx))
+		c.Sleep(time.Minute)
+		c.Until("an empty backlog", 5*time.Minute, func() bool { return c.Inspector.Status(ctx).Repack.BacklogFiles == 0 })
+		c.Until("room", time.Minute, func() bool { return c.Append("default/new", content) == nil })
+	})
+}

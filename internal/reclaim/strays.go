@@ -107,15 +107,19 @@ func (s StoreSweeper) compare(ctx context.Context) (map[uint32]*entry.BinSet, er
 func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
 	asking, cancel := s.Runtime.WithTimeout(ctx, straysTimeout)
 	defer cancel()
-	ids := make([]uint64, len(copies))
-	for i, held := range copies {
-		ids[i] = held.Slab
-	}
-	records, err := s.Meta.Slabs(asking, ids)
+	records, err := s.Meta.Slabs(asking, slabsOf(copies))
 	strays := slices.DeleteFunc(copies, func(held slab.ID) bool { return !records.Disowns(held.Slab, held.Copy) })
 	if len(strays) == 0 {
 		return err
 	}
 	s.Logger.Info("deleting stray copies", "count", len(strays))
 	return errors.Join(err, s.Stock.Delete(ctx, strays))
+}
+
+func slabsOf(copies []slab.ID) []uint64 {
+	ids := make([]uint64, len(copies))
+	for i, held := range copies {
+		ids[i] = held.Slab
+	}
+	return ids
 }

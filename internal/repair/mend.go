@@ -82,8 +82,11 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 	shape := census.Shape(slab, slab.Pending)
 	fetch := &store.FetchRequest{Id: shape.Id, Shape: shape.Shape, Code: slab.Code}
 	for _, held := range slab.Copies {
-		// Even a damaged copy may have the frames that the others lack.
-		if r.Meta.Roster().Node(held.Store).Serving() && r.seal(ctx, slab, held) == nil {
+		if !r.Meta.Roster().Node(held.Store).Serving() {
+			continue
+		}
+		// Even a damaged or a short copy may have the frames that the others lack.
+		if err := r.seal(ctx, slab, held); err == nil || errors.Is(err, store.ErrMissing) {
 			fetch.Sources = append(fetch.Sources, &store.Source{Address: r.address(held), Copy: held.Id})
 		}
 	}

@@ -2,9 +2,9 @@ package repair
 
 import (
 	"context"
-	"errors"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/roster"
 )
@@ -14,8 +14,6 @@ import (
 
 // patrolPages is how many pages of records a survey reads for no particular reason.
 const patrolPages = 16
-
-var errEnough = errors.New("the store has its share of the plan's moves")
 
 // planDrain goes through all that is on a draining store, as its copies must be counted.
 func (s *survey) planDrain(ctx context.Context, store *roster.Node) error {
@@ -39,33 +37,26 @@ func (s *survey) planGiving(ctx context.Context, store string) error {
 	if bins.Empty() {
 		return nil
 	}
-	err := s.EachPageOn(ctx, s.shard, store, bins, func(slabs []*catalog.Slab) error {
+	return s.EachPageOn(ctx, s.shard, store, bins, func(slabs []*catalog.Slab) error {
 		if s.considerWhole(slabs); s.plan.cutShort && s.plan.hasItsShare(store) {
-			return errEnough
+			return census.ErrEnough
 		}
 		return nil
 	})
-	if errors.Is(err, errEnough) {
-		return nil
-	}
-	return err
 }
 
 // patrol goes on round all records, for the slabs that crowd a rack: a shard knows no
 // racks, and so cannot find those. A round of two million takes about an hour.
 func (s *survey) patrol(ctx context.Context, after uint64) error {
-	for range patrolPages {
-		answer, err := s.Meta.Ask(ctx, s.shard, &catalog.Query{Kind: &catalog.Query_AllSlabs{AllSlabs: &catalog.Page{After: after}}})
-		if err != nil {
-			return err
-		}
-		if s.considerWhole(answer.Slabs); !answer.More {
+	pages := 0
+	return s.EachPageAfter(ctx, s.shard, after, func(slabs []*catalog.Slab) error {
+		s.considerWhole(slabs)
+		if pages++; pages < patrolPages || len(slabs) == 0 {
 			return nil
 		}
-		after = answer.LastId
-	}
-	s.plan.patrolledTo = after
-	return nil
+		s.plan.patrolledTo = slabs[len(slabs)-1].Id
+		return census.ErrEnough
+	})
 }
 
 func (s *survey) considerWhole(slabs []*catalog.Slab) {

@@ -80,37 +80,3 @@ func (r *Repairer) verify(ctx context.Context, slab *catalog.Slab) patient {
 	}
 	return p
 }
-
-// suspectQueue is one leader's way through the slabs that a reader, a seal or the
-// scrub has complained about.
-type suspectQueue struct {
-	after    uint64
-	unmended int64
-}
-
-// examineSuspects verifies and mends a page of suspects. It reports whether the
-// shard's health has changed.
-func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *suspectQueue) bool {
-	answer, err := r.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Suspects{Suspects: &catalog.Page{After: queue.after}}})
-	if err != nil {
-		return false
-	}
-	before := queue.unmended
-	if *queue = (suspectQueue{}); answer.More {
-		queue.after = answer.LastId
-	}
-	for _, slab := range answer.Slabs {
-		if !slab.Final() {
-			queue.unmended++
-			continue
-		}
-		p := r.verify(ctx, slab)
-		if mended := r.mend(ctx, p); !mended || p.good+len(p.bad) < len(slab.Copies) {
-			queue.unmended++
-			continue
-		}
-		// If this is lost, the slab is examined again.
-		_, _ = r.Meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_ClearSuspect{ClearSuspect: slab.Id}})
-	}
-	return queue.unmended != before
-}

@@ -18,6 +18,8 @@ type survey struct {
 	// examined holds, by store, the bins whose slabs were examined. All other slabs are whole.
 	examined map[string]*entry.BinSet
 	strands  strands
+	// shardSilent says that open slabs cannot be examined. Each further try would wait for the shard again.
+	shardSilent bool
 
 	endangered, unreadable int64
 	waiting                waitingList
@@ -69,8 +71,12 @@ func (s *survey) wasExamined(slab *catalog.Slab) bool {
 
 func (s *survey) visit(ctx context.Context, slabs []*catalog.Slab) {
 	s.abandonUnfinished(ctx, s.shard, slabs)
+	if s.shardSilent {
+		slabs = slices.DeleteFunc(slabs, func(slab *catalog.Slab) bool { return !slab.Final() })
+	}
 	patients, err := s.examine(ctx, slabs)
 	if err != nil {
+		s.shardSilent = true
 		s.endangered++ // Nobody can vouch for them, but the others need not wait for a shard that is down.
 	}
 	_, _ = s.Meta.DoAll(ctx, s.shard, s.strands.byLoss(patients)) // The next survey tries again.

@@ -20,11 +20,14 @@ func TestASlabThatIsDeletedDuringASurveyIsNotCalledLost(t *testing.T) {
 		c.Must(c.Append(file, []byte("soon gone")))
 		c.Sleep(time.Minute)
 
-		// The survey is held between the shard's records and the stores' answers.
+		// A store that is down has all its slabs examined. That survey is held between
+		// the shard's records and the other stores' answers.
+		down := c.Stores(file)[0]
+		c.Processes[down].Kill()
 		held, deleted := false, make(chan struct{})
 		c.Overhear = func(from string, request, _ rpc.Message) {
 			ask, _ := request.(*meta.AskRequest)
-			if !held && from == "meta-1" && slices.ContainsFunc(ask.GetQueries(), func(q *catalog.Query) bool { return q.GetAllSlabs() != nil }) {
+			if !held && from == "meta-1" && slices.ContainsFunc(ask.GetQueries(), func(q *catalog.Query) bool { return q.GetSlabsOn() != nil }) {
 				held = true
 				c.Processes[from].Wait(ctx, deleted, task.Forever)
 			}
@@ -36,7 +39,7 @@ func TestASlabThatIsDeletedDuringASurveyIsNotCalledLost(t *testing.T) {
 		for range 20 {
 			c.Sleep(100 * time.Millisecond)
 			status := c.Inspector.Status(ctx)
-			c.Check(status.Healthy, "a false alarm: %v", status.Problems)
+			c.Check(len(status.Problems) == 1, "a false alarm besides %s: %v", down, status.Problems)
 		}
 	})
 }

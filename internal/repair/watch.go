@@ -42,17 +42,19 @@ func (w *watch) run(ctx context.Context) {
 func (w *watch) check(ctx context.Context) {
 	now, began := w.observeStores(), w.Runtime.Elapsed()
 	if _, leading := w.leading(w.shard); !leading {
-		if w.nextSurvey, w.waiting, w.moves.plan = 0, nil, nil; began-w.lastLed > handover {
+		w.nextSurvey, w.waiting, w.moves.plan, w.suspects = 0, nil, nil, suspectQueue{}
+		if began-w.lastLed > handover {
 			w.setHealth(w.shard, Health{})
 		}
 		return
 	}
 	w.lastLed = began
-	if began >= w.nextSuspects {
+	if began >= max(w.nextSuspects, w.suspects.restUntil) {
 		w.nextSuspects = began + troubledSurveyPause
 		if w.examineSuspects(ctx, w.shard, &w.suspects) {
 			w.nextSurvey = 0
 		}
+		now = w.observeStores() // But not the time: suspects must not use up the pause in which moves are made.
 	}
 	switch {
 	case now != w.surveyedAt || began >= w.nextSurvey:
@@ -75,10 +77,13 @@ func (w *watch) surveyAnew(ctx context.Context, now sight) error {
 		return err
 	}
 	w.setHealth(w.shard, Health{
-		Epoch: now.epoch, Endangered: max(found.endangered, w.suspects.unmended), Unreadable: found.unreadable,
+		Epoch: now.epoch, Endangered: max(found.endangered, w.suspects.unmended()), Unreadable: found.unreadable,
 		Remainders: found.plan.remainders, RebalancedRound: w.Health(w.shard).RebalancedRound,
 	})
 	now.round = found.plan.roster.Rebalance.GetRound()
+	if now != w.surveyedAt {
+		w.suspects.restUntil = 0 // The store that they wait for may be back.
+	}
 	w.surveyedAt, w.surveyTook = now, w.Runtime.Elapsed()-began
 	w.waiting, w.mendedAny, w.moves.plan = found.waiting, false, found.plan
 	if len(w.waiting) == 0 && (w.Health(w.shard).Endangered > 0 || found.plan.awaitsSlabs()) {

@@ -80,6 +80,15 @@ func (l *ledger) book(id ID, bytes int64) {
 	l.bookedBytes += bytes
 }
 
+func (l *ledger) rebook(id ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if held, known := l.copies.Get(holding{id: id}); known {
+		l.bookedBytes += held.storedBytes - l.bookings[id]
+		l.bookings[id] = held.storedBytes
+	}
+}
+
 func (l *ledger) booked() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()

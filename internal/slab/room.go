@@ -14,11 +14,15 @@ const (
 	Once Room = iota
 	// Twice is for staged bytes. It also books the room that their repack will take,
 	// as their slab goes only when all of its files have moved. A restart forgets that,
-	// which the reserve covers unless repacking is far behind.
+	// until it is told by Rebook.
 	Twice
 	// Reserve lets the repacks of a full cluster use what is booked, and the reserve.
 	Reserve
 )
+
+// Rebook books the room for a copy whose bytes were staged before the engine started.
+// Doing so again is harmless.
+func (e *Engine) Rebook(id ID) { e.ledger.rebook(id) }
 
 // roomBytes is negative once there is no such room.
 func (e *Engine) roomBytes(room Room, space disk.Space) int64 {

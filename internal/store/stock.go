@@ -16,13 +16,15 @@ const (
 	recountsPerSecond = 512
 )
 
-// Stock is a store's copies. Only deleting some calls on the disk.
+// Stock is a store's copies. Only Delete and Usage call on the disk.
 type Stock interface {
 	// Homes returns the shards that are home to some of the copies.
 	Homes() []uint32
 	Tally(home uint32) (entry.Tally, error)
 	Copies() iter.Seq[slab.ID]
 	Delete(ctx context.Context, ids []slab.ID) error
+	Usage() Usage
+	Rebook(id slab.ID)
 }
 
 // Stock serves the jobs that run in the store's own process.
