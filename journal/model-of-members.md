@@ -38,7 +38,7 @@ The code shrank: a leader no longer reports on joiners, and a drop needs no cond
 - **"One stale disk at a time" was not quite enough.** A stale disk votes for a candidate, which is then paused. That disk catches up, or leaves; a second is rolled back, and
   votes too. The candidate now holds two forgetful votes, and leads a term that has had a leader. It takes four voters or a change of members, so
   `comeback.pml`, which has two rollbacks only for three, never met it. A candidate that runs discards its votes within 1.5 s. A clock would
-  only narrow this, as a machine can be frozen with its clocks, so it is now part of the assumption in the guarantees. It has not been played on the code.
+  only narrow this, as a machine can be frozen with its clocks, so it became part of the assumption in the guarantees. It was later played on the code, lost writes, and was [mended](strangers.md).
 - **Two voters bear no stale disk while they become three,** or the reverse: an entry on two of the three can be on only one of the two.
   `quarry node replicas` allows 3 and 5, so this concerns only a cluster that was founded with fewer and grows.
 

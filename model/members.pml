@@ -4,7 +4,9 @@
  * Quorums are those of comeback.pml, among the voters that a replica has
  * applied. A node that is no voter may note that it has left. Its replica may
  * then be dropped or rolled back at will, and is voteless until it is confirmed
- * and admitted again. Of all other disks, one at a time may be stale.
+ * and admitted again. Of all other disks, one at a time may be stale. Whoever
+ * starts after a campaign is a stranger to it, and counts for nothing in that
+ * term until it is confirmed.
  *
  * Where the code allows less than safety needs, the model allows more. Whoever
  * is no voter is a learner; a leader makes any change, whatever the plan; a
@@ -34,8 +36,9 @@
 #endif
 #ifdef WITHOUT_THREE_VOTERS
 #define FEWEST 2
-#else
-#define FEWEST 3
+#endif
+#ifndef FEWEST
+#define FEWEST 3	/* Voters. With N, members never change. */
 #endif
 
 #define BIT(n) (1 << (n))
@@ -68,7 +71,8 @@ typedef Memory {
 	byte voters;		/* As a candidate or leader has applied them. */
 	byte commit;		/* The last entry that it committed in its own term. */
 	byte answered[N];	/* The standing in each vote, or in each acknowledgement beyond that entry. */
-	byte match[N]
+	byte match[N];
+	byte strangers		/* Who has started anew since it campaigned. */
 };
 Memory memory[N];
 
@@ -81,12 +85,21 @@ byte elected = BIT(1);			/* Terms that have had a leader. */
 byte history[ENTRIES + 1], committed;	/* What clients were told is saved. */
 #define HOLDS_COMMITTED(i, index) ((index) <= committed && disk[i].log[index] == history[index])
 
-hidden byte k, m, counted[3], changes, confirms, suspects;
+hidden byte k, m, counted[3], changes, confirms;
 
-#ifdef WITHOUT_VOTELESS_ANSWERS
-#define ANSWER(i) (memory[i].standing == VOTELESS -> UNCONFIRMED : memory[i].standing)
+/* What j's vote or answer is worth to i. */
+#define UNLESS_STRANGER(j, i, worth) (HAS(memory[i].strangers, j) -> VOTELESS : worth)
+#ifdef WITHOUT_STRANGERS_VOTES
+#define VOTE(j, i) memory[j].standing
 #else
-#define ANSWER(i) memory[i].standing
+#define VOTE(j, i) UNLESS_STRANGER(j, i, memory[j].standing)
+#endif
+#if defined(WITHOUT_STRANGERS_ANSWERS)
+#define ANSWER(j, i) memory[j].standing
+#elif defined(WITHOUT_VOTELESS_ANSWERS)
+#define ANSWER(j, i) OWN(j)	/* Strangers count too, or its story could not be told. */
+#else
+#define ANSWER(j, i) UNLESS_STRANGER(j, i, memory[j].standing)
 #endif
 
 /* A leader counts itself even if it is voteless. The others' standing is an expression in k. */
@@ -102,7 +115,7 @@ inline forgetAnswer(i, j) { memory[i].answered[j] = VOTELESS; memory[i].match[j]
 inline forgetNonce(i) { EACH(k, TERMS * ENTRIES) { nonces[k] = nonces[k] & ~BIT(i) } }
 
 inline follow(i) {
-	memory[i].role = FOLLOWER; memory[i].voters = 0; memory[i].commit = 0;
+	memory[i].role = FOLLOWER; memory[i].voters = 0; memory[i].commit = 0; memory[i].strangers = 0;
 	EACH(k, N) { forgetAnswer(i, k) }
 }
 
@@ -112,7 +125,7 @@ inline follow(i) {
 inline vote(j, i) {
 	printf("%d votes for %d in term %d, among the voters %x\n", j, i, disk[i].term, memory[i].voters);
 	follow(j); disk[j].term = disk[i].term;
-	memory[i].answered[j] = memory[j].standing;
+	memory[i].answered[j] = VOTE(j, i);
 	COUNT(i, memory[i].answered[k]);
 	if
 #ifdef WITHOUT_VOTELESS_CANDIDATES
@@ -177,7 +190,9 @@ inline confirmAll() {
 		confirms = false;
 		for (k : 1 .. disk[m].last) { confirms = confirms || HOLDS_COMMITTED(m, k) && HAS(NONCES(TERM(history[k]), k), m) };
 		if
-		:: confirms -> printf("%d is confirmed\n", m); memory[m].standing = CONFIRMED; stale = stale & ~BIT(m); forgetNonce(m)
+		:: confirms ->
+			printf("%d is confirmed\n", m); memory[m].standing = CONFIRMED; stale = stale & ~BIT(m); forgetNonce(m);
+			EACH(k, N) { memory[k].strangers = memory[k].strangers & ~BIT(m) }
 		:: else
 		fi
 	}
@@ -208,7 +223,7 @@ inline replicate(i, j) {
 		EACH(k, ENTRIES + 1) { disk[j].log[k] = disk[i].log[k] }; disk[j].last = disk[i].last
 	:: else
 	fi;
-	memory[i].match[j] = disk[i].last; memory[i].answered[j] = ANSWER(j);
+	memory[i].match[j] = disk[i].last; memory[i].answered[j] = ANSWER(j, i);
 	advanceCommit(i)
 }
 
@@ -222,7 +237,7 @@ inline applyChange(i) {
 
 /* A leader that lacks a saved write must find no quorum among those that know no later term. */
 inline read(i) {
-	COUNT(i, (disk[k].term <= disk[i].term -> ANSWER(k) : VOTELESS));
+	COUNT(i, (disk[k].term <= disk[i].term -> ANSWER(k, i) : VOTELESS));
 	assert(!QUORUM(i))
 }
 
@@ -231,24 +246,18 @@ inline goBack(i, index, newStanding) {
 	printf("%d goes back to entry %d, with standing %d\n", i, index, newStanding);
 	follow(i); forgetNonce(i);
 	memory[i].standing = newStanding;
+	EACH(k, N) { memory[k].strangers = memory[k].strangers | (memory[k].role != FOLLOWER) << i };
 	disk[i].last = index; disk[i].term = TERM(LAST(i));
 	for (k : index + 1 .. ENTRIES) { disk[i].log[k] = 0 }
 }
 
-/* A disk counts as stale until it is confirmed or has left, and no peer holds an answer that it gave before. */
-inline rollBack(i, index) {
-	suspects = stale;
-#ifndef WITHOUT_ANSWERS_LAPSING
-	EACH(m, N) { EACH(k, N) { suspects = suspects | (memory[m].answered[k] == UNCONFIRMED) << k } };
-#endif
+/* A disk counts as stale until it is confirmed or has left. */
 #ifdef WITHOUT_ONE_STALE_DISK
-	suspects = 0;
+#define MAY_ROLL_BACK(i) (rollbacks < ROLLBACKS)
+#else
+#define MAY_ROLL_BACK(i) (rollbacks < ROLLBACKS && (stale & ~BIT(i)) == 0)
 #endif
-	if
-	:: (suspects & ~BIT(i)) == 0 -> rollbacks++; stale = stale | BIT(i); goBack(i, index, UNCONFIRMED)
-	:: else
-	fi
-}
+inline rollBack(i, index) { rollbacks++; stale = stale | BIT(i); goBack(i, index, UNCONFIRMED) }
 
 #define MAY_LEAVE(i) !HAS(history[committed], i)
 inline leave(i) { printf("%d leaves\n", i); stale = stale & ~BIT(i) }
@@ -280,7 +289,7 @@ end:	do
 	:: d_step { memory[i].role == LEADER && disk[i].last < ENTRIES -> propose(i, VOTERS(LAST(i))) }
 	:: d_step { ESTABLISHED(i) && memory[i].voters != COMMITTED_VOTERS(i) -> applyChange(i); skip }
 	:: d_step { ESTABLISHED(i) && memory[i].commit < committed -> read(i) }
-	:: atomic { rollbacks < ROLLBACKS && memory[i].standing != VOTELESS ->
+	:: atomic { MAY_ROLL_BACK(i) && memory[i].standing != VOTELESS ->
 		select (someIndex : 0 .. disk[i].last);
 		d_step { rollBack(i, someIndex); someIndex = 0 }
 	}

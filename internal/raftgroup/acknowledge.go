@@ -33,6 +33,7 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 	}
 	f.heardTick, f.standing = g.ticks, max(f.standing, Standing(m.Standing))
 	f.voteless = m.Voteless && f.standing != Confirmed
+	f.stranger = g.isStranger(from, m) && f.standing != Confirmed
 
 	switch {
 	case m.kind() == raftpb.MsgHeartbeatResp:
@@ -90,7 +91,7 @@ func (g *group) limit(f *follower, reached func(*follower) uint64) uint64 {
 		return reached(f)
 	}
 	return quorumValue(g.known.members.voters, func(node uint64) (uint64, Standing) {
-		if voter := g.lead.followers[node]; !voter.voteless {
+		if voter := g.lead.followers[node]; !voter.voteless && !voter.stranger {
 			return reached(voter), voter.standing
 		}
 		return 0, Blank

@@ -31,6 +31,8 @@ type cluster struct {
 	history map[uint64]string
 	saved   []string // the commands whose proposers were told so
 	serial  int
+	// delayed holds, by the addresses of a link, what is kept back on it.
+	delayed map[[2]string][]func()
 
 	segmentBytes int64
 }
@@ -66,7 +68,7 @@ func playSeed(seed uint64, voters int, script func(c *cluster)) (trace uint64, e
 	world := sim.NewWorld(seed)
 	err = world.Run(func(director *sim.Process) {
 		c := &cluster{world: world, director: director, network: world.NewNetwork(), history: map[uint64]string{}}
-		c.segmentBytes = 4 << 10
+		c.segmentBytes, c.delayed = 4<<10, map[[2]string][]func(){}
 		var ids []uint64
 		for range voters {
 			ids = append(ids, c.addNode().id)
@@ -130,7 +132,7 @@ func (c *cluster) open(n *node, founding map[uint32][]uint64) (err error) {
 
 func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config {
 	return raftgroup.Config{
-		ID: n.id, Runtime: n.process, Network: c.network.From(n.process, address(n.id)),
+		ID: n.id, Runtime: n.process, Network: delaying{c.network.From(n.process, address(n.id)), c, address(n.id)},
 		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Logger: slog.New(slog.DiscardHandler),
 		Address: address, Name: address, Founding: founding, MayVote: n.mayVote, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
 		NewMachine: func(group uint32, state kv.Reader) raftgroup.Machine {

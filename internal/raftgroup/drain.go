@@ -1,6 +1,8 @@
 package raftgroup
 
 import (
+	"maps"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -49,8 +51,12 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 	}
 	g.election.grants = nil
 	g.endLeadership()
-	if k.role == raft.StateLeader {
+	switch k.role {
+	case raft.StateCandidate:
+		g.election.acquaintances = maps.Clone(g.contacts)
+	case raft.StateLeader:
 		g.beginLeadership()
+	default:
 	}
 }
 

@@ -17,6 +17,8 @@ type election struct {
 	// candidateBoot is the boot that last asked for a vote.
 	candidateBoot uint64
 	grants        []grant
+	// acquaintances is the replica's contacts as they were when it last became a candidate.
+	acquaintances map[uint64]contact
 }
 
 // grant is a vote or pre-vote for this replica that the library has not seen yet.
@@ -30,6 +32,12 @@ func (g *group) randomTicks(below int) int { return int(g.host.rt.Random() % uin
 func (g *group) postponeElection() {
 	g.election.settled = true
 	g.election.deadline = g.ticks + electionTicks + 1 + g.randomTicks(electionTicks/2)
+}
+
+// hastenElection is for a campaign that has probably failed, so that there is
+// nothing to wait a whole timeout for.
+func (g *group) hastenElection() {
+	g.election.deadline = min(g.election.deadline, g.ticks+2+g.randomTicks(eagerTicks))
 }
 
 func (g *group) tickElection() {
@@ -58,12 +66,23 @@ func (g *group) gateCandidate(from uint64, m *Message) {
 		// The library would repeat its vote. But the candidate may be back with
 		// an old disk, and must not lead the same term twice.
 	case m.kind() == raftpb.MsgVote && m.Term == g.known.term && g.known.role == raft.StateCandidate:
-		// The vote is split. Unless the rival wins after all, and says so, there is
-		// nothing to wait a whole timeout for.
-		g.election.deadline = min(g.election.deadline, g.ticks+2+g.randomTicks(eagerTicks))
+		g.hastenElection() // The vote is split. If the rival wins after all, it will say so.
 	case g.writes.pending < maxPendingWrites:
 		g.election.candidateBoot = m.Boot
 		g.step(toRaftMessage(from, g.self, m))
+	}
+}
+
+// gateVoter takes a peer's answer to a request for its vote or pre-vote.
+func (g *group) gateVoter(from uint64, m *Message) {
+	switch {
+	case m.Reject:
+		g.step(toRaftMessage(from, g.self, m))
+	case m.CandidateBoot != g.boot:
+	case m.kind() == raftpb.MsgPreVoteResp || !g.isStranger(from, m):
+		g.gateVote(toRaftMessage(from, g.self, m), Standing(m.Standing))
+	case m.Term == g.known.term && g.known.role == raft.StateCandidate:
+		g.hastenElection() // In the next campaign it will count.
 	}
 }
 

@@ -18,10 +18,11 @@ import (
 // it likes, to the one real node that is left.
 type puppet struct {
 	*cluster
-	id      uint64
-	subject *node
-	boot    uint64
-	heard   []*raftgroup.Message
+	id       uint64
+	subject  *node
+	boot     uint64
+	standing raftgroup.Standing
+	heard    []*raftgroup.Message
 }
 
 // stage keeps the leader of three, and turns the others into confirmed puppets.
@@ -30,7 +31,7 @@ func stage(c *cluster) (subject *node, first, second *puppet) {
 	var puppets []*puppet
 	for _, n := range c.without(subject) {
 		c.crash(n)
-		p := &puppet{cluster: c, id: n.id, subject: subject, boot: 1}
+		p := &puppet{cluster: c, id: n.id, subject: subject, boot: 1, standing: raftgroup.Confirmed}
 		mux := rpc.Mux{}
 		rpc.Handle(mux, rpc.Route{Name: "raft.envelope"}, func(_ context.Context, e *raftgroup.Envelope) (rpc.Message, error) {
 			p.heard = append(p.heard, e.Messages...)
@@ -43,7 +44,7 @@ func stage(c *cluster) (subject *node, first, second *puppet) {
 }
 
 func (p *puppet) say(kind raftpb.MessageType, m *raftgroup.Message) {
-	m.Type, m.Group, m.Boot, m.Standing = int32(kind), theGroup, p.boot, uint32(raftgroup.Confirmed)
+	m.Type, m.Group, m.Boot, m.Standing = int32(kind), theGroup, p.boot, uint32(p.standing)
 	envelope := &raftgroup.Envelope{From: p.id, Messages: []*raftgroup.Message{m}}
 	p.must(p.network.From(p.director, address(p.id)).Send(address(p.subject.id), rpc.Route{Name: "raft.envelope"}, envelope))
 	p.sleep(30 * time.Millisecond)
@@ -111,6 +112,57 @@ func TestUnconfirmedLeaderNeedsOneMore(t *testing.T) {
 		c.check(subject.status().Committed < index, "it committed with one follower")
 		second.say(raftpb.MsgAppResp, &raftgroup.Message{Term: appended.Term, Index: index})
 		c.check(subject.status().Committed == index, "it did not commit with both")
+	})
+}
+
+// stageRestarted has two unconfirmed puppets encourage the subject to campaign.
+func stageRestarted(c *cluster) (subject *node, first, second *puppet) {
+	subject, first, second = stage(c)
+	first.standing, second.standing = raftgroup.Unconfirmed, raftgroup.Unconfirmed
+	first.grant(raftpb.MsgPreVote, raftpb.MsgPreVoteResp)
+	second.grant(raftpb.MsgPreVote, raftpb.MsgPreVoteResp)
+	first.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
+	first.heard = nil
+	return subject, first, second
+}
+
+func TestStrangersVoteOnlyHastensTheNextCampaign(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		subject, first, second := stageRestarted(c)
+		second.boot++
+		second.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
+		c.check(subject.status().Leader == 0, "it was elected by a stranger")
+		c.sleep(2 * moment)
+		c.check(first.latest(raftpb.MsgPreVote) != nil, "it waits for a whole timeout")
+	})
+}
+
+func TestLeaderThatNeedsAStrangerCampaignsAtOnce(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		subject, first, second := stageRestarted(c)
+		second.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
+		appended := first.await(raftpb.MsgApp)
+		second.boot++
+		for _, p := range []*puppet{first, second} {
+			p.say(raftpb.MsgAppResp, &raftgroup.Message{Term: appended.Term, Index: appended.Index + 1})
+		}
+		c.check(subject.status().Committed <= appended.Index, "it committed with a stranger")
+		c.sleep(moment)
+		c.check(first.latest(raftpb.MsgVote) != nil, "it waits for a whole timeout")
+		first.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
+		second.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
+		c.check(subject.status().Leader == subject.id, "the stranger has remained one")
+	})
+}
+
+func TestVotelessAnswerDoesNotCountThoughItsBootIsKnown(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		subject, first, second := stageRestarted(c)
+		second.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
+		appended := first.await(raftpb.MsgApp)
+		first.say(raftpb.MsgAppResp, &raftgroup.Message{Term: appended.Term, Index: appended.Index + 1})
+		second.say(raftpb.MsgAppResp, &raftgroup.Message{Term: appended.Term, Index: appended.Index + 1, Voteless: true})
+		c.check(subject.status().Committed <= appended.Index, "it committed with a replica that has left")
 	})
 }
 

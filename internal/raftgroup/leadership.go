@@ -23,7 +23,8 @@ type follower struct {
 	heardTick int
 	boot      uint64
 	standing  Standing
-	voteless  bool
+	// Neither a voteless member nor a stranger is part of any quorum.
+	voteless, stranger bool
 	// appended and read are what it has acknowledged; the shown ones are as
 	// much of that as the library has been told.
 	appended, appendedShown uint64

@@ -51,7 +51,7 @@ func (h *Host) receiveEnvelope(request []byte) error {
 // receive is the gate: every message from a peer reaches the library through it.
 func (g *group) receive(from uint64, m *Message) {
 	if g.known.members.has(from) {
-		g.contacts[from] = contact{standing: Standing(m.Standing), tick: g.ticks}
+		g.contacts[from] = contact{boot: m.Boot, standing: Standing(m.Standing), tick: g.ticks}
 	}
 	switch m.kind() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
@@ -61,11 +61,7 @@ func (g *group) receive(from uint64, m *Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.gateCandidate(from, m)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		if m.Reject {
-			g.step(toRaftMessage(from, g.self, m))
-		} else if m.CandidateBoot == g.boot {
-			g.gateVote(toRaftMessage(from, g.self, m), Standing(m.Standing))
-		}
+		g.gateVoter(from, m)
 	default:
 		g.step(toRaftMessage(from, g.self, m))
 	}

@@ -5,8 +5,11 @@ import "go.etcd.io/raft/v3/raftpb"
 // tickLeadership goes on leading only while that can lead to commits.
 func (g *group) tickLeadership() {
 	g.lead.followers[g.self].heardTick = g.ticks
+	supported := isQuorum(g.known.members.voters, g.supporting)
 	switch {
-	case g.ticks-g.lead.sinceTick >= electionTicks && !isQuorum(g.known.members.voters, g.supporting):
+	case !supported && isQuorum(g.known.members.voters, g.willing):
+		g.resign("a quorum needs a replica that started during this term", raftpb.MsgTimeoutNow)
+	case !supported && g.ticks-g.lead.sinceTick >= electionTicks:
 		// The library would carry on with any majority, and keep those
 		// followers from voting for a leader that could commit.
 		g.nameSuccessor()
@@ -26,9 +29,15 @@ func (g *group) answering(node uint64) (Standing, bool) {
 	return f.standing, f.heard && g.ticks-f.heardTick < electionTicks
 }
 
-func (g *group) supporting(node uint64) (Standing, bool) {
+// willing are those that would count in a new term.
+func (g *group) willing(node uint64) (Standing, bool) {
 	standing, answering := g.answering(node)
 	return standing, answering && !g.lead.followers[node].voteless
+}
+
+func (g *group) supporting(node uint64) (Standing, bool) {
+	standing, willing := g.willing(node)
+	return standing, willing && !g.lead.followers[node].stranger
 }
 
 // nameSuccessor tells the voter that has come furthest to campaign at once. A leader

@@ -32,3 +32,16 @@ func (s Standing) String() string {
 func (g *group) voteless() bool {
 	return g.standing != Confirmed && !g.host.config.MayVote(g.id)
 }
+
+// isStranger reports whether a message to a candidate or leader is from a boot
+// that is not confirmed, and that it had not heard of when it campaigned. That
+// must count for nothing in the term.
+//
+// A quorum bears one stale disk, but answers can be collected over any length
+// of time, in which one disk after another may be stale. All that are no
+// strangers were running at one moment, before any of them answered. So those
+// that answered from a stale disk had it then, and there is only one.
+func (g *group) isStranger(from uint64, m *Message) bool {
+	acquaintance, ok := g.election.acquaintances[from]
+	return Standing(m.Standing) != Confirmed && (!ok || acquaintance.boot != m.Boot)
+}

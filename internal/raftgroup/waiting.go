@@ -11,6 +11,7 @@ import (
 
 // contact is the last word from a member, in whatever term.
 type contact struct {
+	boot     uint64
 	standing Standing
 	tick     int
 }
