@@ -67,11 +67,12 @@ func exchange[Request, T any](c *Client, shard uint32, all []*waiter[Request, T]
 
 func (c *Client) sendCommands(shard uint32, calls []*commandCall) {
 	exchange(c, shard, calls, func(commands []*catalog.Command) Reply[*catalog.Result] {
-		late, began := &c.groups[shard].late, c.rt.Elapsed()
-		request := &ProposeRequest{Group: shard, Command: rpc.Marshal(&catalog.Batch{Commands: commands}), Commands: uint32(len(commands)), Late: late.Swap(0)}
+		leader, began := &c.groups[shard].leader, c.rt.Elapsed()
+		late := c.lateness.takeComplaints(leader.Load())
+		request := &ProposeRequest{Group: shard, Command: rpc.Marshal(&catalog.Batch{Commands: commands}), Commands: uint32(len(commands)), Late: late}
 		response, repeated, err := c.call(context.Background(), shard, proposeRoute, request, attemptTimeout)
-		if err == nil && c.lateCommit.Note(c.rt.Elapsed()-began) {
-			late.Add(1)
+		if now := c.rt.Elapsed(); err == nil {
+			c.lateness.note(leader.Load(), now-began, now)
 		}
 		return Reply[*catalog.Result]{response.GetResults(), repeated, err}
 	})

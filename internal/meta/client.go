@@ -37,12 +37,11 @@ var (
 
 // Client talks to the leaders of all groups.
 type Client struct {
-	rt      task.Runtime
-	network rpc.Network
-	groups  []groupClient
-	silent  silences
-	// lateCommit is taken over all shards, so that it compares their leaders.
-	lateCommit *task.Quantile
+	rt       task.Runtime
+	network  rpc.Network
+	groups   []groupClient
+	silent   silences
+	lateness *lateness
 
 	adopting sync.Mutex
 	roster   atomic.Pointer[roster.Roster]
@@ -55,15 +54,13 @@ type groupClient struct {
 	leader atomic.Uint64
 	// missedAt is when the first attempt since the last answer failed, or zero.
 	missedAt atomic.Int64
-	// late counts the late commits that the leader has not been told of.
-	late     atomic.Uint32
 	commands *task.Batcher[*commandCall]
 	queries  *task.Batcher[*queryCall]
 }
 
 // NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
 func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Client {
-	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), lateCommit: task.NewQuantile(lateOdds, promptCommit)}
+	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), lateness: newLateness()}
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
 		c.groups[shard].commands = task.NewBatcher(rt, commandLimits, func(_ int, calls []*commandCall) { c.sendCommands(shard, calls) })
@@ -79,7 +76,7 @@ func (c *Client) Roster() *roster.Roster { return c.roster.Load() }
 func (c *Client) Shards() int { return len(c.groups) - 1 }
 
 // LateCommit is a time that few of this process's commits have lately exceeded.
-func (c *Client) LateCommit() time.Duration { return c.lateCommit.Value() }
+func (c *Client) LateCommit() time.Duration { return c.lateness.bar.Value() }
 
 // EachShard calls work for all shards at once, and joins their errors.
 func (c *Client) EachShard(work func(shard uint32) error) error {

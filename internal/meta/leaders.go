@@ -3,7 +3,6 @@ package meta
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/roster"
@@ -15,12 +14,10 @@ import (
 // can compare it with the other leaders. A node that they often find late says so
 // in its heartbeat, and leads nothing for a while.
 const (
-	// A client calls its slowest commits late, one in lateOdds, but none within promptCommit.
-	lateOdds, promptCommit = 40, 10 * time.Millisecond
-	// A check is bad if it saw enough commits, and one in badOdds was late. That is four
-	// times its share, so no load or network can make it true of most nodes. Several
-	// bad ones in a row tell a sick machine from a collection or a change of leader.
-	enoughCommits, badOdds, badChecks = 100, lateOdds / 4, 3
+	// A check is bad if there were complaints of one commit in lateOdds. That takes fewestCommits to tell,
+	// and enoughCommits to rule out; until either, the commits gather from check to check. Several bad
+	// ones with no good one in between tell a sick machine from a collection or a change of leader.
+	fewestCommits, enoughCommits, badChecks = lateOdds, 5 * lateOdds, 3
 	// restChecks is how long the node then leaves the leading to others.
 	restChecks = 120
 )
@@ -39,14 +36,19 @@ func (s *sluggishness) note(late int) {
 	s.commits, s.late = s.commits+1, s.late+late
 }
 
-// check judges the commits since the last one, about a second ago.
+// check comes about once a second. It judges the commits that have gathered.
 func (s *sluggishness) check() (restBegins bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.bad++; s.commits < enoughCommits || s.late*badOdds < s.commits {
+	switch s.resting = max(s.resting-1, 0); {
+	case s.commits >= fewestCommits && s.late*lateOdds >= s.commits:
+		s.bad++
+	case s.commits >= enoughCommits:
 		s.bad = 0
+	default:
+		return false
 	}
-	if s.resting = max(s.resting-1, 0); s.bad >= badChecks {
+	if s.bad >= badChecks {
 		restBegins, s.resting = s.resting == 0, restChecks
 	}
 	s.commits, s.late = 0, 0
@@ -78,7 +80,7 @@ func (s *Server) spreadLeaders() {
 func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []uint64) uint64 {
 	metas := current.WithRole(config.Meta)
 	sluggish := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !n.Sluggish || n.Down })
-	if 4*len(sluggish) > len(metas) {
+	if len(sluggish) > max(len(metas)/4, 1) {
 		sluggish = nil // It is the load, and the others could not take more.
 	}
 	excused := func(id uint64) bool {

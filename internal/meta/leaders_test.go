@@ -48,3 +48,15 @@ func TestOnlyLastingSlownessMakesANodeRest(t *testing.T) {
 		t.Errorf("resting: %v, want %v", got, want)
 	}
 }
+
+func TestOneOfThreeIsExcusedButNotTwo(t *testing.T) {
+	for sluggish, want := range []uint64{1, 2, 1} {
+		current := &roster.Roster{Groups: []*roster.Group{{Replicas: []uint64{1, 2, 3}}}}
+		for i, id := range current.Groups[0].Replicas {
+			current.Nodes = append(current.Nodes, &roster.Node{Id: id, Name: fmt.Sprint(id), Role: string(config.Meta), Sluggish: i < sluggish})
+		}
+		if got := nextLeader(current, 0, 1, []uint64{1, 2, 3}); got != want {
+			t.Errorf("with %d sluggish: node %d, want %d", sluggish, got, want)
+		}
+	}
+}

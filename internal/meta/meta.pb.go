@@ -197,7 +197,7 @@ type ProposeRequest struct {
 	Command []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// How many commands the batch has.
 	Commands uint32 `protobuf:"varint,3,opt,name=commands,proto3" json:"commands,omitempty"`
-	// How many of the sender's commits to this shard were late, since it last said so.
+	// How many of the sender's commits to this node were late, since it last said so, if the node stands out.
 	Late          uint32 `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
