@@ -36,6 +36,7 @@ One detour takes the lane off that store for good, so few batches ever pay it. H
 client calls its slowest commits late, one in forty over all shards, and says so with its next one. A node rests if one in ten
 is late for three seconds. Hardly more than a quarter of the traffic can be so, whatever the load, and it needs no message of its own.
 Of the four sick nodes, three or four rested. Where all were alike, none rested needlessly in two runs and one did in a third.
+The rule has [changed since](#judging-under-a-light-load-and-one-of-three).
 
 **Gateways: kept, in the benchmark only.** Fewest requests in flight still gives a third of a share to one that is three times
 slower, and that is the p99. With the other two remedies in place, the less busy of two gave 33 ms, the least busy of all 33,
@@ -111,4 +112,40 @@ But the heavier form hid a limit:
 | 25 % | 865; 565 | **never**: under 100 commits a second, a node is not judged |
 | 8 % | 4,200 | **never**, at a p99 of 11 ms against 10 |
 
-The limit is left, and documented. The test also passed when a resting node kept its groups; it now checks that it leads none.
+The test also passed when a resting node kept its groups; it now checks that it leads none.
+
+## Judging under a light load, and one of three
+
+The first form of that test is lost. `TestALeaderIsJudgedUnderALightLoad` stands for it: the table's two light loads, 25 %, and the same
+seven seconds. It was written first, and failed. So did its case of three nodes, which had two obstacles: a quarter of three is none, and
+a third of the traffic that gets all the late commits has only 7.5 % late, under the 10 % that it took.
+
+**A lower threshold alone makes sound nodes rest.** A client's bar starts at 10 ms and rises by 3 % a late commit, so for a while after any slowdown
+every commit is late. Among thousands a second that passes unseen; under a light load it lasts many checks. With the new threshold and nothing else,
+nodes rested in all three trials where all were slow. So a client now counts for each leader, and complains only of one that is late three times as often as
+the others are *nearly* late, at three quarters of the bar. Without that margin, a leader that took 45 to 55 ms against 40 to 50 got 193 complaints in
+3,000 commits. Comparing each commit with the last few at other nodes was thought of and not built: at high rates they span less than one stall.
+
+**Gathering commits.** The first form judged every 40 commits or more, and wanted one in twenty late, three times running. It passed on the test's seed,
+but missed the seven seconds in 9 of 120 runs on others: one lucky second began the count anew. Now one in forty is enough, and it takes 200
+commits to clear a node. The test was not touched.
+
+| meta nodes | one is stopped for | appends a second | before | now it rests after: median; longest, s | seeds |
+|---|---|---|---|---|---|
+| 8 | 50 % | 4,100 | 2 to 4 s | 3.3; 3.9 | 10 |
+| | 25 % | 865 | never | 4.9; 7.0 | 260 |
+| | 25 % | 565 | never | 5.8; **one seed missed the 7** | 260 |
+| | 25 % | 100 | | 16; 22 | 10 |
+| | 8 % | 4,200 | never | 5.7; 6.5 | 10 |
+| 3 | 25 % | 1,200 | | 3.2; 3.9 | 10 |
+| | 25 % | 160 | never | 6.1; 8.8 | 60 |
+| | 25 % | 30 | | 18; 27 | 10 |
+
+The times end when the gateway's roster shows it. Nobody rested in 60 seeds of each trial of `TestLeadersStayWhereNoneIsWorse` (healthy; three or eight
+that all stutter; all commits slowed to 20 and then 300 ms; one node frozen twice), nor in 30 longer runs where all were stopped for 8 or 50 % of the time.
+
+One run of real processes, with three meta nodes and two gateways, on a machine with seven times more work than cores: nobody rested in 70 s at 300 appends a second and 70 s at 8,000.
+Then, at 300 again, one was stopped for 25 % of the time. It rested and gave up its five groups, but **only after 41 s**. Probably the clients still remembered the
+heavy load, since both the bar and the counts fade by commits. The headline benchmark was not run again.
+
+**Left:** a leader whose commits stay under 10 ms is not judged, and nor is one that leads every busy shard alone. Two slow nodes of three both go on leading.
