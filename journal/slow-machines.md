@@ -128,7 +128,8 @@ the others are *nearly* late, at three quarters of the bar. Without that margin,
 
 **Gathering commits.** The first form judged every 40 commits or more, and wanted one in twenty late, three times running. It passed on the test's seed,
 but missed the seven seconds in 9 of 120 runs on others: one lucky second began the count anew. Now one in forty is enough, and it takes 200
-commits to clear a node. The test was not touched.
+commits to clear a node. The test was not touched. Rereading found that a resting node, having no commits, was then never cleared, and one bad
+check on its return sent it back; the count now begins anew with each rest.
 
 | meta nodes | one is stopped for | appends a second | before | now it rests after: median; longest, s | seeds |
 |---|---|---|---|---|---|

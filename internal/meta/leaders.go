@@ -49,7 +49,7 @@ func (s *sluggishness) check() (restBegins bool) {
 		return false
 	}
 	if s.bad >= badChecks {
-		restBegins, s.resting = s.resting == 0, restChecks
+		restBegins, s.resting, s.bad = s.resting == 0, restChecks, 0
 	}
 	s.commits, s.late = 0, 0
 	return restBegins

@@ -60,3 +60,19 @@ func TestOneOfThreeIsExcusedButNotTwo(t *testing.T) {
 		}
 	}
 }
+
+// Taking its groups back makes a few commits late, which must not send a node to rest again.
+func TestANodeBeginsAfreshAfterItsRest(t *testing.T) {
+	s := &Server{}
+	for check := range badChecks + restChecks + 1 {
+		if check < badChecks || check == badChecks+restChecks {
+			for range enoughCommits {
+				s.sluggishness.note(1)
+			}
+		}
+		s.sluggishness.check()
+	}
+	if s.Sluggish() {
+		t.Error("one bad check began a second rest")
+	}
+}
