@@ -63,11 +63,11 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 func (g *group) send(m *raftpb.Message) {
 	message := g.seal(m)
 	if g.leadsIn(message.Term) {
-		if !g.lead.worthSending(m.GetTo(), message, g.ticks) {
-			return
-		}
 		own := g.lead.followers[g.self]
 		own.read = max(own.read, message.Reads)
+		if !g.worthSending(m.GetTo(), message) {
+			return
+		}
 	}
 	g.host.outbox.post(m.GetTo(), message)
 }

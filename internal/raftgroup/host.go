@@ -19,6 +19,7 @@ type Host struct {
 	clocks   *clocks
 	sendings task.Slots    // bounds the snapshots on their way out
 	lastSlot atomic.Uint32 // no key space is used twice in one boot
+	ticks    atomic.Int64
 
 	mu      sync.RWMutex
 	groups  []*group // sorted; replaced, never changed

@@ -1,9 +1,5 @@
 package raftgroup
 
-import (
-	"go.etcd.io/raft/v3/raftpb"
-)
-
 // leadership is what a leader knows, and forgets when its term ends.
 type leadership struct {
 	term      uint64
@@ -79,28 +75,6 @@ func (g *group) notLeader() error {
 		return &NotLeaderError{}
 	}
 	return &NotLeaderError{Leader: g.known.leader}
-}
-
-// worthSending drops most appends without entries. The library sends one to
-// announce each commit, which would double the messages, though the next append
-// or heartbeat says the same. One a tick is enough to find a lost append, and
-// only the answer to a heartbeat can show that one may be lost. A follower that
-// waits to be confirmed is told of commits all the same.
-func (l *leadership) worthSending(to uint64, m *Message, tick int) bool {
-	f := l.followers[to]
-	if f == nil || m.kind() != raftpb.MsgApp {
-		return true
-	}
-	if len(m.Entries) > 0 {
-		f.beatSinceAppend = false
-		return true
-	}
-	if f.standing == Confirmed && !f.beatSinceAppend {
-		return false
-	}
-	last := f.emptyAppendTick
-	f.emptyAppendTick = tick
-	return last != tick
 }
 
 // Leading returns the term in which this node leads the group, once it has

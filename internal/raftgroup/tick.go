@@ -10,8 +10,10 @@ import (
 // Timers count ticks and not time, so that a process that wakes from a pause
 // listens before it concludes that its peers are gone.
 const (
-	// tickInterval is also the time between heartbeats.
+	// tickInterval is also the shortest time between heartbeats.
 	tickInterval = 100 * time.Millisecond
+	// restTicks lie between the heartbeats to a follower that lacks nothing.
+	restTicks = 3
 	// electionTicks of silence, and up to half as many more, start an election.
 	electionTicks = 10
 	// For its first eagerForTicks, a replica that has found no leader campaigns
@@ -33,6 +35,7 @@ const (
 
 func (h *Host) runTicker(ctx context.Context) {
 	for task.Sleep(ctx, h.rt, tickInterval) {
+		h.ticks.Add(1)
 		// Holding the outbox puts all groups' heartbeats into one envelope.
 		h.outbox.gather(func() {
 			for _, g := range h.allGroups() {

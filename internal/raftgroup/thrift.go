@@ -1,0 +1,50 @@
+package raftgroup
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The library sends much that changes nothing. Leaving a message out is always
+// safe, as the network may lose any: these rules decide only what is worth its cost.
+
+// worthSending reports whether a leader's message should leave now.
+func (g *group) worthSending(to uint64, m *Message) bool {
+	switch f := g.lead.followers[to]; {
+	case f == nil:
+		return true
+	case m.kind() == raftpb.MsgApp:
+		return f.needsAppend(m, g.ticks)
+	case m.kind() == raftpb.MsgHeartbeat && m.Reads > f.read:
+		return true
+	case m.kind() == raftpb.MsgHeartbeat:
+		return g.needsHeartbeat(f)
+	default:
+		return true
+	}
+}
+
+// needsAppend is false of most appends without entries. The library sends one to
+// announce each commit, which would double the messages, though the next append
+// or heartbeat says the same. One a tick is enough to find a lost append, and
+// only the answer to a heartbeat can show that one may be lost. A follower that
+// waits to be confirmed is told of commits all the same.
+func (f *follower) needsAppend(m *Message, tick int) bool {
+	if len(m.Entries) > 0 {
+		f.beatSinceAppend = false
+		return true
+	}
+	if f.standing == Confirmed && !f.beatSinceAppend {
+		return false
+	}
+	last := f.emptyAppendTick
+	f.emptyAppendTick = tick
+	return last != tick
+}
+
+// needsHeartbeat spares a follower that lacks nothing all but one heartbeat in restTicks.
+// The host's ticks choose which, so that its groups still share their envelopes. A
+// heartbeat that gets no answer is repeated at every tick.
+func (g *group) needsHeartbeat(f *follower) bool {
+	resting := f.standing == Confirmed && f.appended == g.known.lastIndex && g.ticks-f.heardTick <= restTicks
+	return !resting || g.host.ticks.Load()%restTicks == 0
+}
