@@ -25,6 +25,8 @@ type follower struct {
 	// much of that as the library has been told.
 	appended, appendedShown uint64
 	read, readShown         uint64
+	// readAsked is the latest read that it was asked to confirm, or spared.
+	readAsked uint64
 	// The latest entry proposed to confirm it.
 	confirmationIndex uint64
 	confirmationTick  int

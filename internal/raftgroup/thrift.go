@@ -15,7 +15,7 @@ func (g *group) worthSending(to uint64, m *Message) bool {
 	case m.kind() == raftpb.MsgApp:
 		return f.needsAppend(m, g.ticks)
 	case m.kind() == raftpb.MsgHeartbeat && m.Reads > f.read:
-		return true
+		return !g.lead.reads.holdsBack(to, f, m)
 	case m.kind() == raftpb.MsgHeartbeat:
 		return g.needsHeartbeat(f)
 	default:
