@@ -100,9 +100,18 @@ func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
 	return g
 }
 
-// do runs work under the mutex and drains what it caused. It reports false,
-// and does nothing, if the replica has stopped or does not exist.
+// do runs work under the mutex, drains what it caused and sends the messages. It
+// reports false, and does nothing, if the replica has stopped or does not exist.
 func (g *group) do(work func()) bool {
+	if !g.doUnsent(work) {
+		return false
+	}
+	g.host.outbox.flush()
+	return true
+}
+
+// doUnsent is do for a caller that visits many groups, and then flushes the outbox.
+func (g *group) doUnsent(work func()) bool {
 	if g == nil {
 		return false
 	}

@@ -83,8 +83,9 @@ func (w *logWriter) writeRound(round []write) error {
 		}
 	}
 	for _, job := range round {
-		job.group.do(func() { job.group.written(job) })
+		job.group.doUnsent(func() { job.group.written(job) })
 	}
+	w.host.outbox.flush()
 	return nil
 }
 

@@ -16,7 +16,8 @@ const (
 	maxOutboxBytes = 128 << 20
 )
 
-// outbox gathers all groups' messages into an envelope for each peer.
+// outbox gathers all groups' messages into an envelope for each peer. Whoever
+// posts also flushes, so that a message waits for no other goroutine unless the host is busy.
 type outbox struct {
 	config Config
 	clocks *clocks
@@ -25,7 +26,7 @@ type outbox struct {
 	mu        sync.Mutex
 	parcels   []parcel
 	sizeBytes int
-	gathering bool
+	sending   bool // by one goroutine at a time, which keeps the order
 }
 
 type parcel struct {
@@ -52,35 +53,32 @@ func (o *outbox) post(to uint64, m *Message) {
 	}
 	p := &o.parcels[at]
 	p.messages, p.sizeBytes = append(p.messages, m), p.sizeBytes+size
-	if !o.gathering {
-		o.wake.Notify()
-	}
 }
 
-// gather keeps what is posted during work from leaving piecemeal. Work must
-// not block.
-func (o *outbox) gather(work func()) {
+// flush sends what has been posted, unless somebody is at that already. It does not
+// block, and keeps its caller for one round only: what comes meanwhile is left to run.
+func (o *outbox) flush() {
 	o.mu.Lock()
-	o.gathering = true
+	if o.sending || len(o.parcels) == 0 {
+		o.mu.Unlock()
+		return
+	}
+	parcels := o.parcels
+	o.parcels, o.sizeBytes, o.sending = nil, 0, true
 	o.mu.Unlock()
-	work()
+	for _, p := range parcels {
+		o.send(p)
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.gathering = false; len(o.parcels) > 0 {
+	if o.sending = false; len(o.parcels) > 0 {
 		o.wake.Notify()
 	}
 }
 
 func (o *outbox) run(ctx context.Context) {
-	var parcels []parcel
 	for o.config.Runtime.Wait(ctx, o.wake, task.Forever) && ctx.Err() == nil {
-		o.mu.Lock()
-		parcels, o.parcels, o.sizeBytes = o.parcels, parcels[:0], 0
-		o.mu.Unlock()
-		for _, p := range parcels {
-			o.send(p)
-		}
-		clear(parcels)
+		o.flush()
 	}
 }
 

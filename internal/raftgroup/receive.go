@@ -43,8 +43,9 @@ func (h *Host) receiveEnvelope(request []byte) error {
 			m.kind() == raftpb.MsgPreVote && h.config.MayVote(m.Group)) {
 			g = h.groupOrBlank(m.Group)
 		}
-		g.do(func() { g.receive(envelope.From, m) })
+		g.doUnsent(func() { g.receive(envelope.From, m) })
 	}
+	h.outbox.flush()
 	return nil
 }
 

@@ -36,12 +36,10 @@ const (
 func (h *Host) runTicker(ctx context.Context) {
 	for task.Sleep(ctx, h.rt, tickInterval) {
 		h.ticks.Add(1)
-		// Holding the outbox puts all groups' heartbeats into one envelope.
-		h.outbox.gather(func() {
-			for _, g := range h.allGroups() {
-				g.do(g.tick)
-			}
-		})
+		for _, g := range h.allGroups() {
+			g.doUnsent(g.tick)
+		}
+		h.outbox.flush()
 	}
 }
 
