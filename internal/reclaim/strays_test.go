@@ -2,6 +2,7 @@ package reclaim_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,5 +36,28 @@ func TestAStoreFindsAStrayWithoutAskingAboutItsOtherCopies(t *testing.T) {
 		c.Until("the stray to go", time.Minute, func() bool { return len(c.Disks["store-1"].Names()) < len(slabs) })
 		c.Sleep(time.Minute)
 		c.Check(len(c.Disks["store-1"].Names()) == len(slabs)-1, "more than the stray went")
+	})
+}
+
+func TestAfterAPowerCutStoresLeaveTheShardsAloneUntilTheRootIsBack(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		stores, metas := []string{"store-1", "store-2", "store-3"}, []string{"meta-1", "meta-2", "meta-3"}
+		c.PlantSlabs(10, stores...)
+		for _, name := range slices.Concat(stores, metas) {
+			c.CutPower(name)
+		}
+		asked := map[string]int{}
+		c.Overhear = func(from string, request, _ rpc.Message) {
+			if _, ok := request.(*meta.AskRequest); ok && slices.Contains(stores, from) {
+				asked[from]++
+			}
+		}
+		for _, name := range slices.Concat(stores, metas[:2]) { // Two that have restarted are no quorum.
+			c.Start(name)
+		}
+		c.Sleep(time.Minute)
+		c.Check(len(asked) == 0, "stores called a shard that could not answer: %v", asked)
+		c.Start(metas[2])
+		c.Until("every store to sweep", 10*time.Second, func() bool { return len(asked) == len(stores) })
 	})
 }
