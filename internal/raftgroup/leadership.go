@@ -27,6 +27,8 @@ type follower struct {
 	read, readShown         uint64
 	// readAsked is the latest read that it was asked to confirm, or spared.
 	readAsked uint64
+	// commitSent is the highest commit index that it has been sent.
+	commitSent uint64
 	// The latest entry proposed to confirm it.
 	confirmationIndex uint64
 	confirmationTick  int

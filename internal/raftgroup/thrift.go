@@ -8,19 +8,22 @@ import (
 // safe, as the network may lose any: these rules decide only what is worth its cost.
 
 // worthSending reports whether a leader's message should leave now.
-func (g *group) worthSending(to uint64, m *Message) bool {
-	switch f := g.lead.followers[to]; {
-	case f == nil:
+func (g *group) worthSending(to uint64, m *Message) (worth bool) {
+	f := g.lead.followers[to]
+	switch {
+	case f == nil || m.kind() != raftpb.MsgApp && m.kind() != raftpb.MsgHeartbeat:
 		return true
 	case m.kind() == raftpb.MsgApp:
-		return f.needsAppend(m, g.ticks)
-	case m.kind() == raftpb.MsgHeartbeat && m.Reads > f.read:
-		return !g.lead.reads.holdsBack(to, f, m)
-	case m.kind() == raftpb.MsgHeartbeat:
-		return g.needsHeartbeat(f)
+		worth = f.needsAppend(m, g.ticks)
+	case m.Reads > f.read:
+		worth = !g.lead.reads.holdsBack(to, f, m)
 	default:
-		return true
+		worth = g.needsHeartbeat(f, m)
 	}
+	if worth {
+		f.commitSent = max(f.commitSent, m.Commit)
+	}
+	return worth
 }
 
 // needsAppend is false of most appends without entries. The library sends one to
@@ -44,7 +47,7 @@ func (f *follower) needsAppend(m *Message, tick int) bool {
 // needsHeartbeat spares a follower that lacks nothing all but one heartbeat in restTicks.
 // The host's ticks choose which, so that its groups still share their envelopes. A
 // heartbeat that gets no answer is repeated at every tick.
-func (g *group) needsHeartbeat(f *follower) bool {
-	resting := f.standing == Confirmed && f.appended == g.known.lastIndex && g.ticks-f.heardTick <= restTicks
-	return !resting || g.host.ticks.Load()%restTicks == 0
+func (g *group) needsHeartbeat(f *follower, m *Message) bool {
+	lacks := f.standing != Confirmed || f.appended < g.known.lastIndex || f.commitSent < m.Commit
+	return lacks || g.ticks-f.heardTick > restTicks || g.host.ticks.Load()%restTicks == 0
 }

@@ -62,6 +62,21 @@ func TestALostAppendIsRepeatedAtTheNextTick(t *testing.T) {
 	})
 }
 
+// A new voter that has not heard of its promotion would not take the lead when it is handed over.
+func TestFollowersHearOfACommitAtTheNextTick(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		leader := c.settle(c.nodes...)
+		for range 10 {
+			c.sleep(c.world.Between(0, time.Second))
+			c.save(leader, 1, 0)
+			c.sleep(110 * time.Millisecond)
+			for _, n := range c.nodes {
+				c.check(n.status().Committed == leader.status().Committed, "node %d has not heard of the commit", n.id)
+			}
+		}
+	})
+}
+
 func TestAReadAsksOnlyAQuorum(t *testing.T) {
 	play(t, 5, func(c *cluster) {
 		const reads = 200

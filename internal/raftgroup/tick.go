@@ -31,6 +31,8 @@ const (
 	lingerTicks = electionTicks / 2
 	// abandonTicks without a page end an incoming snapshot.
 	abandonTicks = 2 * int(pageTimeout/tickInterval)
+
+	_ = uint(quietTicks - restTicks - 1) // Asserts that a leader at rest does not seem quiet, however the ticks fall.
 )
 
 func (h *Host) runTicker(ctx context.Context) {
