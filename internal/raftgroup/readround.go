@@ -68,7 +68,8 @@ func (g *group) advanceReads() {
 func (g *group) askForRead() {
 	r := &g.lead.reads
 	r.asking.wide = r.asking.wide || !isQuorum(g.known.members.voters, func(node uint64) (Standing, bool) {
-		return g.lead.followers[node].standing, slices.Contains(r.quickest, node)
+		standing, supporting := g.supporting(node)
+		return standing, supporting && slices.Contains(r.quickest, node)
 	})
 	g.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.asking.number))
 }
