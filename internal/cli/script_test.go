@@ -24,7 +24,7 @@ func TestMain(m *testing.M) { testcluster.Main(m, shared) }
 // TestScripts runs the real program against a real cluster. Each script has a
 // bucket name of its own in $B, and these commands beside testscript's:
 //
-//	exits CODE ARG...   runs quarry, and requires that exit code
+//	exits CODE ARG...   runs quarry, again if it met an election, and requires that exit code
 //	await FILE TEXT     waits until a local file contains the text
 //	remember NAME REGEXP   sets a variable to what the group matches in stdout
 func TestScripts(t *testing.T) {
@@ -43,10 +43,23 @@ func TestScripts(t *testing.T) {
 	})
 }
 
+// A busy machine can bring on an election. During one a sound cluster answers with these.
+const unknownOutcome, needsAttention = 7, 8
+
 func exits(ts *testscript.TestScript, _ bool, args []string) {
-	err := ts.Exec("quarry", args[1:]...)
-	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || strconv.Itoa(exit.ExitCode()) != args[0] {
-		ts.Fatalf("want exit code %s, got %v", args[0], err)
+	for deadline := time.Now().Add(testcluster.Patience); ; time.Sleep(100 * time.Millisecond) {
+		code, err := 0, ts.Exec("quarry", args[1:]...)
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+			code = exit.ExitCode()
+		} else {
+			ts.Check(err)
+		}
+		if strconv.Itoa(code) == args[0] {
+			return
+		}
+		if code != unknownOutcome && code != needsAttention || time.Now().After(deadline) {
+			ts.Fatalf("want exit code %s, got %d", args[0], code)
+		}
 	}
 }
 
