@@ -9,6 +9,9 @@ TOOLS         = $(CURDIR)/bin/tools
 TOOL_TESTS    = ./test/console ./test/monitoring ./test/s3tools
 TOOL_PACKAGES = chromium prometheus awscli rclone
 
+# On a small machine the packages take turns: side by side, their clusters starve each other.
+TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
+
 .PHONY: build demo test test-tools race lint models simulation generate clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
@@ -19,15 +22,15 @@ demo: build
 	sh scripts/demo.sh
 
 test:
-	go test -timeout 60m $(TESTFLAGS) ./...
+	go test -timeout 60m $(TURNS) $(TESTFLAGS) ./...
 
 test-tools:
 	dpkg -s $(TOOL_PACKAGES) >/dev/null 2>&1 || \
 		{ apt-get update -qq && apt-get install -y -qq --no-install-recommends $(TOOL_PACKAGES); }
-	go test -timeout 60m -tags tools $(TESTFLAGS) $(TOOL_TESTS)
+	go test -timeout 60m $(TURNS) -tags tools $(TESTFLAGS) $(TOOL_TESTS)
 
 race:
-	go test -timeout 60m -race -short ./...
+	go test -timeout 60m $(TURNS) -race -short ./...
 
 lint:
 	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)
