@@ -246,12 +246,14 @@ There Go runs `test/faults` beside `test/lifecycle`: about 100 processes. The ho
 | f918af4 | those two packages | **both trials failed:** both clusters stood still for the same three minutes. The wide one came back, and broke only `keeps serving` |
 | cc2b589 | the same, with the test's goroutines sampled | **both failed** in the same way, and neither came back |
 | cc2b589 with the proxy of fa6c9fb | the same | no standstill. The first trial passed. The wide one was broken off for lack of time near its end, and **has no verdict** |
+| 6389134 | `make test TESTFLAGS=-p=1`, 38 minutes, at a load of about 300 on the other cores | **passed**, at the first attempt. `test/faults` took 901 s, and `test/lifecycle` 576 |
 
 **The standstill was the test's proxy again.** To name each caller it searched every node's descriptors. The test's process stopped answering, and the
 first sample afterwards had 273 goroutines in that search. One search now serves all who wait. That had been my first guess, and I had dropped it: 60 busy
 loops on those cores, and freezing the proxy for 25 s, did not bring the standstill about.
 
-The first run's late writes were not looked into further than that median. On two cores, `make test TESTFLAGS=-p=1` should spare the trials their neighbour; it was not run.
+The first run's late writes were not looked into further than that median. One package at a time spares the trials their neighbour, and the Makefile now
+chooses that below eight cores. Eight is a guess: only two and 32 were tried.
 
 **The other failure had nothing to do with cores.** Since receipts moved to the root group, putting and deleting a bucket's lifecycle shared their invocation ids, so
 the second got 400. The test failed every time. The S3 door now tells the two apart.

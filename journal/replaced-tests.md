@@ -223,3 +223,7 @@ below three, where no product could pass. No checker or limit changed, and other
 
 **The proxy (fa6c9fb): accepted.** Cuts are applied as before, and a search that began before a call is never used for it. In five rounds of 600 calls at once from six
 processes, each was named rightly, and those of the one that was no party were not named. The stall itself was not reproduced for this check.
+
+## The command line's scripts wait out an election
+
+`exits` ran a command once, and the status had to be healthy at that instant. Neither is promised during an election ([unit-flakes.md](unit-flakes.md)).

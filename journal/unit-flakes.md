@@ -1,0 +1,31 @@
+# Looking for flakes in the packages' own tests
+
+One race in a test fails a whole run of CI. So the tests under `internal/` and `client/` were read for whatever a seed does not decide, and
+those were provoked, on 6389134 and a host at a load of about 300.
+
+**The simulated ones are deterministic.** `sim.World.Run` was made to print its trace, and every package that uses it was run with 2, 4 and 32
+threads. Of 1,886 worlds all but two had the same trace each time. Those two make a key, whose id is random; their steps and times were the same.
+
+| what | how | runs | failed |
+|---|---|--:|--:|
+| `patient`, `bench`, `bench/wire`, `config`, `disk`, `node`, `metrics`, `task`, `slab`'s engine | 1, 4 and 32 threads, with and without `-race` | 120 each | 0 |
+| `rpc` | the same; its silent partition 20 times | 72 | 0 |
+| `raftgroup` on real goroutines | the same | 210 | 0 |
+| `client`, `cli`, `httpapi`, `s3api`, `launch` | on real clusters; six or more with `-race`, and all but `s3api` eight more with `-race` on one core | 26 to 36 each | 0 |
+| `patient`, `bench`, `bench/wire`, `rpc`, `client`, `raftgroup` | the test's process frozen again and again, for up to 1.2 s | 20 to 300 each | 0 |
+| the twelve properties | 50 to 1,000 times their checks | 1 each | 0 |
+| `client`; `httpapi` | two nodes at a time frozen, for up to 2 s; 1 s | 20; 3 | 0 |
+| `cli` | the same, for up to 0.5 s | 60 | 0 |
+| `cli` | the same, for up to 2 s | 40 | **3** |
+
+**The scripts of `cli` assumed that no election happens.** Twice `quarry status` said, truly, that a group had no leader. Once a refused write
+ended with code 7, "may or may not have happened", and not 4: the client says so after any attempt that got no sure answer. Both are as documented, and a
+busy machine can bring them about. The scripts' `exits` now runs a command again after those two codes, and the status goes through it. What each must
+finally say is unchanged, and any other code fails at once. With nodes frozen for up to 2 or 2.5 s it then passed 90 of 90; with a store killed it fails.
+A first batch of 90 is void, as I had given the program a name that the scripts could not find.
+
+Left as they are:
+
+- Every other test that expects a refusal from a real cluster can meet the same doubt, if a meta node stands still for seconds at that moment. None did.
+- `rpc`'s tests listen again on a port that the kernel chose, and another process could take it in between.
+- Under `-race` one run of `rpc` takes 2.7 GB, and repeats in one process add to it: I broke off 21 of them at 8 GB.
