@@ -150,3 +150,22 @@ Then, at 300 again, one was stopped for 25 % of the time. It rested and gave up 
 heavy load, since both the bar and the counts fade by commits. The headline benchmark was not run again.
 
 **Left:** a leader whose commits stay under 10 ms is not judged, and nor is one that leads every busy shard alone. Two slow nodes of three both go on leading.
+
+## A sound node at its peak
+
+A review asked what happens when the leaders are the bottleneck, which no trial had: simulated work takes no time. So each command was made to
+take 2 ms of its leader, one after another, under 96 clients that never pause. The whole queue then forms at one node, and it stands out however sound it is.
+
+| meta nodes, shards | appends a second | before these changes | with one of three excused |
+|---|--:|---|---|
+| 3, 64 | 1,430 | not run | one rests after 26 s: **965** |
+| 3, 16 | 1,340 | no group moves | one rests after 6 s: **990** |
+| 4, 18 | 1,800 | 1,430, until a second is slow too | 1,120, likewise |
+| 5, 16 | 2,000 | nobody rests | 1,570, likewise |
+| 5, 64 | 2,370 | 1,550, likewise | nobody rests |
+| 8, 32 | 3,770 | one rests after 22 s | nobody rests in 24 s |
+
+Real followers work too, so the real loss is less. A client cannot tell this queue from sickness: both raise the latency, and with it the requests under way.
+So a node of three is now judged only while it gets under 1,000 commands and queries a second, which the other two can surely take over. Above that it goes on
+leading, as it used to. `TestThreeSoundNodesKeepTheirGroupsAtTheirPeak` failed before. **Left:** from four nodes up a sound one can rest at
+saturation, as it always could; so can one of three that a few heavy queries saturate.

@@ -20,6 +20,9 @@ const (
 	fewestCommits, enoughCommits, badChecks = lateOdds, 5 * lateOdds, 3
 	// restChecks is how long the node then leaves the leading to others.
 	restChecks = 120
+	// At a peak the whole queue forms at one leader, however sound, and its rest would cost a share
+	// of the throughput. So one of fewMetas is judged only under a light load, in commands and queries a check.
+	fewMetas, lightLoad = 3, 1000
 )
 
 // sluggishness is what a node has been told of its own commits.
@@ -53,6 +56,22 @@ func (s *sluggishness) check() (restBegins bool) {
 	}
 	s.commits, s.late = 0, 0
 	return restBegins
+}
+
+// acquit forgets the complaints. A rest that has begun goes on.
+func (s *sluggishness) acquit() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.commits, s.late, s.bad = 0, 0, 0
+}
+
+func (s *Server) checkSluggishness() {
+	if s.load.Swap(0) > lightLoad && s.client.Roster().Count(config.Meta) <= fewMetas {
+		s.sluggishness.acquit()
+	}
+	if s.sluggishness.check() {
+		s.logger.Warn("commits are slow here, so others will lead if they can")
+	}
 }
 
 // Sluggish reports whether this node would rather not lead.

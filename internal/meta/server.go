@@ -49,6 +49,7 @@ type Server struct {
 	applied atomic.Pointer[news]
 
 	sluggishness sluggishness
+	load         atomic.Int64 // commands and queries since the last check
 	merger       *task.Batcher[*proposal]
 	gateways     atomic.Int64
 
@@ -129,9 +130,7 @@ func (s *Server) Run(ctx context.Context) (err error) {
 			s.scans.closeIdle(s.rt.Elapsed())
 			s.claims.forgetLapsed(s.rt.Elapsed())
 			s.countGateways()
-			if s.sluggishness.check() {
-				s.logger.Warn("commits are slow here, so others will lead if they can")
-			}
+			s.checkSluggishness()
 			s.spreadLeaders()
 			s.markSilentNodes(ctx)
 		})
