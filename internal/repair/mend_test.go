@@ -37,6 +37,7 @@ func TestAShortCopyServesAsASourceAsFarAsItGoes(t *testing.T) {
 			c.Must(err)
 		}
 
+		c.Check(bytes.Equal(c.Read("default/cold"), content), "a reader got other bytes") // It waits for the repair.
 		c.Until("six sound fragments", 5*time.Minute, func() bool {
 			now, err := c.Meta.Slabs(ctx, []uint64{stripe.Id})
 			c.Must(err)

@@ -47,7 +47,7 @@ func TestTheScrubComesRoundThoughSlabsAreMadeFasterThanItReads(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		old := c.PlantSlabs(1, "store-1", "store-2", "store-3")[0]
 		growUntil := func(what string, come func() bool) {
-			c.Until(what, 3*time.Minute, func() bool {
+			c.Until(what, 2*time.Minute, func() bool {
 				c.PlantSlabs(80, "store-1", "store-2", "store-3")
 				return come()
 			})
@@ -78,8 +78,8 @@ func TestASuspectThatCannotBeClearedIsNotReadWithoutPause(t *testing.T) {
 			}
 		}
 		c.Sleep(time.Minute)
-		// The scrub reads 4 MiB a second of each store, and the suspects may cost as much again.
-		c.Check(readBytes > 0 && readBytes < 60*2*4<<20, "each of two stores read %d MiB in a minute", readBytes>>20)
+		// The suspects may cost each store 4 MiB a second and one slab. The scrub comes round three times at most.
+		c.Check(readBytes > 0 && readBytes < 60*4<<20+(1+3)*fileBytes, "each of two stores read %d MiB in a minute", readBytes>>20)
 
 		c.Start("store-3")
 		c.Until("health", 10*time.Second, c.Healthy)
