@@ -148,14 +148,15 @@ chosen after seeing that.
 nine were in `TestReshaping`, and none gave a wrong byte. The two [false deaths](heartbeats.md) are told elsewhere.
 
 - **2003315, a storm for 164 requests.** After each of many power cuts, every store's sweep for strays kept calling every shard: 4,050 calls in 29 s,
-  from ten stores. At 400 stores and 64 shards that would be a real storm. A store now sweeps only while the root group answers.
+  from ten stores. At 400 stores and 64 shards that would be a real storm. A store now sweeps only while the root group answers
+  (`TestAfterAPowerCutStoresLeaveTheShardsAloneUntilTheRootIsBack`: without that, each store calls over 100 times in a minute).
 - **2020007, a requested repack that should have been refused.** Its first plan needed more stores than were left. A truncation committed between the
   check of that plan and the making of the next, which took it in and succeeded. The bytes were right. The next plan now compares the file that it reads with the last one's.
 - **2027957, writes that never came back.** The test was wrong. It lost one of four stores for good while another was dead and being replaced, and nobody
   replaced the lost one: two stores cannot take a write. Its operator now does, if fewer than three are left.
-- **2018797, 2020698, 2022446 and 2030926 passed the limit of 120,000 steps,** with 800 to 1,000 requests in the window. **These are not mended.** In a seed
-  like them (2137 of 784fd16), three quarters of the messages were Raft's. Heartbeats every 200 ms instead of 100 would save the most, but
-  would change how soon a silent leader is noticed, and were not tried.
+- **2018797, 2020698, 2022446 and 2030926 passed the limit of 120,000 steps,** with 800 to 1,000 requests in the window. In a seed
+  like them (2137 of 784fd16), three quarters of the messages were Raft's. Replicas have since been made to [send less](fewer-messages.md), which
+  makes such seeds rarer, but not impossible.
 
 Another 15,000 seeds on cc2b589 had one more over that limit (2014556), and **2014375, a drain that came back.** The network held one attempt at it
 for seconds. The retry drained the node, the operator called that off, and then the first attempt arrived. Draining, undraining and setting the number

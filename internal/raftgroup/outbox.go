@@ -56,7 +56,7 @@ func (o *outbox) post(to uint64, m *Message) {
 }
 
 // flush sends what has been posted, unless somebody is at that already. It does not
-// block, and keeps its caller for one round only: what comes meanwhile is left to run.
+// block, and keeps its caller for one round only: what comes meanwhile is left to outbox.run.
 func (o *outbox) flush() {
 	o.mu.Lock()
 	if o.sending || len(o.parcels) == 0 {
