@@ -52,4 +52,4 @@ with five was added. Held answers to reads are in no model, only in the test.
 
 - With the rule, `comeback.pml` held for three replicas, at 31 million states instead of 22, and ran out of its 4 GB for five. It stays without the rule, and so allows more than the code does.
 - `WITHOUT_VOTELESS_ANSWERS` no longer broke, even with two elections or two rollbacks: its story needs strangers' answers. Letting only the former member's
-  count was not enough either, so the variant now takes out both rules. The code keeps both, as a longer story may need each, and a new test has a voteless replica that is no stranger.
+  count was not enough either, so the variant now runs where strangers' answers count. The code keeps both, as a longer story may need each, and a new test has a voteless replica that is no stranger.

@@ -56,7 +56,8 @@ runs() {
 	bounds 'comeback.pml -DTERMS=2 -DRESTARTS=0 -DROLLBACKS=2' ONE_STALE_DISK
 	bounds 'comeback.pml -DTERMS=2 -DRESTARTS=3'
 	bounds 'comeback.pml'
-	bounds 'members.pml -DCANDIDATE_BITS=2' VOTELESS_ANSWERS ONE_CHANGE_AT_A_TIME
+	bounds 'members.pml -DCANDIDATE_BITS=2' ONE_CHANGE_AT_A_TIME
+	bounds 'members.pml -DCANDIDATE_BITS=2 -DWITHOUT_STRANGERS_ANSWERS' VOTELESS_ANSWERS # Here either rule covers for the other.
 	bounds 'members.pml -DENTRIES=2 -DROLLBACKS=2' ONE_STALE_DISK
 	bounds 'members.pml -DN=5 -DFOUNDERS=5 -DFEWEST=5 -DENTRIES=1 -DROLLBACKS=2' STRANGERS_VOTES STRANGERS_ANSWERS
 	bounds 'members.pml -DENTRIES=2' \

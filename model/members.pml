@@ -94,12 +94,15 @@ hidden byte k, m, counted[3], changes, confirms;
 #else
 #define VOTE(j, i) UNLESS_STRANGER(j, i, memory[j].standing)
 #endif
-#if defined(WITHOUT_STRANGERS_ANSWERS)
-#define ANSWER(j, i) memory[j].standing
-#elif defined(WITHOUT_VOTELESS_ANSWERS)
-#define ANSWER(j, i) OWN(j)	/* Strangers count too, or its story could not be told. */
+#ifdef WITHOUT_VOTELESS_ANSWERS
+#define WORTH(j) OWN(j)
 #else
-#define ANSWER(j, i) UNLESS_STRANGER(j, i, memory[j].standing)
+#define WORTH(j) memory[j].standing
+#endif
+#ifdef WITHOUT_STRANGERS_ANSWERS
+#define ANSWER(j, i) WORTH(j)
+#else
+#define ANSWER(j, i) UNLESS_STRANGER(j, i, WORTH(j))
 #endif
 
 /* A leader counts itself even if it is voteless. The others' standing is an expression in k. */
