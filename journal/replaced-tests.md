@@ -227,3 +227,23 @@ processes, each was named rightly, and those of the one that was no party were n
 ## The command line's scripts wait out an election
 
 `exits` ran a command once, and the status had to be healthy at that instant. Neither is promised during an election ([unit-flakes.md](unit-flakes.md)).
+
+## Every change to an existing test or model since 6389134
+
+Read, and tried with planted bugs, by someone who made none of them.
+
+| what changed | verdict |
+|---|---|
+| `TestASlabThatIsDeletedDuringASurveyIsNotCalledLost` | **Accepted.** With deleted slabs examined like others, the old test passes and the new one fails. It does not notice if only those that are condemned, and not yet deleted, are |
+| `TestALeaderIsJudgedAgainstTheOthers`, moved onto a helper | **Accepted.** Its load and times are the same. It fails if nobody rests, if a resting node keeps its groups, and if leaders are not compared |
+| the scrub's round, from two minutes to three | **Restored.** A round takes 88 to 109 s over 12 seeds, and two minutes held on 30. A round without an end fails it |
+| short copies as sources lost its read | **Restored.** The read waits 3 s for the repair that it sets off, passed on 30 seeds, and fails without the fix |
+| a suspect's rest counts both copies | Right, as both are read. But **it passed with the rest taken out:** 464 MiB, under a limit of 480. Sound code reads 240 to 320, and the limit is now 400. No test notices if a store's return does not cut the rest short |
+| `WITHOUT_VOTELESS_ANSWERS` took out two rules | It was needed: without either alone, the model holds. But it no longer showed that this rule is what makes the difference. **Restored:** it takes out one, in bounds where strangers' answers count, and those bounds must hold with it. In the code, taking out either rule fails a test |
+| `WITHOUT_STRANGERS_ANSWERS`, on five voters | **Accepted.** It replaces a saved write there, and the same bounds hold with the rule |
+| `WITHOUT_ANSWERS_LAPSING`, removed | **Accepted.** Its bounds now hold without the assumption, which is stricter, and `WITHOUT_STRANGERS_VOTES` breaks in them too |
+| the command line's scripts wait out an election | **Accepted,** since both answers are documented. A refusal that always ends with code 7 fails. One that does so only now and then would pass |
+| a pause waits for the standstill, and a status for every shard | **Accepted** by reading alone: they wait for what the tests had assumed, and no limit or check changed |
+
+The reading of the product beside them found one defect, [a sound leader that rested at its peak](slow-machines.md#a-sound-node-at-its-peak). For the strangers' rule, 360 seeds
+of `TestChaos`'s faults with leads handed over at random, and 1,800 rolling restarts of one to five replicas that waited for nothing, all passed. After the last start all had caught up within 1.3 s.
