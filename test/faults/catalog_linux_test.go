@@ -3,6 +3,8 @@ package faults
 import (
 	"slices"
 	"time"
+
+	"fernhill.example/quarry/test/testcluster"
 )
 
 // A fault is prepared on a healthy cluster: victims are chosen and disks are
@@ -43,7 +45,7 @@ func (n *nemesis) kill(victims ...*node) func() { return n.killFor(outage, victi
 func (n *nemesis) killFor(length time.Duration, victims ...*node) func() {
 	return func() {
 		if len(victims) > 1 {
-			n.each(victims, (*node).Pause) // so that none outlives another
+			testcluster.PauseTogether(n.t, victims...) // so that none outlives another
 		}
 		n.each(victims, (*node).Kill)
 		time.Sleep(length)
@@ -53,7 +55,7 @@ func (n *nemesis) killFor(length time.Duration, victims ...*node) func() {
 
 func (n *nemesis) pause(length time.Duration, victims ...*node) func() {
 	return func() {
-		n.each(victims, (*node).Pause)
+		testcluster.PauseTogether(n.t, victims...)
 		time.Sleep(length)
 		n.each(victims, (*node).Resume)
 	}

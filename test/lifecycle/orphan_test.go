@@ -46,9 +46,7 @@ func TestWritesOfUnknownOutcomeAreNotCleanedUpAfter(t *testing.T) {
 	large, content := cluster.File(t, "large"), testcluster.Content("large", 12*mib)
 	finishUpload := uploadSlowly(t, cluster, large, content, "Idempotency-Key: large")
 	// Requests now wait in the sockets, and are served after their senders have given up.
-	for _, meta := range cluster.Role("meta") {
-		meta.Pause(t)
-	}
+	testcluster.PauseTogether(t, cluster.Role("meta")...)
 	repack.node.Resume(t)
 	if answer := finishUpload(); answer.Status != 0 && answer.Status < 500 {
 		t.Errorf("without metadata nodes: %v", answer)

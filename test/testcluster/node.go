@@ -40,11 +40,22 @@ func (n *Node) Stop(t testing.TB) {
 	n.check(t, errors.Join(n.current().signal(syscall.SIGTERM), n.current().awaitEnd()))
 }
 
-// Pause freezes the node, with its connections left open.
+// Pause freezes the node, with its connections left open. It returns once the node stands still.
 func (n *Node) Pause(t testing.TB) {
 	t.Helper()
-	n.current().paused.Store(true)
-	n.check(t, n.current().signal(syscall.SIGSTOP))
+	PauseTogether(t, n)
+}
+
+// PauseTogether is Pause for several nodes in the same instant.
+func PauseTogether(t testing.TB, nodes ...*Node) {
+	t.Helper()
+	for _, n := range nodes {
+		n.current().paused.Store(true)
+		n.check(t, n.current().signal(syscall.SIGSTOP))
+	}
+	for _, n := range nodes {
+		n.check(t, n.current().awaitStandstill())
+	}
 }
 
 // Resume wakes a paused node.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"syscall"
 )
 
 // Clusters listen below the ports that the kernel gives to outgoing
@@ -40,6 +41,9 @@ func reservePorts() (portRange, error) {
 func (r portRange) release() error { return r.claim.Close() }
 
 func allFree(first, end int) bool {
+	// A child that was forked meanwhile would keep a probe's port until it runs its program.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for port := first; port < end; port++ {
 		listener, err := listen(port)
 		if err != nil || listener.Close() != nil {

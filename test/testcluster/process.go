@@ -75,3 +75,13 @@ func (p *process) awaitEnd() error {
 		return nil
 	})
 }
+
+// awaitStandstill follows a SIGSTOP. One thread gets that, and while it waits for a core or a disk, the others run on.
+func (p *process) awaitStandstill() error {
+	return poll(Patience, func() error {
+		if !isStopped(p.handle.Pid) && !p.ended() {
+			return fmt.Errorf("process %d has not stopped", p.handle.Pid)
+		}
+		return nil
+	})
+}

@@ -7,3 +7,5 @@ import "syscall"
 func endWithParent() *syscall.SysProcAttr { return nil }
 
 func isZombie(int) bool { return false }
+
+func isStopped(int) bool { return true }
