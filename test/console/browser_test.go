@@ -26,7 +26,7 @@ type page struct {
 }
 
 func visit(t *testing.T, cluster *testcluster.Cluster) page {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.NoSandbox)
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.NoSandbox, chromedp.WSURLReadTimeout(testcluster.Patience))
 	browser, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(browser)
 	messages, ended := chromedp.Console(ctx), make(chan struct{})

@@ -63,8 +63,7 @@ func putSample(t *testing.T, cluster *testcluster.Cluster, prefix string, count,
 
 // The repack begins while the dead store still counts, and so with a code that is too wide.
 func TestRequestedRepackNarrowsItsCodeWhenAStoreHasJustDied(t *testing.T) {
-	cluster := start(t, testcluster.Options{Stores: 9, Shards: 1})
-	cluster.PauseRepack(t)
+	cluster := startPaused(t, testcluster.Options{Stores: 9, Shards: 1})
 	files := putSample(t, cluster, "cold", 1, 4*kib)
 	file := cluster.File(t, "cold/0")
 	file.Post("?tier=cold")

@@ -92,6 +92,8 @@ func TestMetricsTellWhatHappened(t *testing.T) {
 		})
 	}
 	cluster.PauseRepack(t)
+	// A scrape misses a shard whose lead changes hands, or has it twice.
+	written := float64(cluster.Status(t).WrittenBytes)
 	before, file := scrape(t, cluster), cluster.File(t, "log")
 	grew := func(s scraped, name string, labels ...string) float64 {
 		return s.sum(name, labels...) - before.sum(name, labels...)
@@ -102,7 +104,7 @@ func TestMetricsTellWhatHappened(t *testing.T) {
 	file.Gateway.Do(t, "POST", "/v1/appends", []byte(batch)).Want(t, 200)
 	const size, requests = 20*1000 + 2, "quarry_gateway_request_duration_seconds_count"
 	await("the appends", func(s scraped) bool {
-		return grew(s, "quarry_gateway_appends_total") == 22 && grew(s, "quarry_shard_written_bytes_total") == size &&
+		return grew(s, "quarry_gateway_appends_total") == 22 && s.sum("quarry_shard_written_bytes_total") == written+size &&
 			grew(s, requests, "operation", "append", "outcome", "ok") == 20 && grew(s, requests, "operation", "append", "outcome", "refused") == 1 &&
 			grew(s, "quarry_disk_written_bytes_total") > 3*size && grew(s, "quarry_disk_sync_duration_seconds_count") > 0 &&
 			s.sum("quarry_repack_backlog_files") > 0

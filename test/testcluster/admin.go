@@ -10,10 +10,10 @@ import (
 	"time"
 )
 
-// Status asks for the cluster's status until a gateway gives it.
+// Status waits for a status whose totals lack no shard.
 func (c *Cluster) Status(t testing.TB) Status {
 	t.Helper()
-	return c.WaitStatus(t, "any status", func(Status) bool { return true })
+	return c.WaitStatus(t, "an answer from every shard", func(s Status) bool { return s.SilentShards == 0 })
 }
 
 // WaitStatus waits for a status that satisfies the condition.

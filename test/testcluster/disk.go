@@ -49,18 +49,12 @@ func (n *Node) Files() map[string]int64 {
 	return files
 }
 
-// DiskBytes is the disk space that the node's folder takes.
-func (n *Node) DiskBytes() (total int64) {
-	for _, bytes := range n.Files() {
-		total += bytes
-	}
-	return total
-}
-
 // StoreDiskBytes is the disk space that all stores take together.
 func (c *Cluster) StoreDiskBytes() (total int64) {
 	for _, node := range c.Role("store") {
-		total += node.DiskBytes()
+		for _, bytes := range node.Files() {
+			total += bytes
+		}
 	}
 	return total
 }
