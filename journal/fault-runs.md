@@ -330,3 +330,23 @@ differed from the documents:
 
 - A bucket that never held a file was called not empty, in 14 of 742 races with a link, a rename or a completion that then got 404. docs/s3.md now says so.
 - An expiry at the very first instant of the year 2200 was accepted. 16d1693 refuses it.
+
+## A dead node that still ran
+
+`make race` failed once in CI: `TestEmptiedMetaNodesAreRebuiltInTurn`, "meta-2 still runs on its folder". The product had no part in it. The harness asks two things about
+a node of `quarry up`: does it take a signal, and is it a zombie? `Kill` found a zombie and returned, and `Wipe` asked again. The zombie took the signal, its parent reaped it, and `/proc`
+then knew of no zombie, so it counted as running. 6389134 remembers the end ([checked](replaced-tests.md#6389134-a-node-that-ended-stays-ended-accepted)).
+
+Reading the tests with real processes for more of the kind found these. None had failed a test.
+
+| race | how often, on a busy machine | now |
+|---|---|---|
+| `Pause` returned when the signal was sent. One thread gets it, and the others run on while that one waits for a core or a disk | no thread had stopped at the first look in 62 of 300 tries, once for 36 ms | it waits until every thread stands still |
+| A child that another test forks keeps the listener with which a port was probed, until it runs its program | 11 of 2,814 ranges beside four loops of forks, for up to 14 ms | no fork during the probe: 0 of 2,694 |
+| Totals were taken from a status that might lack a shard, or from a scrape while a lead changed hands | not measured | from a status with every shard |
+| Chromium had 20 s to start | not measured | the usual three minutes |
+
+Then the packages were run again and again, at a load of 150 to 350. One test failed once, in a form that CI does not run: `TestARepackOfALongLayoutCanBeWatched` with the race detector,
+on eight cores that some 350 processes shared. One batch of 1,000 appends got 503 for three minutes. **That is a weakness of the product, and is not mended.** A gateway proposes again after
+1.5 s without an answer, so once a shard needs longer than that for an entry, its queue only grows. Three meta nodes with the race detector, held to a thirtieth of a core, showed the same:
+seven batches in a row got 503 with no election, while the unapplied entries rose from 18 to 345. With its cores back the shard answered after 9 s. The test is unchanged.

@@ -247,3 +247,10 @@ Read, and tried with planted bugs, by someone who made none of them.
 
 The reading of the product beside them found one defect, [a sound leader that rested at its peak](slow-machines.md#a-sound-node-at-its-peak). For the strangers' rule, 360 seeds
 of `TestChaos`'s faults with leads handed over at random, and 1,800 rolling restarts of one to five replicas that waited for nothing, all passed. After the last start all had caught up within 1.3 s.
+
+## 6389134, a node that ended stays ended: accepted
+
+Checked by someone who did not write it. The harness was at fault ([fault-runs.md](fault-runs.md#a-dead-node-that-still-ran)), and no test's limit, workload or check changed.
+With the old `process.go` the new test fails 10 times of 10, and with the new it passed 14 of 14. What first counts as an end is as before: the process is reaped, or is a zombie with
+no other thread. Only the later answers are now the same. A process with a listener, a locked file and four threads in fsync was killed 300 times, half of them
+with a parent that reaped it at once. At the first instant that it counted as ended, its port and its lock were free every time.
