@@ -57,6 +57,7 @@ it is some two fifths of the steps that were saved. The goroutine remains for wh
 
 That is a fifth less, which is **not a wide margin.** The tail falls tenfold with every 20,000 steps or so, and has moved by about that. So expect
 one seed in some 50,000 to 100,000 to pass the limit still. That is an extrapolation: far fewer were run.
+On f7ee2f4, 2,500 new seeds of `TestReshaping` and 750 of `TestSeeds` passed. All 27 planted bugs are still caught.
 
 ## The price
 
@@ -74,3 +75,5 @@ These were taken before the fifth row of the options. An idle group's timers sta
 
 Real processes gave no answer. Three alternating pairs at 5,000 appends a second ran on a machine with a load of over 400: meta nodes took 149, 76 and 185 µs an append before, and 124,
 118 and 142 after, and p99 varied a hundredfold within the old code alone, whose third run did not finish.
+At 60,000 a second, alternately against 7735593 and with other changes in as well, server CPU was 238, 225 and 208 µs before and 224, 210 and 209
+after; p99 205, 87 and 27 ms, and 116, 37 and 28. Only the last pair had a quiet host. So no cost was seen, and no gain.
