@@ -247,6 +247,7 @@ There Go runs `test/faults` beside `test/lifecycle`: about 100 processes. The ho
 | cc2b589 | the same, with the test's goroutines sampled | **both failed** in the same way, and neither came back |
 | cc2b589 with the proxy of fa6c9fb | the same | no standstill. The first trial passed. The wide one was broken off for lack of time near its end, and **has no verdict** |
 | 6389134 | `make test TESTFLAGS=-p=1`, 38 minutes, at a load of about 300 on the other cores | **passed**, at the first attempt. `test/faults` took 901 s, and `test/lifecycle` 576 |
+| c9a8f28 with the new Makefile | plain `make test`, 32 minutes; 16 small packages had not changed, and were not run again | **passed** |
 
 **The standstill was the test's proxy again.** To name each caller it searched every node's descriptors. The test's process stopped answering, and the
 first sample afterwards had 273 goroutines in that search. One search now serves all who wait. That had been my first guess, and I had dropped it: 60 busy

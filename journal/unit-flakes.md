@@ -24,6 +24,9 @@ busy machine can bring them about. The scripts' `exits` now runs a command again
 finally say is unchanged, and any other code fails at once. With nodes frozen for up to 2 or 2.5 s it then passed 90 of 90; with a store killed it fails.
 A first batch of 90 is void, as I had given the program a name that the scripts could not find.
 
+After Raft's messages began to leave from whoever posts them (84fce6e, f7ee2f4), `raftgroup` on real goroutines passed 174 more runs, half with `-race`, and the five
+packages on real clusters 21 each. Of 2,045 worlds, run twice on the first of those commits, the same two differed.
+
 Left as they are:
 
 - Every other test that expects a refusal from a real cluster can meet the same doubt, if a meta node stands still for seconds at that moment. None did.
