@@ -347,7 +347,10 @@ Reading the tests with real processes for more of the kind found these. None had
 | Totals were taken from a status that might lack a shard, or from a scrape while a lead changed hands | not measured | from a status with every shard |
 | Chromium had 20 s to start | not measured | the usual three minutes |
 
-Then the packages were run again and again, at a load of 150 to 350. One test failed once, in a form that CI does not run: `TestARepackOfALongLayoutCanBeWatched` with the race detector,
+Then the packages were run again and again, at a load of 50 to 350. One test failed once, in a form that CI does not run: `TestARepackOfALongLayoutCanBeWatched` with the race detector,
 on eight cores that some 350 processes shared. One batch of 1,000 appends got 503 for three minutes. **That is a weakness of the product, and is not mended.** A gateway proposes again after
 1.5 s without an answer, so once a shard needs longer than that for an entry, its queue only grows. Three meta nodes with the race detector, held to a thirtieth of a core, showed the same:
 seven batches in a row got 503 with no election, while the unapplied entries rose from 18 to 345. With its cores back the shard answered after 9 s. The test is unchanged.
+
+All else passed, on commits from 6389134 to f7ee2f4: both trials 5 times; `lifecycle`, `api`, `monitoring` and `console` 8 times; `s3` and `s3tools` 6 times; and `lifecycle`, `api`, `s3` and `monitoring` 6 times with `-race -short`.
+The thinnest margins were left alone: the gateway took up to 325 MiB of the 351 that a long layout allows and 333 of a large body's 384, and the file that is saved at the last moment once spent 23 of its 35 s being set up.
