@@ -234,11 +234,11 @@ Read, and tried with planted bugs, by someone who made none of them.
 
 | what changed | verdict |
 |---|---|
-| `TestASlabThatIsDeletedDuringASurveyIsNotCalledLost` | **Accepted.** With deleted slabs examined like others, the old test passes and the new one fails. It does not notice if only those that are condemned, and not yet deleted, are |
+| `TestASlabThatIsDeletedDuringASurveyIsNotCalledLost` | **Accepted.** With deleted slabs examined like others, the old test passes and the new one fails. It does not notice if only those that are condemned, and not yet deleted, are; a test added since does |
 | `TestALeaderIsJudgedAgainstTheOthers`, moved onto a helper | **Accepted.** Its load and times are the same. It fails if nobody rests, if a resting node keeps its groups, and if leaders are not compared |
 | the scrub's round, from two minutes to three | **Restored.** A round takes 88 to 109 s over 12 seeds, and two minutes held on 30. A round without an end fails it |
 | short copies as sources lost its read | **Restored.** The read waits 3 s for the repair that it sets off, passed on 30 seeds, and fails without the fix |
-| a suspect's rest counts both copies | Right, as both are read. But **it passed with the rest taken out:** 464 MiB, under a limit of 480. Sound code reads 240 to 320, and the limit is now 400. No test notices if a store's return does not cut the rest short |
+| a suspect's rest counts both copies | Right, as both are read. But **it passed with the rest taken out:** 464 MiB, under a limit of 480. Sound code reads 240 to 320, and the limit is now 400. No test noticed if a store's return did not cut the rest short; one added since does |
 | `WITHOUT_VOTELESS_ANSWERS` took out two rules | It was needed: without either alone, the model holds. But it no longer showed that this rule is what makes the difference. **Restored:** it takes out one, in bounds where strangers' answers count, and those bounds must hold with it. In the code, taking out either rule fails a test |
 | `WITHOUT_STRANGERS_ANSWERS`, on five voters | **Accepted.** It replaces a saved write there, and the same bounds hold with the rule |
 | `WITHOUT_ANSWERS_LAPSING`, removed | **Accepted.** Its bounds now hold without the assumption, which is stricter, and `WITHOUT_STRANGERS_VOTES` breaks in them too |
@@ -254,3 +254,20 @@ Checked by someone who did not write it. The harness was at fault ([fault-runs.m
 With the old `process.go` the new test fails 10 times of 10, and with the new it passed 14 of 14. What first counts as an end is as before: the process is reaped, or is a zombie with
 no other thread. Only the later answers are now the same. A process with a listener, a locked file and four threads in fsync was killed 300 times, half of them
 with a parent that reaped it at once. At the first instant that it counted as ended, its port and its lock were free every time.
+
+## That check's own changes
+
+Read, and tried with planted bugs, by someone who made none of them. No existing test changed from f7ee2f4 to f7ca3d8.
+
+| change | verdict |
+|---|---|
+| ae65ce2, one of three meta nodes is judged only under a light load | **Safe, but it mends less than it seemed to.** It only makes a rest rarer, so no answer depends on it. Its test fails without the rule, and if commands or queries go uncounted. But the test's commands take 0.5 ms, and [at the 2 ms that showed the defect](slow-machines.md#a-sound-node-at-its-peak) a sound node still rests. The tests of slow leaders also passed with the load never reset, and with the rule applied to any number of nodes; `TestAPeakShieldsOnlyOneOfThreeAndOnlyWhileItLasts` fails on both |
+| 4871abb, three tests of repair | **Accepted: each is stricter.** They fail if a round has no end, if a short copy is no source, and if the rest is taken out or halved. They pass on 20 seeds |
+| 6b6bd9c, the model's variant | **Accepted.** In its bounds the model holds with both rules (3.8 million states), without the strangers' (4.3) and without the voteless' (4.0), and breaks without both. So it shows that the rule suffices there, not that it is needed beside the other, and the README says so |
+
+The two bugs that no test had noticed now fail one each. `TestASlabWhoseRecordOutlivesItsCopiesIsNotCalledLost` holds back the stores' answers to the deletion, and
+fails on all of 60 seeds if a condemned slab is called lost. In `TestAStoresReturnCutsASuspectsRestShort` health comes 4 to 5 s into a rest of 12, and with the bug after 14. Its first two
+drafts failed on sound code, as their bytes lay in several slabs with short rests; it now fills one.
+
+Trying other seeds showed that the older test of a deletion passed by luck: on 6 of 20 it held a survey that had begun before the store was taken for down, and
+the status rightly said that the shard had not checked since. Both tests now wait for that first. No check or limit changed; it passes on 60 seeds, and fails on all 60 with its bug.

@@ -169,3 +169,6 @@ Real followers work too, so the real loss is less. A client cannot tell this que
 So a node of three is now judged only while it gets under 1,000 commands and queries a second, which the other two can surely take over. Above that it goes on
 leading, as it used to. `TestThreeSoundNodesKeepTheirGroupsAtTheirPeak` failed before. **Left:** from four nodes up a sound one can rest at
 saturation, as it always could; so can one of three that a few heavy queries saturate.
+
+That includes the table's own case. At 2 ms a command a leader is saturated by 500 a second, which counts as light: with 16 shards and 96 clients one of the three
+still rests within 30 s. The test's commands take 0.5 ms. So the rule helps only nodes that can do over 1,000 a second.

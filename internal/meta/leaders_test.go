@@ -2,6 +2,7 @@ package meta
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 
@@ -74,5 +75,33 @@ func TestANodeBeginsAfreshAfterItsRest(t *testing.T) {
 	}
 	if s.Sluggish() {
 		t.Error("one bad check began a second rest")
+	}
+}
+
+func TestAPeakShieldsOnlyOneOfThreeAndOnlyWhileItLasts(t *testing.T) {
+	const light, heavy = lightLoad, lightLoad + 1
+	for name, c := range map[string]struct {
+		metas int
+		loads []int64 // by check
+		rests bool
+	}{
+		"one of three, under a light load":  {3, []int64{light, light, light}, true},
+		"one of three, at a peak":           {3, []int64{heavy, heavy, heavy}, false},
+		"one of three, with a peak between": {3, []int64{light, light, heavy, light, light}, false},
+		"one of three, after a peak":        {3, []int64{heavy, light, light, light}, true},
+		"one of four, at a peak":            {4, []int64{heavy, heavy, heavy}, true},
+	} {
+		s := &Server{client: &Client{}, logger: slog.New(slog.DiscardHandler)}
+		s.client.roster.Store(&roster.Roster{Nodes: slices.Repeat([]*roster.Node{{Role: string(config.Meta)}}, c.metas)})
+		for _, load := range c.loads {
+			for range enoughCommits {
+				s.sluggishness.note(1)
+			}
+			s.load.Add(load)
+			s.checkSluggishness()
+		}
+		if s.Sluggish() != c.rests {
+			t.Errorf("%s: rests is %v", name, s.Sluggish())
+		}
 	}
 }

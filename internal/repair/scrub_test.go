@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/repair"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/slab"
@@ -83,6 +84,38 @@ func TestASuspectThatCannotBeClearedIsNotReadWithoutPause(t *testing.T) {
 
 		c.Start("store-3")
 		c.Until("health", 10*time.Second, c.Healthy)
+	})
+}
+
+// The store comes back just after the suspect was read in vain, when nearly all of the rest lies ahead.
+func TestAStoresReturnCutsASuspectsRestShort(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const fileBytes, pieceBytes, rest = 48 << 20, 64 << 10, 12 * time.Second // At 4 MiB a second.
+		c.Must(c.Repacker.Pause(context.Background()))
+		for piece := range slices.Chunk(noise(fileBytes), pieceBytes) {
+			c.Must(c.Append("default/file", piece)) // Small writes share a slab.
+		}
+		c.Sleep(time.Minute)
+		c.Processes["store-3"].Kill()
+		c.Sleep(2 * repair.Grace) // The end of the grace would cut a rest short too.
+		slabs := records(c)
+		c.Check(len(slabs) == 1, "the file is in %d slabs", len(slabs))
+		suspect(c, slabs)
+		var turns []time.Duration
+		c.Overhear = func(_ string, request, _ rpc.Message) {
+			ask, _ := request.(*meta.AskRequest)
+			if slices.ContainsFunc(ask.GetQueries(), func(q *catalog.Query) bool { return q.GetSuspects() != nil }) {
+				turns = append(turns, c.Runtime.Elapsed())
+			}
+		}
+		c.Until("two turns of the suspect", time.Minute, func() bool { return len(turns) == 2 })
+		c.Check(turns[1]-turns[0] >= rest, "with the store away, it rested only %v", turns[1]-turns[0])
+
+		c.Sleep(time.Second)
+		c.Start("store-3")
+		c.Until("health", time.Minute, c.Healthy)
+		took := c.Runtime.Elapsed() - turns[1]
+		c.Check(took < rest, "health came %v after the suspect was read in vain", took)
 	})
 }
 
