@@ -271,3 +271,15 @@ drafts failed on sound code, as their bytes lay in several slabs with short rest
 
 Trying other seeds showed that the older test of a deletion passed by luck: on 6 of 20 it held a survey that had begun before the store was taken for down, and
 the status rightly said that the shard had not checked since. Both tests now wait for that first. No check or limit changed; it passes on 60 seeds, and fails on all 60 with its bug.
+
+## f027c96, the two tests of repair that were adjusted after failing: accepted
+
+Checked by someone who did not write them. Both times the test was at fault, and neither is looser.
+
+**The deletion during a survey.** On sound code the old test fails 11 of 40 seeds. Each time it held a survey from before the store was taken for down, and the one extra
+problem was that the shard had not checked since. That was true, and gone about half a second after the survey was let go. The new test passes all 40. If deleted slabs are examined
+like others, it fails all 40 with the false loss, and the old one fails all 40 too. If only condemned ones are, neither notices, and the test beside it fails all 40.
+
+**The suspect's rest.** The drafts were not kept, so each adjustment was undone instead. One put makes three slabs of 16 MiB, whose rests of 4 s are right and too short to show the bug.
+After one grace instead of two, the grace's end cuts the rest short (6 of 6 seeds), as any change in the stores is meant to. As it stands it passes 20 seeds, with health after 3.8 to 4.8 s.
+It fails all 20 if a return does not cut the rest (13.3 to 14.4 s, against a limit of 12), and 3 of 3 if there is no rest.
