@@ -354,3 +354,46 @@ seven batches in a row got 503 with no election, while the unapplied entries ros
 
 All else passed, on commits from 6389134 to f7ee2f4: both trials 5 times; `lifecycle`, `api`, `monitoring` and `console` 8 times; `s3` and `s3tools` 6 times; and `lifecycle`, `api`, `s3` and `monitoring` 6 times with `-race -short`.
 The thinnest margins were left alone: the gateway took up to 325 MiB of the 351 that a long layout allows and 333 of a large body's 384, and the file that is saved at the last moment once spent 23 of its 35 s being set up.
+
+## The repeat on bbeb0dd
+
+Since 7735593 the rules for votes, the heartbeats, the detour around a store and the scrub had changed, and the documents no longer excuse a paused meta node that holds a
+stale disk's vote. The checkers, the workload, the layout of the machines and the 30 faults stayed as they were. Two faults were added, the bold ones below.
+
+| commit | run | operations | result |
+|---|---|---|---|
+| bbeb0dd | the two new faults alone, on loopback and with nothing cut, to try them out | 118,016 | no verdict: `removed stores` and `rebuilt` were not exercised. Nothing was broken |
+| **bbeb0dd** | **25 machines**, 32 faults in 25 minutes, run once | 1,611,706, of which 191,771 at the S3 door; and 50,534 attempts and looks at buckets and keys | **passed: all 38 promises were exercised, and held** |
+
+**Two old disks in turn.** Of five meta nodes, one was restarted on a copy of its disk that was 15 s old. Just after, the leader of 12 groups was paused, and cut off from the other four.
+Once every group's leader reported that only one member lagged, a second went back by 38 s, where it could reach no meta node but the paused one. That one woke, and the two were left
+alone for 12 s. From outside nobody can make the paused node hold a vote or an answer of the first disk, and it probably held none: that case rests on the simulation and the models.
+
+All eight `quarry node` commands were done, in 1 to 103 s, and no node logged an error. The store that was lost for good was made up for in 124 s. The cluster was whole, with no orphan, 80 s after
+the last fault. Of 111 answers of fsck none counted a short-lived chunk, and one counted missing ones: all stores were without power, and the status did not say healthy.
+The thinnest counts were `heals` 32, `slow reader` 36, `full cluster` 48 (631 before) and `rebuilt` 77.
+
+| fault | aim | slowest append, in seconds | on 7735593 |
+|---|---|---|---|
+| a store's power cut, or its machine gone | 0.2 | 0.33, 0.35, 0.40, and 0.34 for two at once: all missed | 0.39–1.09 |
+| a meta node's power cut, gone, deafened or cut off; two of five | 3 | 1.17–1.55; 0.30 for one that had just joined | 1.06–1.65 |
+| a rack without power, cut off or paused | 3 | 1.12–2.04 elsewhere; 5.05–5.18 through its own gateway | 1.27–2.46 |
+| a gateway cut off | | 0.24 elsewhere; 5.17 through it | 0.34 |
+| power cut: all, twice, 14 s; all meta nodes, 8 s; all stores, 7 s | | 16.12 and 16.72; 11.21; 7.71 | up to 17.68; 11.40; 8.42 |
+| each rack alone, 15 s | | 16.97 | 16.75 |
+| a bad network between two racks; a store at 20 IOPS; no repackers | | 0.91; 0.28; 0.21 | 0.92; 0.42; 0.64 |
+| a minority of clocks 5 h wrong, and a meta node off | 3 | 1.28–1.94 | 1.46–3.04 |
+| clocks split evenly after a power cut, for 22 s | | 24.63 | 24.29 |
+| all stores full for 40 s; one store's disk without a free byte | | 40.23; 0.40 | 40.17; 0.56 |
+| **two meta nodes frozen in turn, while their disks were copied** | 3 | 0.70 | |
+| **a paused leader and two old disks in turn** | 3 | 1.80 at the first, 2.51 at the second | |
+| none | | the 99th percentile was 0.11; the slowest, 2.40, is below | 0.16; 2.12 |
+
+In the first three seconds after a store's power cut the slowest append took 0.10 to 0.23 s; the figures above came later. The meta nodes used up to 96 % of their two cores, and the machines
+were others again, so the shorter pauses do not show that the code is faster.
+
+**A meta node's return can cost as much as its loss.** Outside the faults, appends took over a second only three times: up to 1.32, 2.07 and 2.40 s, each within ten seconds after two meta nodes had come back.
+At the last, the others had just handed over leads while those two still installed snapshots. That this is the cause is a guess.
+
+"Commits are slow here" was logged eight times (13 on 7735593): five times within 11 s of that node's return, twice on the bad network, and once with no fault of a meta node. That one held all 65 groups
+while two others held half, and had restarted 44 s before.
