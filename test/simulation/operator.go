@@ -50,7 +50,22 @@ func (o *operator) run() {
 		next.do(o)
 		o.record.exercised["chore: "+next.name]++
 	}
+	if o.lastRackOfThree() {
+		o.replaceLostStores()
+	}
 	o.over = true
+}
+
+// lastRackOfThree reports whether so many racks were lost for good that writes
+// must wait for a new store, as no slab may lie wholly in the one that is left.
+func (o *operator) lastRackOfThree() bool {
+	all, left := map[string]bool{}, map[string]bool{}
+	for _, m := range o.with(config.Store) {
+		if all[m.Rack] = true; !m.lost {
+			left[m.Rack] = true
+		}
+	}
+	return len(all) >= placement.Copies && len(left) == 1
 }
 
 func (o *operator) finished() error {
