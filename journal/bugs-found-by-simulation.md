@@ -167,4 +167,4 @@ of replicas now carry a receipt, as calls on buckets do (`TestALateAttemptAtADra
 12,000 of `TestReshaping` from 9,000,001, and 8,000 of `TestSeeds` from 9,100,001. None passed the limit on steps. One failed: in **9002691** appends were never answered.
 I suspected the new detours, and then the leases, as the error said that the metadata service did not answer. It was neither. Two stores were lost for good, each the only one of
 its rack, and the three that were left shared the third. Writes then wait, as the guarantees say, and the simulation's operator counted stores but not racks. It now
-replaces the lost ones in that case ([checked](replaced-tests.md)). **Left:** the error names the last thing that the write was waiting for, not the missing racks, and each such write goes on opening slabs until its time is up.
+replaces one of the lost ones in that case ([checked](replaced-tests.md)). **Left:** the error names the last thing that the write was waiting for, not the missing racks, and each such write goes on opening slabs until its time is up.

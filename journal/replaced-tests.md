@@ -283,3 +283,12 @@ like others, it fails all 40 with the false loss, and the old one fails all 40 t
 **The suspect's rest.** The drafts were not kept, so each adjustment was undone instead. One put makes three slabs of 16 MiB, whose rests of 4 s are right and too short to show the bug.
 After one grace instead of two, the grace's end cuts the rest short (6 of 6 seeds), as any change in the stores is meant to. As it stands it passes 20 seeds, with health after 3.8 to 4.8 s.
 It fails all 20 if a return does not cut the rest (13.3 to 14.4 s, against a limit of 12), and 3 of 3 if there is no rest.
+
+## 50db9d7, the operator and the last rack of three: the test was at fault, and its mending is tightened
+
+Checked by someone who did not write it. In 9002691 two racks of three are lost for good, and the guarantees have said since 74b802e that writes then wait. No append or overwrite
+was acknowledged after the second loss, reads and renames went on, and all five waiting appends had their answer within 1.4 s of the first new store's start.
+Of the 1,000 seeds from 9,002,001 the new step fires in that one alone, and the other 999 have the same trace as before.
+
+**But it was looser than it had to be.** It brought back both racks, and writes are promised with two. I forced that loss in 40 seeds, and planted a bug by which writes need
+three racks: all 40 passed. The operator now adds **one** store. With the bug all 40 fail, and without it all pass, as does 9002691; the other 999 traces are still the same.

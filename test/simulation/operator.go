@@ -50,8 +50,9 @@ func (o *operator) run() {
 		next.do(o)
 		o.record.exercised["chore: "+next.name]++
 	}
-	if o.lastRackOfThree() {
-		o.replaceLostStores()
+	if o.lastRackOfThree() { // One new store must do, as writes go on in two racks.
+		stores := o.with(config.Store)
+		o.add(stores[slices.IndexFunc(stores, func(m *machine) bool { return m.lost })])
 	}
 	o.over = true
 }
