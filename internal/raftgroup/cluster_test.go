@@ -134,7 +134,7 @@ func (c *cluster) open(n *node, founding map[uint32][]uint64) (err error) {
 
 func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config {
 	return raftgroup.Config{
-		ID: n.id, Runtime: n.process, Network: overheard{delaying{c.network.From(n.process, address(n.id)), c, address(n.id)}, c},
+		ID: n.id, Runtime: n.process, Network: tapped{c.network.From(n.process, address(n.id)), c, address(n.id)},
 		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Logger: slog.New(slog.DiscardHandler),
 		Address: address, Name: address, Founding: founding, MayVote: n.mayVote, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
 		NewMachine: func(group uint32, state kv.Reader) raftgroup.Machine {

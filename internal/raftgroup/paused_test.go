@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -15,35 +14,6 @@ import (
 
 // moment is time for a few round trips, and too short for any timer but the heartbeat's.
 const moment = 250 * time.Millisecond
-
-// delay keeps back what one node sends to another, until it is let through.
-func (c *cluster) delay(from, to *node) (letThrough func()) {
-	link := [2]string{address(from.id), address(to.id)}
-	c.delayed[link] = []func(){}
-	return func() {
-		for _, send := range c.delayed[link] {
-			send()
-		}
-		delete(c.delayed, link)
-		c.sleep(moment)
-	}
-}
-
-// delaying is a node's network, with the cluster's delays.
-type delaying struct {
-	rpc.Network
-	cluster *cluster
-	from    string
-}
-
-func (d delaying) Send(to string, route rpc.Route, message rpc.Message) error {
-	c, link := d.cluster, [2]string{d.from, to}
-	if c.delayed[link] == nil {
-		return d.Network.Send(to, route, message)
-	}
-	c.delayed[link] = append(c.delayed[link], func() { c.must(c.network.From(c.director, d.from).Send(to, route, message)) })
-	return nil
-}
 
 // split lets these nodes reach each other, and the others each other.
 func (c *cluster) split(these ...*node) {

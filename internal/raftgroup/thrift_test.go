@@ -8,21 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"fernhill.example/quarry/internal/raftgroup"
-	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
-
-type overheard struct {
-	rpc.Network
-	cluster *cluster
-}
-
-func (o overheard) Send(to string, route rpc.Route, message rpc.Message) error {
-	if hear := o.cluster.overhear; hear != nil && hear(to, message.(*raftgroup.Envelope)) {
-		return nil
-	}
-	return o.Network.Send(to, route, message)
-}
 
 // firstOf returns the group's first message of a kind in an envelope, or nil.
 func firstOf(kind raftpb.MessageType, e *raftgroup.Envelope) *raftgroup.Message {
