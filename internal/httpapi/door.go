@@ -59,10 +59,11 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		status = x.fail(err)
 	}
-	d.Metrics.Served(r.Context(), operation, status, time.Since(began))
 	if err != nil && x.answering {
+		d.Metrics.Served(patient.Connection(r), operation, status, time.Since(began))
 		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
 	}
+	d.Metrics.Served(x.r.Context(), operation, status, time.Since(began))
 }
 
 // appendQuery is nearly every request's, and is parsed once. Nothing changes a query.

@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/members"
+	"fernhill.example/quarry/internal/patient"
 	"fernhill.example/quarry/internal/problem"
 	"fernhill.example/quarry/internal/repack"
 )
@@ -46,7 +47,7 @@ func (x *exchange) fail(err error) int {
 	}
 	p := problemOf(err)
 	if x.answering {
-		if x.r.Context().Err() == nil {
+		if patient.Connection(x.r).Err() == nil {
 			x.Logger.Warn("an answer was broken off", "name", x.name, "cause", err)
 		}
 		return p.Status

@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/patient"
 	"fernhill.example/quarry/internal/problem"
 )
 
@@ -32,10 +33,10 @@ var routes = map[string][]route{
 		{"tier", "POST", "tier", nil, needs(keyring.Write), (*exchange).setTier},
 		{"link", "POST", "link", nil, needs(keyring.Write), (*exchange).link},
 		{"rename", "POST", "rename", nil, needs(keyring.Write), (*exchange).rename},
-		{"repack", "POST", "repack", nil, needs(keyring.Write), (*exchange).repack},
+		{"repack", "POST", "repack", nil, needs(keyring.Write), whileAwaited((*exchange).repack)},
 		{"get", "GET", "", nil, needs(keyring.Read), (*exchange).get},
 		{"head", "HEAD", "", nil, needs(keyring.Read), (*exchange).head},
-		{"follow", "GET", "follow", []string{"from"}, needs(keyring.Read), (*exchange).follow},
+		{"follow", "GET", "follow", []string{"from"}, needs(keyring.Read), whileAwaited((*exchange).follow)},
 		{"layout", "GET", "layout", nil, needs(keyring.Read), (*exchange).layout},
 		{"list", "GET", "list", []string{"prefix", "after", "limit"}, needs(keyring.Read), (*exchange).list},
 	},
@@ -45,7 +46,7 @@ var routes = map[string][]route{
 		{"get_bucket", "GET", "", nil, runsTheBucket, (*exchange).getBucket},
 	},
 	"/v1/status":        {{"status", "GET", "", nil, runsTheCluster, (*exchange).status}},
-	"/v1/fsck":          {{"fsck", "POST", "", nil, runsTheCluster, (*exchange).fsck}},
+	"/v1/fsck":          {{"fsck", "POST", "", nil, runsTheCluster, whileAwaited((*exchange).fsck)}},
 	"/v1/repack/pause":  {{"pause", "POST", "", nil, runsTheCluster, (*exchange).pauseRepacking}},
 	"/v1/repack/resume": {{"resume", "POST", "", nil, runsTheCluster, (*exchange).resumeRepacking}},
 	"/v1/keys": {
@@ -60,6 +61,15 @@ var routes = map[string][]route{
 		{"remove_node", "DELETE", "", nil, runsTheCluster, (*exchange).removeNode},
 	},
 	"/v1/replicas": {{"set_replicas", "PUT", "count", nil, runsTheCluster, (*exchange).setReplicas}},
+}
+
+// whileAwaited marks the few routes that end when their client hangs up. They may
+// take hours without a byte to send, and change no file's content.
+func whileAwaited(serve func(*exchange) error) func(*exchange) error {
+	return func(x *exchange) error {
+		x.r = patient.UntilHangUp(x.r)
+		return serve(x)
+	}
 }
 
 func needs(right keyring.Right) func(*keyring.Key, string) error {

@@ -30,8 +30,7 @@ func connWithBody(r *http.Request) *conn {
 // awaitBody gives the client its time for the next byte. It fails only on a closed connection, as the read then does.
 func (c *conn) awaitBody() { _ = c.SetReadDeadline(time.Now().Add(c.writerStall)) }
 
-// Body returns a request's body, which fails when its sender stands still. Once a body
-// of known length is in, its request need no longer be cancelled if the client hangs up.
+// Body returns a request's body, which fails when its sender stands still.
 func Body(r *http.Request) io.Reader {
 	c := connWithBody(r)
 	if c == nil {

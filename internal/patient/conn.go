@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -53,6 +55,10 @@ type conn struct {
 	socket
 	check, writerStall time.Duration
 	watch              hangUpWatch
+	// answerOptional is set while a write is answered. If its client has closed the socket,
+	// the answer is dropped without an error. Otherwise net/http would give the connection
+	// up, and with it the pipelined writes that have arrived behind this one.
+	answerOptional atomic.Bool
 
 	mu     sync.Mutex
 	readBy time.Time
@@ -107,6 +113,9 @@ func (c *conn) Write(data []byte) (written int, err error) {
 		if err := c.socket.SetWriteDeadline(time.Now().Add(c.check)); err != nil {
 			return written, err
 		}
+	}
+	if c.answerOptional.Load() && (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)) {
+		return len(data), nil
 	}
 	return written, err
 }

@@ -55,7 +55,7 @@ func TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies(t *testing.T) {
 			_, _ = io.Copy(w, body)
 		} else if r.Method == http.MethodGet {
 			close(waiting)
-			<-r.Context().Done()
+			<-UntilHangUp(r).Context().Done()
 			close(cancelled)
 		}
 	}))

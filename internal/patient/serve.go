@@ -16,7 +16,7 @@ const (
 
 var errStopping = errors.New("the gateway is stopping")
 
-// Stopping reports whether a request's context has ended because its server is stopping.
+// Stopping reports whether a context from UntilHangUp has ended because its server is stopping.
 func Stopping(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errStopping) }
 
 // Serve serves HTTP on a listener from Listen until ctx ends. Requests then get a moment to finish.
@@ -46,10 +46,12 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 // newServer returns a server for a patient listener, which may be wrapped in TLS.
 func newServer(handler http.Handler) *http.Server {
 	timed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c := connWithBody(r); c != nil {
+		c := r.Context().Value(connKey{}).(*conn)
+		c.answerOptional.Store(!onlyReads(r))
+		if r.ContentLength != 0 {
 			c.awaitBody() // net/http itself reads what a handler leaves, such as the body of a refused request.
 		}
-		handler.ServeHTTP(w, r)
+		handler.ServeHTTP(w, detach(r))
 	})
 	return &http.Server{Handler: timed, ConnContext: withConn, IdleTimeout: readerStall, ReadHeaderTimeout: time.Minute}
 }

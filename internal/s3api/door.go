@@ -70,7 +70,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	brokenOff := err != nil && x.status != 0
 	switch {
 	case brokenOff:
-		if x.status = http.StatusServiceUnavailable; r.Context().Err() == nil {
+		if x.status = http.StatusServiceUnavailable; patient.Connection(r).Err() == nil {
 			d.Logger.Warn("an S3 answer was broken off", "name", x.name(), "cause", err)
 		}
 	case err != nil:
@@ -81,10 +81,11 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if errors.Is(err, files.ErrOverloaded) {
 		x.status = http.StatusTooManyRequests // What it is counted as, though S3 spells it 503.
 	}
-	d.Metrics.Served(r.Context(), operation, x.status, time.Since(began))
 	if brokenOff {
+		d.Metrics.Served(patient.Connection(r), operation, x.status, time.Since(began))
 		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
 	}
+	d.Metrics.Served(r.Context(), operation, x.status, time.Since(began))
 }
 
 func (x *exchange) serve() (operation string, err error) {
