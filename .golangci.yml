@@ -73,12 +73,17 @@ linters:
         ground:
           files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,bench/wire,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec,entry,config,metrics,sim}/*"]
           deny:
-            - pkg: fernhill.example/quarry/internal/task
             - pkg: fernhill.example/quarry/internal/disk
             - pkg: fernhill.example/quarry/internal/kv
             - pkg: fernhill.example/quarry/internal/rpc
             - pkg: fernhill.example/quarry/internal/patient
             - pkg: fernhill.example/quarry/internal/problem
+        admission:
+          files: ["**/internal/{flow,task}/*", "!$test"]
+          deny:
+            - pkg: fernhill.example/quarry/internal/flow
+            - {pkg: net/http, desc: admission is the same for every protocol}
+            - {pkg: google.golang.org/grpc, desc: admission is the same for every protocol}
         client:
           files: ["**/client/*.go", "!$test"]
           deny: [{pkg: fernhill.example/quarry/internal/, desc: the public client knows only the HTTP contract}]

@@ -11,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/placement"
@@ -48,7 +49,7 @@ type Client struct {
 	stores   store.Client
 	picker   *placement.Picker
 	coder    *slab.Coder
-	rebuilds task.Slots
+	rebuilds *flow.Limit
 	logger   *slog.Logger
 	buffers  rpc.BufferPool
 
@@ -69,7 +70,7 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	gone, _ := lru.New[uint64, struct{}](recentlyGone)
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
-		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewCoder(), rebuilds: task.NewSlots(rt, rebuildsAtOnce),
+		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
 		places: places, suspected: suspected, refreshed: refreshed, gone: gone,
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/flow"
 )
 
 const (
@@ -30,7 +30,7 @@ type Lane struct {
 	code   entry.Code
 	home   uint32
 
-	turn    task.Slots
+	turn    *flow.Limit
 	current *openSlab
 	// left is closed when the lane leaves the current slab.
 	left chan struct{}
@@ -39,7 +39,7 @@ type Lane struct {
 // NewLane returns a lane for slabs of one kind, recorded in the given shard, or
 // with zero in any.
 func (c *Client) NewLane(kind catalog.SlabKind, home uint32) *Lane {
-	return &Lane{client: c, kind: kind, home: home, turn: task.NewSlots(c.rt, 1)}
+	return &Lane{client: c, kind: kind, home: home, turn: flow.NewSemaphore(c.rt, 1)}
 }
 
 // NewPackLane returns a lane for a repacker's output in a shard.
@@ -70,10 +70,11 @@ func (l *Lane) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pace) ([
 	c := l.client
 	ctx, cancel := c.rt.WithTimeout(ctx, patience)
 	defer cancel()
-	if !l.turn.Acquire(ctx, task.Forever) {
+	turn, err := l.turn.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
 		return nil, ErrUnavailable
 	}
-	defer l.turn.Release()
+	defer turn.Release()
 	if l.current != nil && l.worn(l.current) {
 		l.leave()
 	}
@@ -99,8 +100,8 @@ func (l *Lane) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pace) ([
 
 // Close leaves the current slab. The lane may be used again.
 func (l *Lane) Close() {
-	l.turn.Acquire(context.Background(), task.Forever)
-	defer l.turn.Release()
+	turn, _ := l.turn.Acquire(context.Background(), flow.NoKey, 1) // Only its context could end the wait.
+	defer turn.Release()
 	l.leave()
 }
 

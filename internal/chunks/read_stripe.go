@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/internal/task"
@@ -77,16 +78,15 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 	order, count, timeout := c.fragmentOrder(r, own, 2*slowAfter(bytes))
 	q := newInquiry(r.slabID, offsets, lengths, len(order))
 	var waiting []string
-	rebuilding := false
+	rebuilding := c.rebuilds.Claim(flow.NoKey)
+	defer rebuilding.Release()
 	for asked := 0; (asked < len(order) || len(waiting) > 0) && ctx.Err() == nil; timeout = 2 * slowAfter(bytes) {
-		if count > 1 && !rebuilding {
+		if count > 1 && rebuilding.Held() == 0 {
 			wait := task.Forever
 			if len(waiting) > 0 {
 				wait = 0 // The fragment's own store may still answer.
 			}
-			if rebuilding = c.rebuilds.Acquire(ctx, wait); rebuilding {
-				defer c.rebuilds.Release()
-			} else {
+			if rebuilding.GrowWithin(ctx, 1, wait) != nil {
 				count = asked
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/rpc"
@@ -39,7 +40,7 @@ type Service struct {
 	stagingMemory, batchMemory, streamMemory, readMemory budget
 	// No request depends on streamMemory or readAheadMemory: they only make it faster.
 	readAheadMemory, streamDisk budget
-	draining                    task.Slots
+	draining                    *flow.Limit
 	buffers                     rpc.BufferPool
 }
 
@@ -51,6 +52,6 @@ func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, 
 	s.smallWrites, s.mediumWrites = s.newStager(paced), s.newStager(mediumLimits)
 	s.stagingMemory.limit, s.batchMemory.limit, s.readAheadMemory.limit = 256<<20, 256<<20, 256<<20
 	s.streamMemory.limit, s.readMemory.limit, s.streamDisk.limit = 512<<20, 512<<20, 16<<30
-	s.draining = task.NewSlots(rt, drainedAtOnce)
+	s.draining = flow.NewSemaphore(rt, drainedAtOnce)
 	return s, removeScratchFiles(scratch)
 }

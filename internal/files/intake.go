@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/chunks"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/flow"
 )
 
 const (
@@ -101,10 +101,11 @@ func (in *intake) gatherOnDisk() (length int64, err error) {
 
 // drain waits only for chunks that the stores are taking, never for a client.
 func (in *intake) drain(ctx context.Context, length int64) (arrival, error) {
-	if !in.draining.Acquire(ctx, task.Forever) {
-		return arrival{}, ctx.Err()
+	turn, err := in.draining.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return arrival{}, err
 	}
-	a := in.newArrival(in.draining.Release)
+	a := in.newArrival(turn.Release)
 	a.data = a.data[:length]
 	if _, err := in.onDisk.file.ReadAt(a.data, 0); err != nil {
 		a.release()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -17,7 +18,7 @@ type Host struct {
 	writer   *logWriter
 	outbox   *outbox
 	clocks   *clocks
-	sendings task.Slots    // bounds the snapshots on their way out
+	sendings *flow.Limit   // bounds the snapshots on their way out
 	lastSlot atomic.Uint32 // no key space is used twice in one boot
 	ticks    atomic.Int64
 

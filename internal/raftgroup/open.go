@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -35,7 +36,7 @@ func Open(config Config) (*Host, error) {
 		config:   config,
 		rt:       config.Runtime,
 		clocks:   clocks,
-		sendings: task.NewSlots(config.Runtime, maxSendings),
+		sendings: flow.NewSemaphore(config.Runtime, maxSendings),
 		dropped:  map[uint32]bool{},
 		idle:     task.NewSignal(),
 	}

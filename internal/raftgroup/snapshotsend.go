@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
@@ -58,10 +59,11 @@ func (g *group) startSending(to uint64) {
 
 // sendSnapshot sends one page at a time, reusing the one that it is given.
 func (h *Host) sendSnapshot(ctx context.Context, to uint64, page *Page) error {
-	if !h.sendings.Acquire(ctx, task.Forever) {
+	turn := h.sendings.Claim(flow.NoKey)
+	if turn.Grow(ctx, 1) != nil {
 		return ctx.Err()
 	}
-	defer h.sendings.Release()
+	defer turn.Release()
 	snapshot := h.config.Store.NewSnapshot()
 	defer snapshot.Close()
 	state := readState(snapshot, page.Group)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/rpc"
@@ -33,9 +34,9 @@ type Repacker struct {
 	session *lease.Session
 	chunks  *chunks.Client
 	logger  *slog.Logger
-	rounds  task.Slots
+	rounds  *flow.Limit
 	// reserves is held by the one shard that is being served in a full cluster.
-	reserves task.Slots
+	reserves *flow.Limit
 	throttle *throttle
 	lanes    lanes
 	buffers  rpc.BufferPool
@@ -45,6 +46,6 @@ type Repacker struct {
 func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, logger *slog.Logger) *Repacker {
 	return &Repacker{
 		rt: rt, meta: metadata, session: session, chunks: data, logger: logger,
-		rounds: task.NewSlots(rt, roundsAtOnce), reserves: task.NewSlots(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
+		rounds: flow.NewSemaphore(rt, roundsAtOnce), reserves: flow.NewSemaphore(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/flow"
 )
 
 // These bound one commit, and with it how long users' commits wait behind it.
@@ -23,13 +23,13 @@ func (r *Repacker) carryOut(ctx context.Context, shard uint32, jobs []*job) (err
 	for _, j := range jobs {
 		swaps = append(swaps, j.swaps...)
 	}
-	for len(swaps) > 0 && r.rounds.Acquire(ctx, task.Forever) {
+	for turn := r.rounds.Claim(flow.NoKey); len(swaps) > 0 && turn.Grow(ctx, 1) == nil; {
 		count, bytes, extents := 0, int64(0), 0
 		for ; count < min(len(swaps), roundSwaps) && bytes < planBytes/2 && extents < roundExtents; count++ {
 			bytes, extents = bytes+swaps[count].extents.Length(), extents+len(swaps[count].extents)
 		}
 		err = errors.Join(err, r.round(ctx, shard, slices.Clone(swaps[:count])))
-		r.rounds.Release()
+		turn.Release()
 		swaps = swaps[count:]
 	}
 	return errors.Join(err, ctx.Err())

@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/task"
@@ -47,10 +48,11 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 // makeRoom serves a shard of a full cluster for as long as it has slabs to empty. Shards
 // take turns, or each might have half emptied a slab when the reserves run out.
 func (r *Repacker) makeRoom(ctx context.Context, shard uint32) {
-	if !r.reserves.Acquire(ctx, task.Forever) {
+	turn := r.reserves.Claim(flow.NoKey)
+	if turn.Grow(ctx, 1) != nil {
 		return
 	}
-	defer r.reserves.Release()
+	defer turn.Release()
 	for placement.Full(r.meta.Roster()) {
 		busy, rest, err := r.serve(ctx, shard, Freeing)
 		if !busy && err == nil {

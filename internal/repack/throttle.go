@@ -6,6 +6,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -27,7 +28,7 @@ const (
 
 // throttle bounds the repacker's writes in progress, which users' fsyncs wait behind.
 type throttle struct {
-	writes [gentle + 1]task.Slots
+	writes [gentle + 1]*flow.Limit
 	shards []shardPressure
 	// All shards share the disks, so they are quiet only if none has been seen written.
 	lastWritten atomic.Int64
@@ -41,7 +42,7 @@ type shardPressure struct {
 
 func newThrottle(rt task.Runtime, shards int) *throttle {
 	return &throttle{
-		writes: [...]task.Slots{unhindered: task.NewSlots(rt, 12), firm: task.NewSlots(rt, 2), gentle: task.NewSlots(rt, 1)},
+		writes: [...]*flow.Limit{unhindered: flow.NewSemaphore(rt, 12), firm: flow.NewSemaphore(rt, 2), gentle: flow.NewSemaphore(rt, 1)},
 		shards: make([]shardPressure, shards+1),
 	}
 }
@@ -63,8 +64,8 @@ func (t *throttle) observe(now time.Duration, shard uint32, state *catalog.Answe
 	s.urgency.Store(int32(level))
 }
 
-// allowance returns the slots that a write for a shard takes one of, and its pace.
-func (t *throttle) allowance(shard uint32) (task.Slots, chunks.Pace) {
+// allowance returns the limit that a write for a shard counts against, and its pace.
+func (t *throttle) allowance(shard uint32) (*flow.Limit, chunks.Pace) {
 	level := urgency(t.shards[shard].urgency.Load())
 	if t.quiet.Load() {
 		return t.writes[level], chunks.Full

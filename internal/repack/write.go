@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -91,12 +92,13 @@ func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lan
 		for ; count < len(payloads) && bytes+len(payloads[count]) <= batchBytes; count++ {
 			bytes += len(payloads[count])
 		}
-		turn, pace := r.throttle.allowance(shard)
+		writes, pace := r.throttle.allowance(shard)
 		if swaps[0].effort == Freeing {
 			pace = chunks.Freeing
 		}
-		if !turn.Acquire(ctx, task.Forever) {
-			return ctx.Err()
+		turn, err := writes.Acquire(ctx, flow.NoKey, 1)
+		if err != nil {
+			return err
 		}
 		written, err := lane.WriteAtPace(ctx, payloads[:count], pace)
 		turn.Release()

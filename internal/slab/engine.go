@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -27,13 +28,13 @@ type Engine struct {
 	drafts atomic.Uint64
 	// Syncs of the directory take turns, so that none can succeed on the
 	// strength of another's having taken the error.
-	directoryTurn  task.Slots
+	directoryTurn  *flow.Limit
 	directorySyncs atomic.Uint64 // How many have begun.
 }
 
 // Open takes stock of the directory, and removes what a crash left half made.
 func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
-	e := &Engine{dir: dir, logger: logger, ledger: newLedger(), directoryTurn: task.NewSlots(rt, 1)}
+	e := &Engine{dir: dir, logger: logger, ledger: newLedger(), directoryTurn: flow.NewSemaphore(rt, 1)}
 	e.freer = newFreer(rt, e.hasRoom)
 	e.handles = newHandleCache(rt, e.closeHandle)
 	names, err := dir.List()
@@ -84,8 +85,8 @@ func (e *Engine) sync(target interface{ Sync() error }) error {
 // waited together share one fsync.
 func (e *Engine) syncDirectory() error {
 	begun := e.directorySyncs.Load()
-	e.directoryTurn.Acquire(context.Background(), task.Forever)
-	defer e.directoryTurn.Release()
+	turn, _ := e.directoryTurn.Acquire(context.Background(), flow.NoKey, 1) // Only its context could end the wait.
+	defer turn.Release()
 	if e.directorySyncs.Load() > begun {
 		return e.inService()
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -18,7 +19,7 @@ const maxIdleHandles = 1024
 // handle is the meeting point of all who use one copy.
 type handle struct {
 	id   ID
-	turn task.Slots
+	turn *flow.Limit
 
 	// file is set once, in a turn. Whoever sees opened may read it without one.
 	file   disk.File
@@ -72,7 +73,7 @@ func (c *handleCache) acquire(id ID) *handle {
 	defer c.mu.Unlock()
 	h := c.byID[id]
 	if h == nil {
-		h = &handle{id: id, turn: task.NewSlots(c.rt, 1)}
+		h = &handle{id: id, turn: flow.NewSemaphore(c.rt, 1)}
 		c.byID[id] = h
 	}
 	if h.idle != nil {
@@ -118,16 +119,16 @@ func (c *handleCache) evict() *handle {
 func (c *handleCache) inTurn(ctx context.Context, id ID, change func(*handle) error) error {
 	for {
 		h := c.acquire(id)
-		if !h.turn.Acquire(ctx, task.Forever) {
+		turn, err := h.turn.Acquire(ctx, flow.NoKey, 1)
+		if err != nil {
 			c.release(h)
-			return ctx.Err()
+			return err
 		}
 		current := !h.retired
-		var err error
 		if current {
 			err = change(h)
 		}
-		h.turn.Release()
+		turn.Release()
 		c.release(h)
 		if current {
 			return err

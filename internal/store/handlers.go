@@ -31,7 +31,7 @@ func (s *Server) read(ctx context.Context, request *ReadRequest) (rpc.Message, e
 		spans[i] = slab.Span{Offset: request.Offsets[i], Length: request.Lengths[i]}
 	}
 	response := &pooledRead{pool: &s.buffers}
-	err := s.reads.pass(ctx, func() error {
+	err := within(ctx, s.reads, func() error {
 		response.buffer = s.buffers.Get(int(total))
 		response.Frames = *response.buffer
 		return s.engine.Read(ctx, id, spans, response.Frames)

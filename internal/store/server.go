@@ -1,11 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/task"
@@ -24,8 +27,9 @@ type Server struct {
 	pacer   *pacer
 	coder   *slab.Coder
 
-	// Each kind of work has a gate of its own, so that none can crowd out another.
-	appends, reads, seals, deletes, surveys, fetches, verifies *gate
+	// Each kind of work has a limit of its own, so that none can crowd out another. Each call
+	// that waits for the disk takes a thread, so a stalled disk must not be handed every request.
+	appends, reads, seals, deletes, surveys, fetches, verifies *flow.Limit
 }
 
 // Open starts a store on a directory. It uses the network to fetch from other stores.
@@ -45,13 +49,13 @@ func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logge
 		rt: rt, engine: engine, peers: Client{Network: network}, logger: logger,
 		pacer:    &pacer{rt: rt},
 		coder:    slab.NewCoder(),
-		appends:  newGate(rt, 256, queue, patience),
-		reads:    newGate(rt, 128, queue, patience),
-		seals:    newGate(rt, 16, queue, patience),
-		deletes:  newGate(rt, 2, queue, patience),
-		surveys:  newGate(rt, 4, queue, patience),
-		fetches:  newGate(rt, 2, backgroundQueue, task.Forever),
-		verifies: newGate(rt, 1, backgroundQueue, task.Forever),
+		appends:  flow.NewLimit(rt, flow.Config{Capacity: 256, Queue: queue, Wait: patience}),
+		reads:    flow.NewLimit(rt, flow.Config{Capacity: 128, Queue: queue, Wait: patience}),
+		seals:    flow.NewLimit(rt, flow.Config{Capacity: 16, Queue: queue, Wait: patience}),
+		deletes:  flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: queue, Wait: patience}),
+		surveys:  flow.NewLimit(rt, flow.Config{Capacity: 4, Queue: queue, Wait: patience}),
+		fetches:  flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: backgroundQueue, Wait: task.Forever}),
+		verifies: flow.NewLimit(rt, flow.Config{Capacity: 1, Queue: backgroundQueue, Wait: task.Forever}),
 	}, nil
 }
 
@@ -71,10 +75,22 @@ func (s *Server) Register(mux rpc.Mux) {
 // Usage makes one cheap call to the disk.
 func (s *Server) Usage() Usage { return s.engine.Usage() }
 
+var errBusy = errors.New("the store has too much work of this kind; try again later")
+
+// within does work once its limit has room for it.
+func within(ctx context.Context, limit *flow.Limit, work func() error) error {
+	turn, err := limit.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return cmp.Or(ctx.Err(), errBusy)
+	}
+	defer turn.Release()
+	return work()
+}
+
 // acknowledged makes a handler of work that yields only success or a refusal.
-func acknowledged[Request any](g *gate, work func(context.Context, Request) error) func(context.Context, Request) (*Ack, error) {
+func acknowledged[Request any](limit *flow.Limit, work func(context.Context, Request) error) func(context.Context, Request) (*Ack, error) {
 	return func(ctx context.Context, request Request) (*Ack, error) {
-		refusal, err := asRefusal(g.pass(ctx, func() error { return work(ctx, request) }))
+		refusal, err := asRefusal(within(ctx, limit, func() error { return work(ctx, request) }))
 		return &Ack{Refusal: refusal}, err
 	}
 }
@@ -92,10 +108,10 @@ func keepingNothing[Request any](serve func(context.Context, Request) (*Ack, err
 }
 
 // surveyed makes a handler of work that describes copies.
-func surveyed[Request any](g *gate, work func(Request) ([]slab.Info, error)) func(context.Context, Request) (*CopyInfoList, error) {
+func surveyed[Request any](limit *flow.Limit, work func(Request) ([]slab.Info, error)) func(context.Context, Request) (*CopyInfoList, error) {
 	return func(ctx context.Context, request Request) (*CopyInfoList, error) {
 		var found []slab.Info
-		refusal, err := asRefusal(g.pass(ctx, func() (err error) {
+		refusal, err := asRefusal(within(ctx, limit, func() (err error) {
 			found, err = work(request)
 			return err
 		}))

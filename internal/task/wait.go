@@ -96,30 +96,6 @@ func (b *Backoff) Sleep(ctx context.Context, rt Runtime) bool {
 	return Sleep(ctx, rt, b.last/2+Jitter(rt, b.last))
 }
 
-// Slots bounds how many goroutines do something at once. With one slot it is
-// a mutex that may be held while blocking.
-type Slots struct {
-	rt   Runtime
-	free chan struct{}
-}
-
-// NewSlots returns count free slots.
-func NewSlots(rt Runtime, count int) Slots {
-	s := Slots{rt: rt, free: make(chan struct{}, count)}
-	for range count {
-		s.Release()
-	}
-	return s
-}
-
-// Acquire reports whether it got a slot before ctx ended or the timeout passed.
-func (s Slots) Acquire(ctx context.Context, timeout time.Duration) bool {
-	return s.rt.Wait(ctx, s.free, timeout)
-}
-
-// Release returns a slot.
-func (s Slots) Release() { s.free <- struct{}{} }
-
 // Every calls work with a pause in between, until ctx ends. The pauses vary a little.
 func Every(ctx context.Context, rt Runtime, pause time.Duration, work func()) {
 	for ctx.Err() == nil {
