@@ -20,6 +20,13 @@ func (r countingReader) Scan(from, to []byte, visit func(key, value []byte) bool
 	})
 }
 
+func (r countingReader) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
+	r.Reader.SkipScan(from, to, func(key, value []byte) ([]byte, bool) {
+		*r.scanned++
+		return visit(key, value)
+	})
+}
+
 func TestListingSeeksPastAGroup(t *testing.T) {
 	const groups = 3
 	h, scanned := newHarness(time.Minute), 0
@@ -27,7 +34,7 @@ func TestListingSeeksPastAGroup(t *testing.T) {
 		h.change(&Change{Verb: Verb_VERB_PUT, Target: &Target{Name: fmt.Sprintf("b/%d/%d", i%groups, i)}})
 	}
 	a := NewView(h.settings, countingReader{h.store, &scanned}, h.now, h.now).list(&List{Prefix: "b/", Delimiter: "/", Limit: 100})
-	if len(a.Listed) != groups || a.More || scanned != groups {
+	if len(a.Groups) != groups || a.More || scanned != groups {
 		t.Errorf("scanned %d names for %v", scanned, a)
 	}
 }

@@ -429,13 +429,17 @@ func (x *Look) GetConfinedTo() string {
 }
 
 // List asks for names in order. Those that are the same up to the first delimiter
-// after the prefix are a group, of which the first that is surely live is enough.
+// after the prefix are a group, which the answer names once.
 type List struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         int32                  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Delimiter     string                 `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Prefix    string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	After     []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit     int32                  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Delimiter string                 `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	// If set, names behind this one are not wanted.
+	Through []byte `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
+	// Try to prove each group live, by looking up its first name.
+	ConfirmGroups bool `protobuf:"varint,6,opt,name=confirm_groups,json=confirmGroups,proto3" json:"confirm_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +500,20 @@ func (x *List) GetDelimiter() string {
 		return x.Delimiter
 	}
 	return ""
+}
+
+func (x *List) GetThrough() []byte {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *List) GetConfirmGroups() bool {
+	if x != nil {
+		return x.ConfirmGroups
+	}
+	return false
 }
 
 // ListParts asks for an upload's info, and its parts by rising number.
@@ -781,13 +799,16 @@ type Answer struct {
 	Deleted []uint64 `protobuf:"varint,10,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
 	// The answer was cut short. One of the next three says where to go on.
 	More      bool      `protobuf:"varint,11,opt,name=more,proto3" json:"more,omitempty"`
-	LastName  string    `protobuf:"bytes,12,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
+	LastName  []byte    `protobuf:"bytes,12,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
 	LastId    uint64    `protobuf:"varint,13,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
 	NextAudit *Audit    `protobuf:"bytes,14,opt,name=next_audit,json=nextAudit,proto3" json:"next_audit,omitempty"`
 	Listed    []*Listed `protobuf:"bytes,15,rep,name=listed,proto3" json:"listed,omitempty"`
-	Chores    *Chores   `protobuf:"bytes,16,opt,name=chores,proto3" json:"chores,omitempty"`
-	Uses      []*Use    `protobuf:"bytes,17,rep,name=uses,proto3" json:"uses,omitempty"`
-	Summary   *Summary  `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
+	// To a List: the groups in which the shard has a live name, and those in which it may have one.
+	LiveGroups []string `protobuf:"bytes,23,rep,name=live_groups,json=liveGroups,proto3" json:"live_groups,omitempty"`
+	Groups     []string `protobuf:"bytes,22,rep,name=groups,proto3" json:"groups,omitempty"`
+	Chores     *Chores  `protobuf:"bytes,16,opt,name=chores,proto3" json:"chores,omitempty"`
+	Uses       []*Use   `protobuf:"bytes,17,rep,name=uses,proto3" json:"uses,omitempty"`
+	Summary    *Summary `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
 	// How long the oldest file in the repack queue has been due.
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// To a Look with detail: the shard's time.
@@ -906,11 +927,11 @@ func (x *Answer) GetMore() bool {
 	return false
 }
 
-func (x *Answer) GetLastName() string {
+func (x *Answer) GetLastName() []byte {
 	if x != nil {
 		return x.LastName
 	}
-	return ""
+	return nil
 }
 
 func (x *Answer) GetLastId() uint64 {
@@ -930,6 +951,20 @@ func (x *Answer) GetNextAudit() *Audit {
 func (x *Answer) GetListed() []*Listed {
 	if x != nil {
 		return x.Listed
+	}
+	return nil
+}
+
+func (x *Answer) GetLiveGroups() []string {
+	if x != nil {
+		return x.LiveGroups
+	}
+	return nil
+}
+
+func (x *Answer) GetGroups() []string {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -1235,12 +1270,14 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x06resume\x18\x06 \x01(\bR\x06resume\x12\x16\n" +
 	"\x06detail\x18\a \x01(\bR\x06detail\x12\x1f\n" +
 	"\vconfined_to\x18\b \x01(\tR\n" +
-	"confinedTo\"h\n" +
+	"confinedTo\"\xa9\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x05R\x05limit\x12\x1c\n" +
-	"\tdelimiter\x18\x04 \x01(\tR\tdelimiter\"K\n" +
+	"\tdelimiter\x18\x04 \x01(\tR\tdelimiter\x12\x18\n" +
+	"\athrough\x18\x05 \x01(\fR\athrough\x12%\n" +
+	"\x0econfirm_groups\x18\x06 \x01(\bR\rconfirmGroups\"K\n" +
 	"\tListParts\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
@@ -1255,7 +1292,7 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"3\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\x9a\x06\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xd3\x06\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1269,11 +1306,14 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\adeleted\x18\n" +
 	" \x03(\x04R\adeleted\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x12\x1b\n" +
-	"\tlast_name\x18\f \x01(\tR\blastName\x12\x17\n" +
+	"\tlast_name\x18\f \x01(\fR\blastName\x12\x17\n" +
 	"\alast_id\x18\r \x01(\x04R\x06lastId\x124\n" +
 	"\n" +
 	"next_audit\x18\x0e \x01(\v2\x15.quarry.catalog.AuditR\tnextAudit\x12.\n" +
-	"\x06listed\x18\x0f \x03(\v2\x16.quarry.catalog.ListedR\x06listed\x12.\n" +
+	"\x06listed\x18\x0f \x03(\v2\x16.quarry.catalog.ListedR\x06listed\x12\x1f\n" +
+	"\vlive_groups\x18\x17 \x03(\tR\n" +
+	"liveGroups\x12\x16\n" +
+	"\x06groups\x18\x16 \x03(\tR\x06groups\x12.\n" +
 	"\x06chores\x18\x10 \x01(\v2\x16.quarry.catalog.ChoresR\x06chores\x12'\n" +
 	"\x04uses\x18\x11 \x03(\v2\x13.quarry.catalog.UseR\x04uses\x121\n" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +

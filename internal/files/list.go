@@ -1,11 +1,11 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
@@ -13,8 +13,12 @@ import (
 	"fernhill.example/quarry/internal/task"
 )
 
-// MaxListed bounds one page of a listing.
-const MaxListed = 10_000
+const (
+	// MaxListed bounds one page of a listing.
+	MaxListed = 10_000
+	// queriesPerListing bounds the queries that one listing has under way, and so the answers that it holds.
+	queriesPerListing = 128
+)
 
 // Listing asks for the keys of a bucket that have a prefix and come after a key.
 // Those that are the same up to the first delimiter after the prefix are one group.
@@ -53,83 +57,110 @@ func (s *Service) checkListing(ctx context.Context, l Listing) error {
 // list pages through the names that are a root and a key, from after a name on.
 func (s *Service) list(ctx context.Context, l Listing, root, after string) (listed []Listed, more bool, err error) {
 	limit, query := min(l.Limit, MaxListed), &catalog.List{Prefix: root + l.Prefix, Delimiter: l.Delimiter}
-	for cursor := query.Past(after); cursor != "" && len(listed) <= limit; {
-		wanted := limit + 1 - len(listed)
-		names, reached, err := s.mergeShards(ctx, query, cursor, wanted)
+	ctx = keyring.Without(ctx) // A link to a file of another bucket is listed like any name.
+	// Each round that finds dead candidates takes more spare ones, so that a long run of them costs few rounds.
+	for cursor, spare := query.Past(after), 0; len(listed) <= limit; spare = min(2*spare+8, catalog.MaxListPage) {
+		wanted := limit + 1 - len(listed) + spare
+		candidates, err := s.mergeShards(ctx, query, cursor, wanted)
 		if err != nil {
 			return nil, false, err
 		}
-		if names = thinGroups(query, names); len(names) > wanted {
-			names, reached = names[:wanted], names[wanted-1].Name
-		}
-		if names, err = s.resolve(ctx, names); err != nil {
+		if err := s.confirm(ctx, candidates); err != nil {
 			return nil, false, err
 		}
-		for _, name := range thinGroups(query, names) {
-			listed, cursor = append(listed, describeListed(query, name, root)), query.Past(name.Name)
+		for _, c := range candidates {
+			if cursor = c.end; c.live {
+				listed = append(listed, c.describe(root))
+			}
 		}
-		if cursor = max(cursor, reached); reached == "" {
+		if len(candidates) < wanted {
 			break
 		}
 	}
 	return listed[:min(len(listed), limit)], len(listed) > limit, nil
 }
 
-func describeListed(query *catalog.List, l *catalog.Listed, root string) Listed {
-	if group := query.Group(l.Name); group != "" {
-		return Listed{Key: group[len(root):]}
-	}
-	name, upload := entry.CutUploadID(l.Name)
-	return Listed{Key: name[len(root):], Size: l.Info.Size, Info: l.Info, Upload: upload}
+// candidate is a name or a group that is listed if it proves to be live.
+type candidate struct {
+	name string
+	// end is the place at which a listing has passed it. Candidates sort by it.
+	end  string
+	live bool
+	info *catalog.Info
+	// shards are those that have names in a group. A single name has none.
+	shards []uint32
 }
 
-// mergeShards asks each shard for its likely share of the next names. It returns
-// those up to the point that all shards have reached, and that point unless it is the end.
-func (s *Service) mergeShards(ctx context.Context, query *catalog.List, after string, wanted int) (names []*catalog.Listed, reached string, err error) {
-	list := query.CloneVT()
-	list.After, list.Limit = []byte(after), int32(min(2*wanted/s.meta.Shards()+8, wanted))
-	answers := make([]*catalog.Answer, s.meta.Shards())
-	if err := s.meta.EachShard(func(shard uint32) (err error) {
-		answers[shard-1], err = s.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_List{List: list}})
+func (c *candidate) describe(root string) Listed {
+	if c.shards != nil {
+		return Listed{Key: c.name[len(root):]}
+	}
+	name, upload := entry.CutUploadID(c.name)
+	return Listed{Key: name[len(root):], Size: c.info.Size, Info: c.info, Upload: upload}
+}
+
+// confirm finds out whether the candidates are live that no shard has vouched for.
+func (s *Service) confirm(ctx context.Context, candidates []*candidate) error {
+	open := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.live })
+	return s.eachUntilError(len(open), func(i int) (err error) {
+		c := open[i]
+		if c.shards == nil {
+			c.info, err = s.statIfLive(ctx, c.name)
+			c.live = c.info != nil
+		}
+		for _, shard := range c.shards {
+			if c.live, err = s.hasLiveName(ctx, shard, c.name); c.live || err != nil {
+				break
+			}
+		}
 		return err
-	}); err != nil {
-		return nil, "", err
-	}
-	for _, answer := range answers {
-		names = append(names, answer.Listed...)
-		if answer.More && (reached == "" || answer.LastName < reached) {
-			reached = answer.LastName
-		}
-	}
-	names = slices.DeleteFunc(names, func(l *catalog.Listed) bool { return reached != "" && l.Name > reached })
-	slices.SortFunc(names, func(a, b *catalog.Listed) int { return cmp.Compare(a.Name, b.Name) })
-	return names, reached, nil
-}
-
-// thinGroups keeps one name of each group that is known to have a live one.
-func thinGroups(query *catalog.List, names []*catalog.Listed) []*catalog.Listed {
-	witnesses := map[string]*catalog.Listed{}
-	for _, l := range names {
-		if group := query.Group(l.Name); group != "" && l.Info != nil {
-			witnesses[group] = l
-		}
-	}
-	return slices.DeleteFunc(names, func(l *catalog.Listed) bool {
-		witness := witnesses[query.Group(l.Name)]
-		return witness != nil && witness != l
 	})
 }
 
-// resolve looks up the names that their own shard could not vouch for.
-func (s *Service) resolve(ctx context.Context, names []*catalog.Listed) ([]*catalog.Listed, error) {
-	open := slices.DeleteFunc(slices.Clone(names), func(l *catalog.Listed) bool { return l.Info != nil })
-	errs := make([]error, len(open))
-	ctx = keyring.Without(ctx) // A link to a file of another bucket is listed like any name.
-	task.Each(s.rt, len(open), 64, func(i int) {
-		var err error
-		if open[i].Info, err = s.stat(ctx, open[i].Name); !errors.Is(err, ErrNotFound) {
-			errs[i] = err
+// hasLiveName reports whether a shard has a live name that begins with a prefix.
+func (s *Service) hasLiveName(ctx context.Context, shard uint32, prefix string) (bool, error) {
+	for query := (&catalog.List{Prefix: prefix, Limit: 1}); ; {
+		answer, err := s.meta.Ask(ctx, shard, query.Query())
+		if err != nil {
+			return false, err
+		}
+		for _, l := range answer.Listed {
+			if l.Info != nil {
+				return true, nil
+			}
+			if info, err := s.statIfLive(ctx, l.Name); info != nil || err != nil {
+				return info != nil, err
+			}
+		}
+		if !answer.More {
+			return false, nil
+		}
+		query = &catalog.List{Prefix: prefix, After: answer.LastName, Limit: min(2*query.Limit, catalog.MaxListPage)}
+	}
+}
+
+// statIfLive returns nil for a name that is free.
+func (s *Service) statIfLive(ctx context.Context, name string) (*catalog.Info, error) {
+	info, err := s.stat(ctx, name)
+	if errors.Is(err, ErrNotFound) {
+		return nil, nil
+	}
+	return info, err
+}
+
+// eachUntilError does a listing's work for 0 to count-1, and starts no more after an error.
+func (s *Service) eachUntilError(count int, work func(i int) error) error {
+	var failure atomic.Pointer[error]
+	task.Each(s.rt, count, queriesPerListing, func(i int) {
+		if failure.Load() != nil {
+			return
+		}
+		if err := work(i); err != nil {
+			failure.CompareAndSwap(nil, &err)
 		}
 	})
-	return slices.DeleteFunc(names, func(l *catalog.Listed) bool { return l.Info == nil }), cmp.Or(errs...)
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

@@ -14,6 +14,9 @@ type Reader interface {
 	// Scan visits the keys in [from, to) in order, until visit returns false.
 	// Writes made during a scan are not seen by it.
 	Scan(from, to []byte, visit func(key, value []byte) bool)
+	// SkipScan is Scan that can jump: if visit returns a later key, the scan goes on
+	// from there. That costs far less than a new scan.
+	SkipScan(from, to []byte, visit func(key, value []byte) (skipTo []byte, more bool))
 }
 
 // Writer reads and writes keys, and sees its own writes. It copies what it keeps.

@@ -47,6 +47,20 @@ func (m model) check(t *rapid.T, r kv.Reader) {
 	if !slices.Equal(got, want) {
 		t.Fatalf("[%q, %q) holds %q, want %q", from, to, got, want)
 	}
+	got = nil
+	r.SkipScan([]byte(from), []byte(to), func(key, value []byte) ([]byte, bool) {
+		if got = append(got, string(key)+"="+string(value)); len(key) == 1 {
+			return []byte{key[0], 'z'}, true
+		}
+		return nil, true
+	})
+	skipped := func(pair string) bool {
+		_, parentExists := m[pair[:1]]
+		return strings.Index(pair, "=") == 2 && parentExists && from <= pair[:1]
+	}
+	if want = slices.DeleteFunc(want, skipped); !slices.Equal(got, want) {
+		t.Fatalf("skipping through [%q, %q) found %q, want %q", from, to, got, want)
+	}
 	var value string
 	found := r.Get([]byte(from), func(v []byte) { value = string(v) })
 	if wanted, exists := m[from]; found != exists || value != wanted {

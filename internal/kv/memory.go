@@ -46,6 +46,11 @@ func (m *Memory) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	m.view().Scan(from, to, visit)
 }
 
+// SkipScan implements Reader.
+func (m *Memory) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
+	m.view().SkipScan(from, to, visit)
+}
+
 // NewSnapshot implements Store.
 func (m *Memory) NewSnapshot() Snapshot { return m.view() }
 
@@ -73,6 +78,10 @@ func (b *memoryBatch) Get(key []byte, use func(value []byte)) bool { return b.vi
 
 func (b *memoryBatch) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	b.view.clone().Scan(from, to, visit)
+}
+
+func (b *memoryBatch) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
+	b.view.clone().SkipScan(from, to, visit)
 }
 
 func (b *memoryBatch) Set(key, value []byte) {
@@ -130,6 +139,17 @@ func (t tree) Get(key []byte, use func(value []byte)) bool {
 
 func (t tree) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	t.pairs.AscendRange(pair{key: from}, pair{key: to}, func(item pair) bool { return visit(item.key, item.value) })
+}
+
+func (t tree) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
+	for more := true; more; {
+		more = false
+		t.Scan(from, to, func(key, value []byte) bool {
+			skipTo, goOn := visit(key, value)
+			from, more = skipTo, goOn && skipTo != nil
+			return goOn && skipTo == nil
+		})
+	}
 }
 
 func (tree) Close() {}

@@ -70,16 +70,25 @@ func (p pebbleReader) Get(key []byte, use func(value []byte)) bool {
 }
 
 func (p pebbleReader) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	p.SkipScan(from, to, func(key, value []byte) ([]byte, bool) { return nil, visit(key, value) })
+}
+
+func (p pebbleReader) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
 	if bytes.Compare(from, to) >= 0 {
 		return
 	}
 	iterator, err := p.reader.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	must(err)
-	for valid := iterator.First(); valid; valid = iterator.Next() {
+	for valid := iterator.First(); valid; {
 		value, err := iterator.ValueAndErr()
 		must(err)
-		if !visit(iterator.Key(), value) {
-			break
+		switch skipTo, more := visit(iterator.Key(), value); {
+		case !more:
+			valid = false
+		case skipTo != nil:
+			valid = iterator.SeekGE(skipTo)
+		default:
+			valid = iterator.Next()
 		}
 	}
 	must(iterator.Close())

@@ -31,6 +31,16 @@ func (p *prefixedReader) Scan(from, to []byte, visit func(key, value []byte) boo
 	})
 }
 
+func (p *prefixedReader) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
+	p.reader.SkipScan(slices.Concat(p.prefix, from), slices.Concat(p.prefix, to), func(key, value []byte) ([]byte, bool) {
+		skipTo, more := visit(key[len(p.prefix):], value)
+		if skipTo != nil {
+			skipTo = slices.Concat(p.prefix, skipTo)
+		}
+		return skipTo, more
+	})
+}
+
 type prefixedSnapshot struct {
 	prefixedReader
 	snapshot Snapshot

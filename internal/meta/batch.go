@@ -11,10 +11,12 @@ import (
 )
 
 // Concurrent commands to a shard share one log entry, and concurrent queries one
-// confirmation of its leader. A command weighs its bytes, and a query one.
+// confirmation of its leader. A command weighs its bytes, and a query one. Listings
+// have a queue of their own, so that no lookup waits for them, and weigh the names that they may visit.
 var (
 	commandLimits = task.BatchLimits{Workers: 3, BatchWeight: 256 << 10, QueueWeight: 4 << 20}
 	queryLimits   = task.BatchLimits{Workers: 4, BatchWeight: 64, QueueWeight: 16 << 10}
+	listingLimits = task.BatchLimits{Workers: 1, BatchWeight: catalog.MaxListPage, QueueWeight: 1 << 20}
 )
 
 // Reply is what became of some commands or queries.
@@ -158,7 +160,11 @@ func (c *Client) AskAll(ctx context.Context, shard uint32, queries []*catalog.Qu
 		return nil, nil
 	}
 	reply := await(ctx, c, shard, func(done func(Reply[*catalog.Answer])) {
-		if !c.groups[shard].queries.Add(&queryCall{ctx, c.rt.Elapsed(), queries, done}, len(queries)) {
+		queue, weight := c.groups[shard].queries, len(queries)
+		if list := queries[0].GetList(); list != nil {
+			queue, weight = c.groups[shard].listings, list.Visits()
+		}
+		if !queue.Add(&queryCall{ctx, c.rt.Elapsed(), queries, done}, weight) {
 			done(Reply[*catalog.Answer]{Err: ErrOverloaded})
 		}
 	})

@@ -56,6 +56,7 @@ type groupClient struct {
 	missedAt atomic.Int64
 	commands *task.Batcher[*commandCall]
 	queries  *task.Batcher[*queryCall]
+	listings *task.Batcher[*queryCall]
 }
 
 // NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
@@ -65,6 +66,7 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
 		c.groups[shard].commands = task.NewBatcher(rt, commandLimits, func(_ int, calls []*commandCall) { c.sendCommands(shard, calls) })
 		c.groups[shard].queries = task.NewBatcher(rt, queryLimits, func(_ int, calls []*queryCall) { c.sendQueries(shard, calls) })
+		c.groups[shard].listings = task.NewBatcher(rt, listingLimits, func(_ int, calls []*queryCall) { c.sendQueries(shard, calls) })
 	}
 	return c
 }
