@@ -55,7 +55,7 @@ func roleCommand(role config.Role, short string) *cobra.Command {
 			}
 			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)).With("node", identity.Name)
 			if err := node.Run(ctx, identity, dir, logger); errors.Is(err, node.ErrRemoved) {
-				logger.Warn(node.ErrRemoved.Error()) // No failure, which a service manager would answer with a restart.
+				logger.Warn(err.Error()) // No failure, which a service manager would answer with a restart.
 			} else if err != nil {
 				return fmt.Errorf("%s: %w", identity.Name, err)
 			}

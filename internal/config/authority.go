@@ -125,7 +125,7 @@ func (a *Authority) Save(dir string) ([]Member, error) {
 
 func (a *Authority) node(m Member) Node {
 	node := Node{
-		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack,
+		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Serial: m.Serial, RevivedAt: m.RevivedAt,
 		Address: m.PeerAddress(), PublicTLS: m.PublicTLS, Cluster: a.Cluster, Contacts: a.contacts(),
 	}
 	node.Listen, node.HTTPListen = m.ListenAddresses()

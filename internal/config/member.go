@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // reservedPorts lie at the bottom of each host's range: the public port of its
@@ -26,10 +28,22 @@ type Member struct {
 	// S3Port is a gateway's, just above its HTTPPort.
 	S3Port    int  `json:"s3_port,omitempty"`
 	PublicTLS bool `json:"public_tls,omitempty"`
+	// Serial is random, and zero for a founder. Two copies of the authority may each give
+	// out the same name and id. The cluster takes the first to join, and tells them apart by this.
+	Serial uint64 `json:"serial,string,omitempty"`
+	// RevivedAt is when its identity was last written anew, in milliseconds since 1970.
+	// The cluster takes only the latest.
+	RevivedAt int64 `json:"revived_at,omitempty"`
 	// Replaces names the member whose place this one was added to take.
 	Replaces string `json:"replaces,omitempty"`
 	// Removed members stay in the authority, so that no id, name or port is given out twice.
 	Removed bool `json:"removed,omitempty"`
+}
+
+// number is the 4 of "store-4".
+func (m Member) number() int {
+	number, _ := strconv.Atoi(strings.TrimPrefix(m.Name, string(m.Role)+"-")) // Any other name is in nobody's way.
+	return number
 }
 
 // URL is where the node serves HTTP.
@@ -76,11 +90,12 @@ func (p Plan) place(members []Member) ([]Member, error) {
 		role Role
 	}
 	members = slices.Clone(members)
-	unmatched, numbers := map[slot]int{}, map[Role]int{}
+	unmatched, numbers, lastID := map[slot]int{}, map[Role]int{}, uint64(0)
 	for _, member := range members {
 		unmatched[slot{member.Host, member.Role}]++
-		numbers[member.Role]++
+		numbers[member.Role], lastID = max(numbers[member.Role], member.number()), max(lastID, member.ID)
 	}
+	founded := len(members) > 0
 	for _, host := range p.Hosts {
 		for _, role := range host.Roles {
 			if at := (slot{host.Host, role}); unmatched[at] > 0 {
@@ -88,14 +103,18 @@ func (p Plan) place(members []Member) ([]Member, error) {
 				continue
 			}
 			numbers[role]++
+			lastID++
 			member := Member{
-				ID:        uint64(len(members)) + 1,
+				ID:        lastID,
 				Name:      fmt.Sprintf("%s-%d", role, numbers[role]),
 				Role:      role,
 				Rack:      cmp.Or(host.Rack, host.Host),
 				Host:      host.Host,
 				Bind:      host.bind(),
 				PublicTLS: role == Gateway && !p.InsecureHTTP && !IsLoopback(host.bind()),
+			}
+			if founded {
+				member.Serial = rand.Uint64()
 			}
 			if err := member.takePorts(cmp.Or(host.Port, p.Port, DefaultPort), members); err != nil {
 				return nil, err

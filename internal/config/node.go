@@ -21,6 +21,9 @@ type Node struct {
 	ID   uint64 `json:"id"`
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	// Serial and RevivedAt are those of its Member.
+	Serial    uint64 `json:"serial,string,omitempty"`
+	RevivedAt int64  `json:"revived_at,omitempty"`
 	// Rack is the node's failure domain.
 	Rack string `json:"rack"`
 	// Address is where other nodes reach this one, and Listen what it binds for them.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 )
 
 // Revive writes anew the identity of a meta node that is lost with all its files, for
@@ -24,6 +25,7 @@ func (a *Authority) Revive(dir, name, host string) (Member, error) {
 			return Member{}, err
 		}
 	}
+	lost.RevivedAt = max(time.Now().UnixMilli(), lost.RevivedAt+1)
 	own, err := a.ca().issue(*lost)
 	if err != nil {
 		return Member{}, err

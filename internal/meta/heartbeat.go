@@ -70,7 +70,7 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 	}
 	defer view.Close()
 	s.missed.heard(request.Alive...)
-	if node := request.Node; node != nil {
+	if node := request.Node; node != nil && s.applied.Load().Rival(node) == nil {
 		if s.missed.heard(node.Id); !s.applied.Load().Reflects(node) {
 			if err := s.record(ctx, node); err != nil {
 				return nil, err

@@ -22,7 +22,7 @@ func (r *relocations) hear(account *roster.Node, current *roster.Roster) {
 		return
 	}
 	known := current.Node(account.Name)
-	if known.GetId() != account.Id {
+	if known == nil || current.Rival(account) != nil {
 		return
 	}
 	r.mu.Lock()

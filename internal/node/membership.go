@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/meta"
@@ -22,7 +24,10 @@ func (n *Node) join() {
 	}
 	n.Meta.ShareRoster(n.Mux)
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
-		for !n.Meta.Roster().WasRemoved(n.Config.Name) {
+		for {
+			if err := n.checkMembership(); err != nil {
+				return err
+			}
 			if !task.Sleep(ctx, n.Runtime, time.Second) {
 				return nil
 			}
@@ -31,8 +36,23 @@ func (n *Node) join() {
 				n.Logger.Warn("the roster could not be kept with the node's identity", "cause", err)
 			}
 		}
-		return ErrRemoved
 	})
+}
+
+// checkMembership says why the roster has no place for this node.
+func (n *Node) checkMembership() error {
+	current, account := n.Meta.Roster(), n.describe()
+	switch rival := current.Rival(account); {
+	case rival == nil:
+		return nil
+	case current.WasRemoved(account.Name):
+		return ErrRemoved
+	case rival.Name == account.Name && rival.RevivedAt > account.RevivedAt:
+		return fmt.Errorf("%s was revived at %s, so %w", rival.Name, rival.Address, ErrRemoved)
+	default:
+		return fmt.Errorf(`the cluster gave this node's name or id to %s at %s, so an old copy of %s issued this identity: `+
+			`delete it, and run "quarry node add" while the cluster answers`, rival.Name, rival.Address, config.AuthorityFile)
+	}
 }
 
 // Operator carries out changes of members through this node.

@@ -77,7 +77,10 @@ func (n *Node) Run(ctx context.Context) error {
 
 func (n *Node) describe() *roster.Node {
 	c := n.Config
-	return &roster.Node{Id: c.ID, Name: c.Name, Role: string(c.Role), Rack: c.Rack, Address: c.Address, Boot: n.boot, Disk: n.disk(), Sluggish: n.sluggish()}
+	return &roster.Node{
+		Id: c.ID, Name: c.Name, Serial: c.Serial, RevivedAt: c.RevivedAt, Role: string(c.Role), Rack: c.Rack, Address: c.Address,
+		Boot: n.boot, Disk: n.disk(), Sluggish: n.sluggish(),
+	}
 }
 
 func (n *Node) report() *inspect.Report {

@@ -66,7 +66,8 @@ func (r *Roster) remove(c *Remove) bool {
 	if !known || c.DrainedAt == 0 || r.Nodes[i].DrainedAt != c.DrainedAt || r.GroupsOn(r.Nodes[i].Id) > 0 {
 		return false
 	}
-	r.Removed = append(slices.Clone(r.Removed), &Node{Id: r.Nodes[i].Id, Name: c.Name, Role: r.Nodes[i].Role})
+	gone := r.Nodes[i]
+	r.Removed = append(slices.Clone(r.Removed), &Node{Id: gone.Id, Name: gone.Name, Role: gone.Role, Address: gone.Address})
 	r.Nodes = slices.Delete(slices.Clone(r.Nodes), i, i+1)
 	return true
 }

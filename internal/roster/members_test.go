@@ -75,3 +75,25 @@ func TestANodeCannotTalkItselfBackIn(t *testing.T) {
 		t.Errorf("after its removal: %v", r)
 	}
 }
+
+func TestANameOrIDBelongsToOneIdentity(t *testing.T) {
+	first := &roster.Node{Id: 20, Name: "meta-4", Role: "meta", Serial: 1, Address: "first"}
+	gone := &roster.Node{Id: 21, Name: "store-5", Role: "store", Serial: 2}
+	r := drain(beat(beat(founded(3, "abc", "abcd"), first), gone), gone.Name)
+	r = r.Apply(&roster.Command{Kind: &roster.Command_Remove{Remove: &roster.Remove{Name: gone.Name, DrainedAt: r.Node(gone.Name).DrainedAt}}})
+	for why, account := range map[string]*roster.Node{
+		"a second identity":     {Id: 20, Name: "meta-4", Serial: 3, Address: "second"},
+		"a member's id":         {Id: 20, Name: "store-6", Serial: 3},
+		"a removed node's name": {Id: 22, Name: "store-5", Serial: 3},
+		"a removed node's id":   {Id: 21, Name: "meta-5", Serial: 3},
+	} {
+		if beat(r, account) != r {
+			t.Errorf("%s was admitted", why)
+		}
+	}
+	revived := first.CloneVT()
+	revived.RevivedAt, revived.Address = 1, "revived"
+	if address := beat(beat(r, revived), first).Node(first.Name).Address; address != revived.Address {
+		t.Errorf("a revived node is at %q", address)
+	}
+}

@@ -20,25 +20,38 @@ func (r *Roster) WasRemoved(name string) bool {
 	return slices.ContainsFunc(r.Removed, func(n *Node) bool { return n.Name == name })
 }
 
+// Rival returns the node, present or removed, whose name or id an account claims
+// without being that node, or nil. An old copy of the authority issues such identities.
+// A node that was revived is also the rival of its former self.
+func (r *Roster) Rival(account *Node) *Node {
+	if known := r.Node(account.Name); known != nil {
+		if known.Id == account.Id && known.Serial == account.Serial && known.RevivedAt <= account.RevivedAt {
+			return nil
+		}
+		return known
+	}
+	if i := slices.IndexFunc(r.Removed, func(n *Node) bool { return n.Name == account.Name || n.Id == account.Id }); i >= 0 {
+		return r.Removed[i]
+	}
+	return r.NodeByID(account.Id)
+}
+
 // Reflects reports whether a node's account of itself would change nothing.
 func (r *Roster) Reflects(account *Node) bool {
 	known := r.Node(account.Name)
-	if known == nil {
-		return r.WasRemoved(account.Name)
-	}
-	return asRecorded(account, known).EqualVT(known)
+	return r.Rival(account) != nil || known != nil && asRecorded(account, known).EqualVT(known)
 }
 
 // record takes in a node's account of itself, which may be its first.
 func (r *Roster) record(account *Node) bool {
-	switch i, known := r.find(account.GetName()); {
-	case known && r.Nodes[i].Id == account.GetId():
-		r.Nodes = slices.Clone(r.Nodes)
-		r.Nodes[i] = asRecorded(account, r.Nodes[i])
-	case !known && account.GetId() != 0 && r.NodeByID(account.Id) == nil && !r.WasRemoved(account.Name):
-		r.Nodes = slices.Insert(slices.Clone(r.Nodes), i, account)
-	default:
+	if account.GetId() == 0 || r.Rival(account) != nil {
 		return false
+	}
+	r.Nodes = slices.Clone(r.Nodes)
+	if i, known := r.find(account.Name); known {
+		r.Nodes[i] = asRecorded(account, r.Nodes[i])
+	} else {
+		r.Nodes = slices.Insert(r.Nodes, i, account)
 	}
 	return true
 }

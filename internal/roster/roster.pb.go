@@ -586,7 +586,10 @@ type Node struct {
 	// A meta node whose commits were slow lately.
 	Sluggish bool `protobuf:"varint,9,opt,name=sluggish,proto3" json:"sluggish,omitempty"`
 	// The roster's version when the operator had it drained; zero while it is in service.
-	DrainedAt     uint64 `protobuf:"varint,10,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
+	DrainedAt uint64 `protobuf:"varint,10,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
+	// From its identity; see config.Member.
+	Serial        uint64 `protobuf:"varint,20,opt,name=serial,proto3" json:"serial,omitempty"`
+	RevivedAt     int64  `protobuf:"varint,21,opt,name=revived_at,json=revivedAt,proto3" json:"revived_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +690,20 @@ func (x *Node) GetSluggish() bool {
 func (x *Node) GetDrainedAt() uint64 {
 	if x != nil {
 		return x.DrainedAt
+	}
+	return 0
+}
+
+func (x *Node) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Node) GetRevivedAt() int64 {
+	if x != nil {
+		return x.RevivedAt
 	}
 	return 0
 }
@@ -1493,7 +1510,7 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\x04Tilt\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xf8\x01\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xaf\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1506,7 +1523,10 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\bsluggish\x18\t \x01(\bR\bsluggish\x12\x1d\n" +
 	"\n" +
 	"drained_at\x18\n" +
-	" \x01(\x04R\tdrainedAt\"\x8e\x01\n" +
+	" \x01(\x04R\tdrainedAt\x12\x16\n" +
+	"\x06serial\x18\x14 \x01(\x04R\x06serial\x12\x1d\n" +
+	"\n" +
+	"revived_at\x18\x15 \x01(\x03R\trevivedAt\"\x8e\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +

@@ -198,6 +198,8 @@ func (m *Node) CloneVT() *Node {
 	r.Down = m.Down
 	r.Sluggish = m.Sluggish
 	r.DrainedAt = m.DrainedAt
+	r.Serial = m.Serial
+	r.RevivedAt = m.RevivedAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -831,6 +833,12 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.DrainedAt != that.DrainedAt {
+		return false
+	}
+	if this.Serial != that.Serial {
+		return false
+	}
+	if this.RevivedAt != that.RevivedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1834,6 +1842,20 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RevivedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevivedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Serial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Serial))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.DrainedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainedAt))
@@ -2868,6 +2890,12 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.DrainedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DrainedAt))
+	}
+	if m.Serial != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Serial))
+	}
+	if m.RevivedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevivedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4554,6 +4582,44 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DrainedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
+			}
+			m.Serial = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Serial |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevivedAt", wireType)
+			}
+			m.RevivedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevivedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7561,6 +7627,44 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DrainedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
+			}
+			m.Serial = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Serial |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevivedAt", wireType)
+			}
+			m.RevivedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevivedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
