@@ -39,7 +39,7 @@ func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp e
 
 func (e *batchEntry) fail(err error) {
 	if e.Err = err; err != nil && e.inDoubt {
-		e.Err = fmt.Errorf("%w (%w)", err, ErrUnknownOutcome)
+		e.Err = unknownOutcome(err)
 	}
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 )
@@ -43,7 +42,7 @@ func (b *Batcher) Append(ctx context.Context, file File, data []byte, options ..
 	if b.withdraw(e) {
 		return Appended{}, ctx.Err()
 	}
-	return Appended{}, fmt.Errorf("%w (%w)", ctx.Err(), ErrUnknownOutcome)
+	return Appended{}, unknownOutcome(ctx.Err())
 }
 
 func (b *Batcher) enqueue(e *batchEntry) {

@@ -47,3 +47,9 @@ func (c *Client) BucketRules(ctx context.Context, bucket string) ([]Rule, error)
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
 	return c.confirm(ctx, c.adminChange(http.MethodPut, "/v1/buckets/"+bucket))
 }
+
+// CheckBucket returns nil if a bucket exists, and [ErrNoSuchBucket] if not. Any
+// right in the bucket suffices; without one it is [ErrForbidden] either way.
+func (c *Client) CheckBucket(ctx context.Context, bucket string) error {
+	return c.confirm(ctx, &request{method: http.MethodHead, path: "/v1/buckets/" + bucket, token: c.cluster.Token, header: http.Header{}})
+}

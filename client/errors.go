@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -93,6 +94,9 @@ func readError(response *http.Response) *Error {
 		if code := response.Header.Get("Quarry-Error"); code != "" {
 			refusal.Code, refusal.Message = Code(code), strings.ReplaceAll(code, "_", " ")
 		}
+		if refusal.Code == ErrUnauthorized {
+			refusal.Message = "the token is missing, unknown or revoked"
+		}
 	}
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {
 		refusal.retryAfter = time.Duration(seconds) * time.Second
@@ -120,3 +124,5 @@ func codeOf(status int) Code {
 	}
 	return ErrBadRequest
 }
+
+func unknownOutcome(err error) error { return fmt.Errorf("%w (%w)", err, ErrUnknownOutcome) }

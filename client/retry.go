@@ -35,7 +35,7 @@ func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
 			}
 		}
 		if inDoubt && r.header.Get(idempotencyHeader) != "" {
-			return nil, fmt.Errorf("%w (%w)", err, ErrUnknownOutcome)
+			return nil, unknownOutcome(err)
 		}
 		return nil, err
 	}

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +13,7 @@ import (
 func (a *app) appendCommand() *cobra.Command {
 	var lifetime expiryFlags
 	var split bool
+	var unstoredPath string
 	cmd := &cobra.Command{
 		Use:   "append NAME [LOCAL]",
 		Short: "Add to the end of a file, from a local file or a pipe",
@@ -20,8 +23,17 @@ only then.
 A local file of up to 64 MiB is one atomic append. A pipe is appended as it
 flows, in whole lines where it has them, so that several can feed one file.
 
+While the cluster is down or full, a pipe waits for as long as it takes, and so
+holds its producer up; give --retry-for to set a limit. On SIGTERM, SIGINT or
+SIGHUP it empties the pipe, stores all that it has read, and ends. From then on
+it waits out an outage only for --retry-for, or until another signal.
+
 With --split, one stream feeds many files, in batch requests. Each line is a key,
-a tab and a text; the text goes to the file NAME followed by that key.`,
+a tab and a text; the text goes to the file NAME followed by that key. A line
+with a bad key, or none, is left out, and the others go on.
+
+Lines that were read and not stored are shown on stderr with their numbers, or
+kept in the file that --unstored names. The exit code is then 9.`,
 		Example: `  journalctl -f | quarry append default/logs/system --ttl 7d --anchor modified
   awk '{print $1 "\t" $0}' access.log | quarry append default/visitors/ --split`,
 		Args:              cobra.RangeArgs(1, 2),
@@ -36,47 +48,74 @@ a tab and a text; the text goes to the file NAME followed by that key.`,
 				return err
 			}
 			defer source.Close()
-			if split {
-				return a.withClient(func(c *client.Client) error {
-					return a.appendSplit(cmd, c, args[0], source, client.WithExpiry(expiry))
+			// A size of zero counts as a stream's, as the files of /proc have it.
+			if !split && size > 0 && size <= client.MaxAppendBytes {
+				return a.withFiles(cmd, args[:1], func(file client.File) error {
+					return a.appendWhole(cmd, file, io.LimitReader(source, size), client.WithExpiry(expiry))
 				})
 			}
-			return a.withFiles(args[:1], func(file client.File) error {
-				return a.appendFrom(cmd, file, source, size, client.WithExpiry(expiry))
+			losses := &lossReport{messages: cmd.ErrOrStderr(), quote: size <= 0}
+			if unstoredPath != "" {
+				if sameFile(unstoredPath, source.Name()) {
+					return usagef("--unstored names the input itself")
+				}
+				if losses.kept, err = os.OpenFile(unstoredPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+					return err
+				}
+				defer losses.kept.Close()
+			}
+			s := &stream{expiry: client.WithExpiry(expiry), losses: losses, size: size}
+			return a.appendStream(cmd, source, s, func() error {
+				if split {
+					return s.splitInto(args[0])
+				}
+				return s.appendTo(args[0])
 			})
 		},
 	}
 	lifetime.register(cmd)
 	cmd.Flags().BoolVar(&split, "split", false, "append each line to the file that the key before its first tab names")
+	cmd.Flags().StringVar(&unstoredPath, "unstored", "", "add the lines that could not be stored to this local `file`, as they were read")
 	return cmd
 }
 
-// appendFrom takes a size of zero for a stream's, as the files of /proc have it.
-func (a *app) appendFrom(cmd *cobra.Command, file client.File, source io.Reader, size int64, expiry client.WriteOption) error {
-	var bar progress
-	if size > 0 && !a.json {
-		bar = transferProgress(cmd, file.String(), size)
-		defer bar.finish()
-	}
-	sent := false
-	send := func(data []byte) error {
-		sent = true
-		appended, err := file.Append(cmd.Context(), data, expiry)
-		if err != nil {
-			return err
-		}
-		return a.print(cmd, appended, nil)
-	}
-	content := io.TeeReader(source, bar)
-	if size > 0 && size <= client.MaxAppendBytes {
-		whole, err := io.ReadAll(io.LimitReader(content, size))
-		if err != nil {
-			return err
-		}
-		return send(whole)
-	}
-	if err := relayLines(content, send); err != nil || sent {
+func (a *app) appendWhole(cmd *cobra.Command, file client.File, source io.Reader, expiry client.WriteOption) error {
+	whole, err := io.ReadAll(source)
+	if err != nil {
 		return err
 	}
-	return send(nil) // Even nothing creates the file, or finds that it cannot be.
+	bar := transferProgress(cmd, file.String(), int64(len(whole)))
+	appended, err := file.Append(cmd.Context(), whole, expiry, client.WithProgress(bar.set))
+	if bar.finish(); err != nil {
+		return err
+	}
+	return a.print(cmd, appended, nil)
+}
+
+// appendTo appends all of the input to one file. It stops at the first refusal, so that the file has no gap.
+func (s *stream) appendTo(name string) error {
+	name, err := s.check(name)
+	if err != nil {
+		return err
+	}
+	file, err := fileAt(s.client, name)
+	if err != nil {
+		return err
+	}
+	sent := false
+	send := func(data []byte) {
+		sent = true
+		result := s.ship([]client.Append{{File: file, Data: data}})[0]
+		s.losses.record(data, result)
+		if result.Err != nil {
+			s.stop(fmt.Errorf("%s: %w", file, result.Err))
+		} else {
+			s.show(result.Appended)
+		}
+	}
+	return s.run(send, func() {
+		if !sent {
+			send(nil) // Even nothing creates the file, or finds that it cannot be.
+		}
+	})
 }

@@ -4,71 +4,137 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
-
-	"github.com/spf13/cobra"
+	"strings"
 
 	"fernhill.example/quarry/client"
 )
 
-// appendSplit appends each line of source to the file that its key names.
-func (a *app) appendSplit(cmd *cobra.Command, c *client.Client, prefix string, source io.Reader, expiry client.WriteOption) error {
-	send := func(lines []byte) (err error) {
-		keys, texts, malformed := splitByKey(lines)
-		appends := make([]client.Append, len(keys))
-		for i, key := range keys {
-			appends[i] = client.Append{Data: texts[key], Options: []client.WriteOption{expiry}}
-			if appends[i].File, err = fileNamed(c, prefix+key); err != nil {
-				return err
-			}
+var (
+	errNoKey    = errors.New("it has no tab after its key")
+	errEmptyKey = errors.New("its key names no file")
+	errLongLine = fmt.Errorf("it is longer than %s", formatBytes(maxPortionBytes))
+)
+
+// splitter appends each line of a stream to the file that its key names.
+type splitter struct {
+	*stream
+	// prefix is empty, or begins with a bucket and a slash.
+	prefix string
+	// unfinished is the start of a line. It waits for the end, so that a line is stored whole or not at all.
+	unfinished []byte
+	// skipping is set inside a line that is too long.
+	skipping bool
+}
+
+func (s *stream) splitInto(prefix string) (err error) {
+	if prefix != "" {
+		if prefix, err = s.check(prefix); err != nil {
+			return err
 		}
-		var failures []error
-		for i, result := range c.AppendAll(cmd.Context(), appends) {
-			name := appends[i].File.String()
-			if result.Err == nil {
-				result.Err = a.print(cmd, namedAppend{name, result.Appended}, nil)
-			}
-			if result.Err != nil {
-				failures = append(failures, fmt.Errorf("%s: %w", name, result.Err))
-			}
-		}
-		return errors.Join(append(failures, malformed)...)
 	}
-	// The end of a line says nothing of its file, so a line's start waits for it.
-	var unfinished []byte
-	err := relayLines(source, func(portion []byte) error {
-		portion = append(unfinished, portion...)
-		cut := bytes.LastIndexByte(portion, '\n') + 1
-		if unfinished = portion[cut:]; len(unfinished) > maxPortionBytes {
-			return fmt.Errorf("a line is longer than %s", formatBytes(maxPortionBytes))
-		}
-		return send(portion[:cut])
-	})
-	if err != nil {
-		return err
+	split := &splitter{stream: s, prefix: prefix}
+	return s.run(split.take, func() { split.send(split.unfinished) })
+}
+
+func (s *splitter) take(portion []byte) {
+	if s.skipping {
+		rest := lineLength(portion)
+		s.skip(portion[:rest])
+		portion = portion[rest:]
 	}
-	return send(unfinished)
+	portion = append(s.unfinished, portion...)
+	cut := bytes.LastIndexByte(portion, '\n') + 1
+	s.send(portion[:cut])
+	if s.unfinished = portion[cut:]; len(s.unfinished) > maxPortionBytes {
+		s.skip(s.unfinished)
+		s.unfinished = nil
+	}
+}
+
+func lineLength(text []byte) int {
+	if end := bytes.IndexByte(text, '\n'); end >= 0 {
+		return end + 1
+	}
+	return len(text)
+}
+
+func (s *splitter) skip(piece []byte) {
+	s.losses.record(piece, failed(errLongLine))
+	s.skipping = !bytes.HasSuffix(piece, []byte("\n"))
+}
+
+func failed(err error) client.Shipped {
+	return client.Shipped{AppendResult: client.AppendResult{Err: err}}
+}
+
+// send makes one append to each file that the lines name, and reports on the lines in their order.
+func (s *splitter) send(lines []byte) {
+	var appends []client.Append
+	places := map[client.File]int{}
+	for line := range bytes.Lines(lines) {
+		file, text, err := s.parse(line)
+		if err != nil {
+			continue
+		}
+		if _, seen := places[file]; !seen {
+			places[file], appends = len(appends), append(appends, client.Append{File: file})
+		}
+		appends[places[file]].Data = append(appends[places[file]].Data, text...)
+	}
+	results := s.ship(appends)
+	for i, result := range results {
+		if name := appends[i].File.String(); result.Err == nil {
+			s.show(namedAppend{name, result.Appended})
+		} else if s.concernsAll(result.Err) {
+			s.stop(result.Err)
+		}
+	}
+	s.report(lines, func(file client.File) client.Shipped { return results[places[file]] })
+}
+
+// report records the lines in runs that met the same fate.
+func (s *splitter) report(lines []byte, resultOf func(client.File) client.Shipped) {
+	var run client.Shipped
+	from, to := 0, 0
+	for line := range bytes.Lines(lines) {
+		file, _, err := s.parse(line)
+		result := failed(err)
+		if err == nil {
+			result = resultOf(file)
+		}
+		if result.Repeated != run.Repeated || !errors.Is(result.Err, run.Err) {
+			s.losses.record(lines[from:to], run)
+			from, run = to, result
+		}
+		to += len(line)
+	}
+	s.losses.record(lines[from:], run)
+}
+
+func (s *splitter) parse(line []byte) (file client.File, text []byte, err error) {
+	key, text, found := bytes.Cut(line, []byte("\t"))
+	if !found {
+		return file, nil, errNoKey
+	} else if len(line) > maxPortionBytes {
+		return file, nil, errLongLine
+	}
+	name := s.prefix + string(key)
+	if !strings.Contains(name, "/") {
+		name = client.DefaultBucket + "/" + name
+	}
+	if file, err = fileAt(s.client, name); err != nil {
+		return file, nil, errEmptyKey
+	}
+	return file, text, nil
+}
+
+// concernsAll reports whether a failure lies with more than the line's key.
+func (s *splitter) concernsAll(err error) bool {
+	_, refused := errors.AsType[*client.Error](err)
+	return !refused || client.Temporary(err) || errors.Is(err, client.ErrUnauthorized)
 }
 
 type namedAppend struct {
 	Name string `json:"name"`
 	client.Appended
-}
-
-// splitByKey joins the texts of each key's lines. The keys come in order of first use.
-// At a line without a key it stops, and returns the lines before it too.
-func splitByKey(lines []byte) (keys []string, texts map[string][]byte, err error) {
-	texts = map[string][]byte{}
-	for line := range bytes.Lines(lines) {
-		key, text, found := bytes.Cut(line, []byte("\t"))
-		if !found {
-			return keys, texts, fmt.Errorf("stopped at the line %.80q, which has no tab after its key", line)
-		}
-		earlier, seen := texts[string(key)]
-		if !seen {
-			keys = append(keys, string(key))
-		}
-		texts[string(key)] = append(earlier, text...)
-	}
-	return keys, texts, nil
 }

@@ -26,7 +26,7 @@ func (a *app) catCommand() *cobra.Command {
 			if offset < 0 || length < 0 {
 				return usagef("--offset and --length cannot be negative")
 			}
-			return a.withFiles(args, func(file client.File) error { return copyRange(cmd, file, offset, length) })
+			return a.withFiles(cmd, args, func(file client.File) error { return copyRange(cmd, file, offset, length) })
 		},
 	}
 	cmd.Flags().Int64Var(&offset, "offset", 0, "begin at this `byte`")

@@ -19,12 +19,14 @@ const (
 	exitUnavailable
 	exitUnknownOutcome
 	exitUnhealthy
+	exitIncomplete
 )
 
 const exitCodeHelp = `Exit codes:
   0  done                  3  no such file or bucket    6  cluster unavailable
   1  any other failure     4  conflict or condition     7  a write's outcome is unknown
-  2  wrong command line    5  token refused             8  status or fsck found trouble`
+  2  wrong command line    5  token refused             8  status or fsck found trouble
+                                                        9  append left some input unstored`
 
 // errUnhealthy ends a verb that did its work and found trouble.
 var errUnhealthy = errors.New("the cluster needs attention")
@@ -45,6 +47,8 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return false
 	}
 	switch {
+	case is(errIncomplete):
+		return exitIncomplete, ""
 	case errors.As(err, new(usageError)):
 		return exitUsage, fmt.Sprintf("See %q.", cmd.CommandPath()+" --help")
 	case is(client.ErrUnknownOutcome) && is(client.ErrNoSpace):

@@ -24,7 +24,7 @@ func (a *app) expireCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.withFiles(args, func(file client.File) error {
+			return a.withFiles(cmd, args, func(file client.File) error {
 				info, err := file.SetExpiry(cmd.Context(), expiry)
 				if err != nil {
 					return err

@@ -1,10 +1,9 @@
 package cli
 
 import (
-	"crypto/rand"
-	"errors"
 	"io"
 	"os"
+	"os/signal"
 	"path"
 	"path/filepath"
 
@@ -15,9 +14,11 @@ import (
 
 func (a *app) getCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:               "get NAME [LOCAL]",
-		Short:             "Download one version of a file",
-		Long:              "Download one version of a file. LOCAL appears only once it is whole.",
+		Use:   "get NAME [LOCAL]",
+		Short: "Download one version of a file",
+		Long: `Download one version of a file. LOCAL is replaced only once the download is whole,
+and keeps its permissions; its other hard links keep the old content. If it is a
+symbolic link, its target is replaced. A device or a pipe is written as the bytes come.`,
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeEach(a.completeName, nil),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -25,8 +26,8 @@ func (a *app) getCommand() *cobra.Command {
 			if info, err := os.Stat(local); err == nil && info.IsDir() {
 				local = filepath.Join(local, path.Base(args[0]))
 			}
-			return a.withFiles(args[:1], func(file client.File) error {
-				if local == standardStream {
+			return a.withFiles(cmd, args[:1], func(file client.File) error {
+				if isStandardOutput(local) {
 					return copyRange(cmd, file, 0, toTheEnd)
 				}
 				info, err := download(cmd, file, local)
@@ -39,9 +40,21 @@ func (a *app) getCommand() *cobra.Command {
 	}
 }
 
+func isStandardOutput(local string) bool {
+	info, err := os.Stat(local)
+	stdout, stdoutErr := os.Stdout.Stat()
+	return local == standardStream || err == nil && stdoutErr == nil && info.Mode().IsRegular() && os.SameFile(info, stdout)
+}
+
 func download(cmd *cobra.Command, file client.File, local string) (client.Info, error) {
-	ctx, cancel := untilSignal(cmd.Context())
-	defer cancel()
+	ctx, write := cmd.Context(), writeThrough
+	if info, err := os.Stat(local); err != nil || info.Mode().IsRegular() {
+		// Only a partial file needs cleaning up. A signal must end the wait for a pipe's reader.
+		var cancel func()
+		ctx, cancel = signal.NotifyContext(ctx, endingSignals()...)
+		defer cancel()
+		write = replaceLocal
+	}
 	reader, err := file.Open(ctx)
 	if err != nil {
 		return client.Info{}, err
@@ -49,31 +62,5 @@ func download(cmd *cobra.Command, file client.File, local string) (client.Info, 
 	defer reader.Close()
 	bar := transferProgress(cmd, file.String(), reader.Info().Size)
 	defer bar.finish()
-	return reader.Info(), replaceLocal(local, io.TeeReader(reader, bar))
-}
-
-// replaceLocal puts content at path, whole or not at all. A device, a pipe or a
-// symbolic link is written through, since a rename would destroy it.
-func replaceLocal(path string, content io.Reader) error {
-	mode := os.FileMode(0o666)
-	if info, err := os.Lstat(path); err == nil {
-		if mode = info.Mode(); !mode.IsRegular() {
-			return writeLocal(path, os.O_TRUNC, 0o666, content)
-		}
-	}
-	partial := filepath.Join(filepath.Dir(path), ".quarry-"+rand.Text())
-	defer os.Remove(partial)
-	if err := writeLocal(partial, os.O_EXCL, mode, content); err != nil {
-		return err
-	}
-	return os.Rename(partial, path)
-}
-
-func writeLocal(path string, flag int, mode os.FileMode, content io.Reader) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, mode)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Close())
+	return reader.Info(), write(local, io.TeeReader(reader, bar))
 }

@@ -17,7 +17,7 @@ func (a *app) layoutCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeEach(a.completeName),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withFiles(args, func(file client.File) error {
+			return a.withFiles(cmd, args, func(file client.File) error {
 				layout, err := file.Layout(cmd.Context())
 				if err != nil {
 					return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path"
@@ -12,13 +13,16 @@ import (
 )
 
 // withFiles runs work on each named file in turn, and stops at the first failure.
-func (a *app) withFiles(names []string, work func(client.File) error) error {
+func (a *app) withFiles(cmd *cobra.Command, names []string, work func(client.File) error) error {
 	return a.withClient(func(c *client.Client) error {
-		for _, name := range names {
-			file, err := fileNamed(c, name)
-			if err != nil {
+		files := make([]client.File, len(names))
+		for i, name := range names {
+			var err error
+			if files[i], err = fileNamed(cmd.Context(), c, name); err != nil {
 				return err
 			}
+		}
+		for _, file := range files {
 			if err := work(file); err != nil {
 				return fmt.Errorf("%s: %w", file, err)
 			}
@@ -29,7 +33,7 @@ func (a *app) withFiles(names []string, work func(client.File) error) error {
 
 // changeFile makes one change to a file, and reports the version that it made.
 func (a *app) changeFile(cmd *cobra.Command, name string, change func(client.File) (client.Info, error)) error {
-	return a.withFiles([]string{name}, func(file client.File) error {
+	return a.withFiles(cmd, []string{name}, func(file client.File) error {
 		info, err := change(file)
 		if err != nil {
 			return err
@@ -41,8 +45,8 @@ func (a *app) changeFile(cmd *cobra.Command, name string, change func(client.Fil
 // giveName runs a change that gives the file of the first name the second.
 func (a *app) giveName(cmd *cobra.Command, names []string, change func(from, to client.File) (client.Info, error)) error {
 	return a.withClient(func(c *client.Client) error {
-		from, fromErr := fileNamed(c, names[0])
-		to, toErr := fileNamed(c, inFolder(names[1], names[0]))
+		from, fromErr := fileNamed(cmd.Context(), c, names[0])
+		to, toErr := targetNamed(cmd.Context(), c, names[1], names[0])
 		if err := errors.Join(fromErr, toErr); err != nil {
 			return err
 		}
@@ -54,22 +58,56 @@ func (a *app) giveName(cmd *cobra.Command, names []string, change func(from, to 
 	})
 }
 
-// inFolder completes a target that ends in a slash with the source's last part.
-func inFolder(target, source string) string {
-	if strings.HasSuffix(target, "/") {
-		return target + path.Base(source)
+// qualify begins a name with its bucket. One without a slash is a bucket if the cluster
+// has one of that name, and otherwise a key in the default bucket. A key that is
+// not for a bucket cannot learn of it, and could not mean it either.
+func qualify(ctx context.Context, c *client.Client, name string) (string, error) {
+	if strings.Contains(name, "/") || name == "" {
+		return name, nil
 	}
-	return target
+	switch err := c.CheckBucket(ctx, name); {
+	case err == nil:
+		return name + "/", nil
+	case errors.Is(err, client.ErrNoSuchBucket), errors.Is(err, client.ErrForbidden):
+		return client.DefaultBucket + "/" + name, nil
+	default:
+		return "", fmt.Errorf("%s: %w", name, err)
+	}
 }
 
-// fileNamed resolves BUCKET/KEY, or a KEY without a slash in the default bucket.
-func fileNamed(c *client.Client, name string) (client.File, error) {
-	bucket, key, qualified := strings.Cut(name, "/")
-	if !qualified {
-		bucket, key = client.DefaultBucket, name
+// fileNamed resolves a name that the user gave for a file.
+func fileNamed(ctx context.Context, c *client.Client, name string) (client.File, error) {
+	full, err := qualify(ctx, c, name)
+	if err != nil {
+		return client.File{}, err
 	}
-	if bucket == "" || key == "" {
-		return client.File{}, usagef("%q is not a file's name: write BUCKET/KEY", name)
+	return fileAt(c, full)
+}
+
+// targetNamed is fileNamed for where source should go. A bucket, or a name that
+// ends in a slash, is completed with the source's last part, as cp(1) does.
+func targetNamed(ctx context.Context, c *client.Client, name, source string) (client.File, error) {
+	full, err := qualify(ctx, c, name)
+	if err != nil {
+		return client.File{}, err
 	}
-	return c.File(bucket, key), nil
+	if strings.HasSuffix(full, "/") {
+		if source == standardStream {
+			return client.File{}, usagef("standard input needs a full NAME, as in %sKEY", full)
+		}
+		full += path.Base(source)
+	}
+	return fileAt(c, full)
+}
+
+// fileAt returns the file BUCKET/KEY.
+func fileAt(c *client.Client, name string) (client.File, error) {
+	switch bucket, key, qualified := strings.Cut(name, "/"); {
+	case !qualified || bucket == "":
+		return client.File{}, usagef("%.80q is not a file's name: write BUCKET/KEY", name)
+	case key == "":
+		return client.File{}, usagef("%s is a bucket: write %[1]s/KEY for a file in it, or %s/%[1]s for a file of that name", bucket, client.DefaultBucket)
+	default:
+		return c.File(bucket, key), nil
+	}
 }

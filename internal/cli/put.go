@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"strings"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -22,9 +22,6 @@ func (a *app) putCommand() *cobra.Command {
 		ValidArgsFunction: completeEach(nil, a.completeName),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			local, name := args[0], argumentOr(args, 1, client.DefaultBucket+"/")
-			if local == standardStream && strings.HasSuffix(name, "/") {
-				return usagef("standard input needs a full NAME")
-			}
 			expiry, err := lifetime.expiry()
 			if err != nil {
 				return err
@@ -41,10 +38,17 @@ func (a *app) putCommand() *cobra.Command {
 				return err
 			}
 			defer source.Close()
-			return a.changeFile(cmd, inFolder(name, local), func(file client.File) (client.Info, error) {
+			return a.withClient(func(c *client.Client) error {
+				file, err := targetNamed(cmd.Context(), c, name, local)
+				if err != nil {
+					return err
+				}
 				bar := transferProgress(cmd, file.String(), size)
-				defer bar.finish()
-				return file.Put(cmd.Context(), source, append(options, client.WithProgress(bar.set))...)
+				info, err := file.Put(cmd.Context(), source, append(options, client.WithProgress(bar.set))...)
+				if bar.finish(); err != nil {
+					return fmt.Errorf("%s: %w", file, err)
+				}
+				return a.print(cmd, namedInfo{file.String(), info}, nil)
 			})
 		},
 	}

@@ -19,7 +19,7 @@ itself in the background; this works also while that is paused.`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.completeName,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withFiles(args, func(file client.File) error { return a.repack(cmd, file) })
+			return a.withFiles(cmd, args, func(file client.File) error { return a.repack(cmd, file) })
 		},
 	}
 	control := func(use, short string, send func(*client.Client, context.Context) error) *cobra.Command {

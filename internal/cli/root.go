@@ -59,8 +59,8 @@ func newRootCommand() *cobra.Command {
 		Long: `Quarry is a distributed store for files that grow by small appends.
 
 Start a cluster on this machine with "quarry up"; the other verbs then find it
-by themselves. A file's NAME is BUCKET/KEY, or just KEY if that has no slash and
-lies in the bucket "default".
+by themselves. A file's NAME is BUCKET/KEY. A name without a slash is a bucket if
+there is one of that name, and otherwise a key in the bucket "default".
 
 ` + exitCodeHelp,
 		Version:       version(),
@@ -101,4 +101,12 @@ func version() string {
 // leave SIGINT and SIGTERM to end the process.
 func untilSignal(ctx context.Context) (context.Context, context.CancelFunc) {
 	return signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+}
+
+// endingSignals are those that end a transfer. SIGHUP is one, except under nohup(1).
+func endingSignals() []os.Signal {
+	if signal.Ignored(syscall.SIGHUP) {
+		return []os.Signal{os.Interrupt, syscall.SIGTERM}
+	}
+	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 }

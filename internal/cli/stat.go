@@ -16,7 +16,7 @@ func (a *app) statCommand() *cobra.Command {
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.completeName,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withFiles(args, func(file client.File) error {
+			return a.withFiles(cmd, args, func(file client.File) error {
 				info, err := file.Stat(cmd.Context())
 				if err != nil {
 					return err

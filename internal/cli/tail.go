@@ -28,7 +28,7 @@ the file changes in another way (exit code 4), or is deleted or expires (3).`,
 			if lastBytes < 0 || from < 0 {
 				return usagef("--bytes and --from cannot be negative")
 			}
-			return a.withFiles(args, func(file client.File) error {
+			return a.withFiles(cmd, args, func(file client.File) error {
 				info, err := file.Stat(cmd.Context())
 				if err != nil {
 					return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/entry"
@@ -18,6 +19,21 @@ func (s *Service) checkBucket(ctx context.Context, bucket string) error {
 	}
 	_, err := s.rosterWith(ctx, bucket)
 	return err
+}
+
+// recallTimeout bounds how long RecallBucket waits for the root group.
+const recallTimeout = time.Second
+
+// RecallBucket returns ErrNoSuchBucket unless a bucket exists. While the root group does
+// not answer it goes by the gateway's copy of the roster, so that clients who ask
+// before each request can work as long as reads and writes do.
+func (s *Service) RecallBucket(ctx context.Context, bucket string) error {
+	ctx, cancel := s.rt.WithTimeout(ctx, recallTimeout)
+	defer cancel()
+	if roster.CheckBucketName(bucket) != nil || s.checkBucket(ctx, bucket) != nil {
+		return fmt.Errorf("%w: %q", ErrNoSuchBucket, bucket)
+	}
+	return nil
 }
 
 // rosterWith returns the newest roster, which must have a bucket.

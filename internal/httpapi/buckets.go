@@ -65,3 +65,5 @@ func (x *exchange) getBucket() error {
 	}
 	return x.answerJSON(http.StatusOK, settings)
 }
+
+func (x *exchange) headBucket() error { return x.Files.RecallBucket(x.r.Context(), x.name) }

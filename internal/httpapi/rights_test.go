@@ -51,6 +51,7 @@ var attempts = []attempt{
 	{"create_bucket", "PUT /v1/buckets/{A}", "", "", "admin", "{A}"},
 	{"create_bucket", "PUT /v1/buckets/{B}", `{"rules": [{"prefix": "other", "ttl_seconds": 1}]}`, "", "admin", "{B}"},
 	{"get_bucket", "GET /v1/buckets/{A}", "", "", "admin", "{A}"},
+	{"head_bucket", "HEAD /v1/buckets/{A}", "", "", "any", "{A}"},
 	{"status", "GET /v1/status", "", "", "cluster", ""},
 	{"fsck", "POST /v1/fsck", "", "", "cluster", ""},
 	{"pause", "POST /v1/repack/pause", "", "", "cluster", ""},
@@ -81,7 +82,7 @@ type suspect struct {
 
 func (s suspect) may(a attempt) bool {
 	lacks := func(bucket string) bool { return len(s.buckets) > 0 && !slices.Contains(s.buckets, bucket) }
-	return slices.Contains(s.rights, a.right) && !slices.ContainsFunc(strings.Fields(a.buckets), lacks)
+	return (a.right == "any" || slices.Contains(s.rights, a.right)) && !slices.ContainsFunc(strings.Fields(a.buckets), lacks)
 }
 
 func (s site) suspects() (all []suspect) {

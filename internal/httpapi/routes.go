@@ -44,6 +44,7 @@ var routes = map[string][]route{
 	"/v1/buckets/": {
 		{"create_bucket", "PUT", "", nil, runsTheBucket, (*exchange).putBucket},
 		{"get_bucket", "GET", "", nil, runsTheBucket, (*exchange).getBucket},
+		{"head_bucket", "HEAD", "", nil, usesTheBucket, (*exchange).headBucket},
 	},
 	"/v1/status":        {{"status", "GET", "", nil, runsTheCluster, (*exchange).status}},
 	"/v1/fsck":          {{"fsck", "POST", "", nil, runsTheCluster, whileAwaited((*exchange).fsck)}},
@@ -79,6 +80,14 @@ func needs(right keyring.Right) func(*keyring.Key, string) error {
 func appendsSomewhere(caller *keyring.Key, _ string) error {
 	return caller.AllowSomewhere(keyring.Append)
 }
+
+func usesTheBucket(caller *keyring.Key, name string) error {
+	if caller.Allow(keyring.Read, name) == nil {
+		return nil
+	}
+	return caller.Allow(keyring.Append, name)
+}
+
 func runsTheBucket(caller *keyring.Key, name string) error { return caller.Allow(keyring.Admin, name) }
 func runsTheCluster(caller *keyring.Key, _ string) error   { return caller.AllowCluster() }
 

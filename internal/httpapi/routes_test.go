@@ -21,8 +21,8 @@ func TestNothingInAnAdminsRequestIsIgnored(t *testing.T) {
 func TestAWrongMethodIsNotAMissingThing(t *testing.T) {
 	admin := newSite(t).admin()
 	for request, allowed := range map[string]string{
-		"DELETE /v1/buckets/{A}":  "GET, PUT",
-		"HEAD /v1/buckets/{A}":    "GET, PUT",
+		"DELETE /v1/buckets/{A}":  "GET, HEAD, PUT",
+		"HEAD /v1/fsck":           "POST",
 		"GET /v1/fsck":            "POST",
 		"OPTIONS /v1/files/{A}/a": "DELETE, GET, HEAD, PATCH, POST, PUT",
 	} {

@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// trustKeyFor is how long a Shipper relies on an idempotency key. It leaves the
+	// last attempt time to arrive within the ten minutes for which a cluster remembers one.
+	trustKeyFor = maxPatience - time.Minute
+	// maxKnownEnds bounds a Shipper's memory. It looks the files that it forgot up again.
+	maxKnownEnds  = 1 << 16
+	lookupsAtOnce = 32
+)
+
+// Shipper appends through outages of any length, and also waits while the stores
+// are full. It is for one goroutine at a time.
+//
+// An attempt may get no answer, and the outage may outlast the cluster's memory of its
+// idempotency key. So a Shipper remembers where each file ended, and in that case looks
+// at what the file has gained before it sends anything again. That is exact if it is
+// the file's only writer, or if its key may read and no other writer sends the same bytes.
+// Where it cannot tell, it sends the data again and says so: see [Shipped].
+type Shipper struct {
+	// Waiting, if set, hears of each failure that the Shipper will wait out, and of
+	// how long the call has been failing. By returning false it makes the call give up.
+	Waiting func(cause error, failingFor time.Duration) bool
+
+	// client repeats nothing by itself.
+	client *Client
+	now    func() time.Time
+	ends   map[string]fileEnd
+}
+
+// Shipped is the result of one append of a [Shipper].
+type Shipped struct {
+	AppendResult
+	// Repeated says that the data is stored, but may be in the file twice.
+	Repeated bool
+}
+
+// shipment is an append on its way.
+type shipment struct {
+	Append
+	*Shipped
+	key string
+	// end is where the file ended before any attempt that may have landed.
+	end *fileEnd
+	// doubtedSince is when the first such attempt began.
+	doubtedSince time.Time
+	finished     bool
+}
+
+// Shipper returns a new Shipper, for files of this client.
+func (c *Client) Shipper() *Shipper {
+	once := &Client{cluster: c.cluster, options: c.options, gateways: c.gateways}
+	once.options.RetryFor = -1
+	once.preferred.Store(c.preferred.Load())
+	return &Shipper{client: once, now: time.Now, ends: map[string]fileEnd{}}
+}
+
+// AppendAll makes appends, each to another file and without If options, and returns the
+// result of each. An append fails only if it is refused for good, or if ctx or Waiting ends the call.
+func (s *Shipper) AppendAll(ctx context.Context, appends []Append) []Shipped {
+	if len(s.ends) > maxKnownEnds {
+		clear(s.ends)
+	}
+	results, pending := make([]Shipped, len(appends)), make([]*shipment, len(appends))
+	for i, a := range appends {
+		a.File.client = s.client
+		pending[i] = &shipment{Append: a, Shipped: &results[i], key: rand.Text()}
+		if end, known := s.ends[a.File.String()]; known {
+			pending[i].end = &end
+		}
+	}
+	all, began := slices.Clone(pending), time.Now()
+	for pauses := (patience{limit: math.MaxInt64}); ; {
+		s.lookUp(ctx, pending)
+		s.send(ctx, pending)
+		if pending = slices.DeleteFunc(pending, func(p *shipment) bool { return p.finished }); len(pending) == 0 {
+			break
+		}
+		cause := pending[0].Err
+		if ctx.Err() != nil || s.Waiting != nil && !s.Waiting(cause, time.Since(began)) || pauses.wait(ctx, cause) != nil {
+			break
+		}
+	}
+	for _, p := range all {
+		s.conclude(p)
+	}
+	return results
+}
+
+// ready reports whether sending the append now cannot store it twice.
+func (s *Shipper) ready(p *shipment) bool {
+	if p.end == nil || p.doubtedSince.IsZero() {
+		return p.end != nil
+	}
+	// The monotonic clock stops while the machine sleeps, and the wall clock may be set back.
+	now := s.now()
+	return max(now.Sub(p.doubtedSince), now.Round(0).Sub(p.doubtedSince)) < trustKeyFor
+}
+
+// lookUp looks at the files of the appends that are not ready, until it meets an outage.
+func (s *Shipper) lookUp(ctx context.Context, pending []*shipment) {
+	group, outage := errgroup.WithContext(context.Background())
+	group.SetLimit(lookupsAtOnce)
+	for _, p := range pending {
+		if s.ready(p) {
+			continue
+		}
+		group.Go(func() error {
+			if p.Err = context.Cause(outage); p.Err != nil {
+				return nil
+			}
+			if p.Err = p.inspect(ctx); Temporary(p.Err) {
+				return p.Err
+			}
+			p.finished = p.finished || p.Err != nil
+			return nil
+		})
+	}
+	_ = group.Wait() // Each append has its own error.
+}
+
+func (s *Shipper) send(ctx context.Context, pending []*shipment) {
+	var sent []*shipment
+	var appends []Append
+	for _, p := range pending {
+		if !p.finished && s.ready(p) {
+			options := append(slices.Clip(p.Options), WithIdempotencyKey(p.key))
+			sent, appends = append(sent, p), append(appends, Append{p.File, p.Data, options})
+		}
+	}
+	began := s.now()
+	for i, result := range s.client.AppendAll(ctx, appends) {
+		p := sent[i]
+		p.AppendResult, p.finished = result, !Temporary(result.Err)
+		if errors.Is(result.Err, ErrUnknownOutcome) && p.doubtedSince.IsZero() {
+			p.doubtedSince = began
+		}
+	}
+}
+
+// conclude notes where the file ends now, or makes the error speak of all attempts.
+func (s *Shipper) conclude(p *shipment) {
+	name := p.File.String()
+	if p.Err == nil {
+		end := p.Offset + int64(len(p.Data))
+		s.ends[name] = fileEnd{id: p.FileID, size: end, shared: p.end.shared || p.Offset != p.end.size}
+		return
+	}
+	delete(s.ends, name)
+	if (p.Repeated || !p.doubtedSince.IsZero()) && !errors.Is(p.Err, ErrUnknownOutcome) {
+		p.Err = unknownOutcome(p.Err)
+	}
+	p.Repeated = false
+}
+
+// Temporary reports whether an error comes from an outage, overload or full stores,
+// so that the same request may succeed later.
+func Temporary(err error) bool {
+	if refusal, refused := errors.AsType[*Error](err); refused {
+		return refusal.passing() || refusal.Status == http.StatusInsufficientStorage
+	}
+	return errors.Is(err, ErrUnavailable)
+}

@@ -1,0 +1,86 @@
+package client_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/client"
+)
+
+// longOutage is a network on which one batch of appends gets no answer, and an hour
+// then passes. As the real cluster does not live through that hour, it gets a new
+// idempotency key with each attempt, which is as if it had forgotten the last.
+type longOutage struct {
+	armed, lands bool
+	meanwhile    func()
+	passed       time.Duration
+}
+
+var idempotencyKey = regexp.MustCompile(`Idempotency-Key: \w+`)
+
+func (o *longOutage) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path != "/v1/appends" {
+		return http.DefaultTransport.RoundTrip(request)
+	}
+	body := idempotencyKey.ReplaceAllString(string(must(io.ReadAll(request.Body))), "Idempotency-Key: "+rand.Text())
+	request = request.Clone(request.Context())
+	if o.armed && !o.lands {
+		body = strings.Repeat("?", len(body))
+	}
+	request.Body = io.NopCloser(strings.NewReader(body))
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil || !o.armed {
+		return response, err
+	}
+	o.armed, o.passed = false, time.Hour
+	o.meanwhile()
+	return nil, errors.Join(errCut, response.Body.Close())
+}
+
+func TestAShipperOutlastsItsIdempotencyKeys(t *testing.T) {
+	cluster := sharedCluster(t)
+	admin := connect(t, cluster, client.Options{})
+	bucket := freshBucket(t, admin)
+	long := strings.Repeat("other\n", 1<<20/6+1) // The search reads the lost line in two parts.
+	for _, test := range []struct {
+		name          string
+		right         client.Right
+		lands         bool
+		before, after string
+		want          string
+		repeated      bool
+	}{
+		{"alone, landed", client.RightAppend, true, "", "", "same\nsame\n", false},
+		{"alone, lost", client.RightAppend, false, "", "", "same\nsame\n", false},
+		{"a reader among others, landed", client.RightWrite, true, long, "other\n", "same\n" + long + "same\nother\n", false},
+		{"a reader among others, lost", client.RightWrite, false, "", "else\n", "same\nelse\nsame\n", false},
+		{"blind among others, landed", client.RightAppend, true, "", "other\n", "same\nsame\nother\nsame\n", true},
+		{"blind among others, lost", client.RightAppend, false, "", "other\n", "same\nother\nsame\n", true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			direct := admin.File(bucket, test.name)
+			other := func(text string) { must(direct.Append(t.Context(), []byte(text))) }
+			outage := &longOutage{lands: test.lands, meanwhile: func() { other(test.after) }}
+			limited := cluster
+			limited.Token = must(admin.CreateKey(t.Context(), "shipper", client.Scope{Right: test.right, Buckets: []string{bucket}})).Token
+			c := connect(t, limited, client.Options{Transport: outage})
+			shipper := c.Shipper()
+			shipper.SetClock(func() time.Time { return time.Now().Add(outage.passed) })
+			line := []client.Append{{File: c.File(bucket, test.name), Data: []byte("same\n")}}
+			first := shipper.AppendAll(t.Context(), line)[0]
+			other(test.before)
+			outage.armed = true
+			second := shipper.AppendAll(t.Context(), line)[0]
+			if first.Err != nil || second.Err != nil || second.Repeated != test.repeated || second.Offset != int64(strings.LastIndex(test.want, "same")) {
+				t.Errorf("got %+v, then %+v", first, second)
+			}
+			wantContent(t, direct, test.want)
+		})
+	}
+}

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	pollPause = 100 * time.Millisecond
+	// lastWords is how long a producer, which may have had the same signal, can still write.
+	lastWords = 500 * time.Millisecond
+	// maxLastBytes bounds what is read after a signal. No pipe holds more.
+	maxLastBytes = 1 << 20
+)
+
+// stoppableInput reads a file or a pipe, and can be made to end early. It reads only
+// when there is something to read, so that no call is left waiting to take bytes that nobody would store.
+type stoppableInput struct {
+	file *os.File
+	// local says that the input is a file, which keeps what is not read.
+	local bool
+	// exhausted is set at the input's own end.
+	exhausted bool
+
+	finishedAt atomic.Pointer[time.Time]
+	aborted    atomic.Bool
+
+	// noticedAt is when Read first saw finishedAt, and lastBytes what it has read since.
+	noticedAt time.Time
+	lastBytes int
+	midLine   bool
+}
+
+// finish ends the input once the pipe has been emptied, at the end of a line if one comes.
+func (in *stoppableInput) finish() { in.finishedAt.CompareAndSwap(nil, new(time.Now())) }
+
+// finishingFor is the time since finish, or negative before it.
+func (in *stoppableInput) finishingFor() time.Duration {
+	if at := in.finishedAt.Load(); at != nil {
+		return time.Since(*at)
+	}
+	return -1
+}
+
+// abort ends the input at once.
+func (in *stoppableInput) abort() { in.aborted.Store(true) }
+
+func (in *stoppableInput) Read(buffer []byte) (int, error) {
+	for {
+		allowed := in.allowance(len(buffer))
+		if allowed == 0 {
+			return 0, io.EOF
+		}
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(in.file.Fd()), Events: unix.POLLIN}}, int(pollPause.Milliseconds()))
+		if errors.Is(err, unix.EINTR) || err == nil && ready == 0 {
+			continue
+		}
+		n, err := in.file.Read(buffer[:allowed])
+		if n > 0 {
+			in.midLine = buffer[n-1] != '\n'
+		}
+		if !in.noticedAt.IsZero() {
+			in.lastBytes += n
+		}
+		in.exhausted = errors.Is(err, io.EOF)
+		return n, err
+	}
+}
+
+// allowance is how much of what was asked for may be read.
+func (in *stoppableInput) allowance(asked int) int {
+	if in.aborted.Load() {
+		return 0
+	} else if in.finishedAt.Load() == nil {
+		return asked
+	}
+	if in.noticedAt.IsZero() {
+		in.noticedAt = time.Now()
+	}
+	switch since := time.Since(in.noticedAt); {
+	case since < lastWords && in.lastBytes < maxLastBytes && !in.local:
+		return asked
+	case since < 2*lastWords && in.midLine:
+		return 1 // The next line stays whole, for the next reader of the pipe.
+	default:
+		return 0
+	}
+}

@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+)
+
+const (
+	// announceAfter keeps an election from being reported as an outage.
+	announceAfter = 3 * time.Second
+	// signalEcho is how long further signals count as the first: timeout(1) and shells send theirs twice.
+	signalEcho   = time.Second
+	checkTimeout = 3 * time.Second
+
+	waitingMessage = "quarry: waiting for the cluster:"
+)
+
+var errInterrupted = errors.New("interrupted")
+
+// stream is a run of "quarry append" that stores its input portion by portion.
+type stream struct {
+	app    *app
+	cmd    *cobra.Command
+	client *client.Client
+	expiry client.WriteOption
+	losses *lossReport
+	// size is that of a local file, and not positive for a pipe.
+	size int64
+
+	input   *stoppableInput
+	shipper *client.Shipper
+	// stopped is why nothing more is sent. What is still read is reported as not stored.
+	stopped  error
+	printErr error
+}
+
+// appendStream runs work on a stream, which handles the signals from the start.
+func (a *app) appendStream(cmd *cobra.Command, source *os.File, s *stream, work func() error) error {
+	ctx, cancel := context.WithCancel(cmd.Context())
+	defer cancel()
+	cmd.SetContext(ctx)
+	s.app, s.cmd, s.input = a, cmd, &stoppableInput{file: source, local: s.size > 0}
+	s.handleSignals(ctx, cancel)
+	return a.withClient(func(c *client.Client) error {
+		s.client, s.shipper = c, c.Shipper()
+		return work()
+	})
+}
+
+// run passes all that it reads to send, in portions, and then calls finish.
+func (s *stream) run(send func([]byte), finish func()) error {
+	var bar progress
+	if s.size > 0 && !s.app.json {
+		bar = transferProgress(s.cmd, s.input.file.Name(), s.size)
+	}
+	readErr := relayLines(io.TeeReader(s.input, bar), func(portion []byte) error {
+		send(portion)
+		return nil
+	})
+	finish()
+	bar.finish()
+	if s.input.local && !s.input.exhausted {
+		s.stopped = cmp.Or(s.stopped, readErr, errInterrupted)
+	}
+	return errors.Join(s.losses.verdict(s.stopped, s.input.exhausted), readErr, s.printErr)
+}
+
+// handleSignals ends the input at the first signal, and gives up at the second.
+func (s *stream) handleSignals(ctx context.Context, giveUp func()) {
+	signal.Ignore(syscall.SIGPIPE) // Whoever reads the messages may be gone, and the lines must still be stored.
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, endingSignals()...)
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-signals:
+			}
+			if s.input.finish(); s.input.finishingFor() > signalEcho {
+				s.input.abort()
+				giveUp()
+			}
+		}
+	}()
+}
+
+// ship makes appends, each to another file, and says on stderr when it has to wait.
+func (s *stream) ship(appends []client.Append) []client.Shipped {
+	ctx := s.cmd.Context()
+	if s.stopped != nil {
+		results := make([]client.Shipped, len(appends))
+		for i := range results {
+			results[i].Err = errNotSent
+		}
+		return results
+	}
+	announced, gaveUp := false, false
+	s.shipper.Waiting = func(cause error, failingFor time.Duration) bool {
+		if gaveUp = !s.waitsOn(failingFor); !gaveUp && !announced && failingFor > announceAfter {
+			announced = true
+			s.cmd.PrintErrln(waitingMessage, cause)
+		}
+		return !gaveUp
+	}
+	for i := range appends {
+		appends[i].Options = []client.WriteOption{s.expiry}
+	}
+	results := s.shipper.AppendAll(ctx, appends)
+	if announced && !gaveUp && ctx.Err() == nil {
+		s.cmd.PrintErrln("quarry: the cluster answers again")
+	}
+	return results
+}
+
+// waitsForever holds for a pipe, which loses data by giving up where a local file does not.
+func (s *stream) waitsForever() bool { return s.size <= 0 && !s.cmd.Flags().Changed("retry-for") }
+
+// waitsOn says whether to go on waiting. For a pipe, only the time since a signal counts.
+func (s *stream) waitsOn(failingFor time.Duration) bool {
+	if s.waitsForever() {
+		failingFor = min(failingFor, s.input.finishingFor())
+	}
+	return failingFor < s.app.retryFor
+}
+
+func (s *stream) stop(cause error) {
+	s.stopped = cmp.Or(s.stopped, cause)
+	s.input.abort()
+}
+
+// show prints a result for --json. If that fails, storing goes on.
+func (s *stream) show(result any) {
+	if s.printErr == nil {
+		s.printErr = s.app.print(s.cmd, result, nil)
+	}
+}
+
+// check returns a name with its bucket. It finds a wrong name or token before any input is
+// taken out of the pipe. It waits for the cluster only if it needs that to understand the name.
+func (s *stream) check(name string) (string, error) {
+	full, err := qualify(s.cmd.Context(), s.client, name)
+	for client.Temporary(err) && s.waitsForever() {
+		if s.input.finishingFor() >= 0 {
+			return "", fmt.Errorf("nothing was read: %w", err)
+		}
+		s.cmd.PrintErrln(waitingMessage, err)
+		full, err = qualify(s.cmd.Context(), s.client, name)
+	}
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(s.cmd.Context(), checkTimeout)
+	defer cancel()
+	bucket, _, _ := strings.Cut(full, "/")
+	if err := s.client.CheckBucket(ctx, bucket); errors.Is(err, client.ErrNoSuchBucket) || errors.Is(err, os.ErrPermission) {
+		return "", fmt.Errorf("%s: %w", full, err)
+	}
+	return full, nil
+}
