@@ -81,6 +81,9 @@ func (a Append) encode() []byte {
 	if len(a.Data) == 0 || len(a.Data) > maxBatchedBytes || len(name)+len(" 1048576") > maxBatchLineBytes || r.progress != nil {
 		return nil
 	}
+	if r.header.Get(encodingHeader) != "" { // Only a whole request can be encoded.
+		return nil
+	}
 	const usualHeaderBytes = 64
 	encoded := append(make([]byte, 0, len(name)+usualHeaderBytes+len(a.Data)), name...)
 	encoded = strconv.AppendInt(append(encoded, ' '), int64(len(a.Data)), 10)

@@ -26,6 +26,8 @@ const (
 	ErrNoSuchBucket        Code = "no_such_bucket"
 	ErrExists              Code = "exists"
 	ErrIdempotencyConflict Code = "idempotency_conflict"
+	ErrEncodingConflict    Code = "encoding_conflict"
+	ErrUnsupportedEncoding Code = "unsupported_encoding"
 	ErrInputsChanged       Code = "inputs_changed"
 	ErrPreconditionFailed  Code = "precondition_failed"
 	ErrRefused             Code = "refused"

@@ -21,12 +21,23 @@ type Info struct {
 	Expires time.Time `json:"expires,omitzero"`
 	// Extents is how many separately stored pieces the file has. Only reads report it.
 	Extents int64 `json:"extents,omitempty"`
+	// Only reads report the headers that the file was written with. Its bytes are read as
+	// they are stored, so undoing a ContentEncoding is left to the caller.
+	ContentType        string `json:"content_type,omitempty"`
+	ContentEncoding    string `json:"content_encoding,omitempty"`
+	CacheControl       string `json:"cache_control,omitempty"`
+	ContentDisposition string `json:"content_disposition,omitempty"`
 }
 
 func (i Info) sameContent(other Info) bool { return i.FileID == other.FileID && i.ETag == other.ETag }
 
 func parseInfo(header http.Header) (Info, error) {
 	info := Info{FileID: header.Get("Quarry-File-Id"), ETag: header.Get("ETag")}
+	info.ContentEncoding, info.CacheControl = header.Get(encodingHeader), header.Get("Cache-Control")
+	info.ContentDisposition = header.Get("Content-Disposition")
+	if mediaType := header.Get("Content-Type"); mediaType != "application/octet-stream" { // That is what a file without one gets.
+		info.ContentType = mediaType
+	}
 	var errs [5]error
 	info.Version, errs[0] = strconv.ParseInt(header.Get("Quarry-Version"), 10, 64)
 	info.Size, errs[1] = strconv.ParseInt(header.Get("Quarry-Size"), 10, 64)

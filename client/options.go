@@ -39,6 +39,22 @@ func WithIdempotencyKey(key string) WriteOption {
 	return withHeader(idempotencyHeader, key)
 }
 
+// WithContentType gives a file its type, on a Put or on the append that creates it.
+func WithContentType(mediaType string) WriteOption { return withHeader("Content-Type", mediaType) }
+
+// WithCacheControl gives a file its Cache-Control header, as [WithContentType] gives it its type.
+func WithCacheControl(value string) WriteOption { return withHeader("Cache-Control", value) }
+
+// WithContentDisposition gives a file its Content-Disposition header, as [WithContentType] gives it its type.
+func WithContentDisposition(value string) WriteOption {
+	return withHeader("Content-Disposition", value)
+}
+
+// WithContentEncoding says that the caller has encoded the data. A Put stores it as it
+// is, and reads report the encoding in their [Info]. An append must be "gzip" or "zstd",
+// and is stored decoded.
+func WithContentEncoding(encoding string) WriteOption { return withHeader(encodingHeader, encoding) }
+
 // WithProgress reports how much of the body has been sent, from another
 // goroutine. The count starts over with each attempt.
 func WithProgress(report func(sentBytes int64)) WriteOption {

@@ -14,7 +14,10 @@ import (
 	"sync/atomic"
 )
 
-const idempotencyHeader = "Idempotency-Key"
+const (
+	idempotencyHeader = "Idempotency-Key"
+	encodingHeader    = "Content-Encoding"
+)
 
 // request is what stays the same from one attempt to the next.
 type request struct {
@@ -95,6 +98,8 @@ func (c *Client) attempt(parent context.Context, gateway string, r *request) out
 func (r *request) headers() (http.Header, error) {
 	header := r.header.Clone()
 	header.Set("Authorization", "Bearer "+r.token)
+	// Otherwise http.Transport unzips a file that is stored with gzip, and sizes and offsets no longer fit.
+	header.Set("Accept-Encoding", "identity")
 	for name, values := range header {
 		if strings.ContainsFunc(values[0], func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }) {
 			return nil, fmt.Errorf("%w: %s has a control character", ErrBadRequest, name)

@@ -27,7 +27,7 @@ func (s *Shard) change(c *Change) *Result {
 		return s.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
 	}
 	if e == nil && c.Verb == Verb_VERB_DELETE && c.MayBeMissing {
-		return s.issueReceipt(c.Key, c.Fingerprint, nil)
+		return s.issueReceipt(c, nil)
 	}
 	if refusal := s.refuse(c, e); refusal != Outcome_OUTCOME_DONE {
 		refused := s.issueRefusal(c, refusal)
@@ -45,6 +45,7 @@ func (s *Shard) change(c *Change) *Result {
 
 	if e == nil {
 		e = s.create(c.Target.Name, s.expiryOf(c, c.Target.Name))
+		e.Label = c.newLabel()
 	}
 	offset := s.alter(e, c)
 	s.entries.put(e.Id, e)
@@ -53,7 +54,7 @@ func (s *Shard) change(c *Change) *Result {
 	if c.Verb == Verb_VERB_DELETE {
 		s.retire(e, link)
 	}
-	return s.issueReceipt(c.Key, c.Fingerprint, info)
+	return s.issueReceipt(c, info)
 }
 
 // alter makes the next version of a file, and returns where an append landed.
@@ -81,6 +82,12 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		s.coverExpiry(e)
 	case Verb_VERB_SET_TIER:
 		s.setTier(e, c.Tier)
+		e.WarmedAt = s.summary.Now
+		s.planCooling(e)
+	case Verb_VERB_RELABEL:
+		if e.Label = e.Label.Amended(c.Label); c.Tier != e.Tier {
+			s.setTier(e, c.Tier)
+		}
 		e.WarmedAt = s.summary.Now
 		s.planCooling(e)
 	case Verb_VERB_PUT_PART:
@@ -134,6 +141,8 @@ func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
 	case !c.Conditions.Met(describe(e)):
 		return Outcome_OUTCOME_CONDITION_FAILED
+	case c.Decoded && e.GetLabel().IsEncoded():
+		return Outcome_OUTCOME_ENCODED_FILE
 	case startsAnew && c.Expiry.Deadline(now, now) <= now,
 		c.Verb == Verb_VERB_SET_EXPIRY && c.Expiry.Deadline(e.CreatedAt, e.ModifiedAt) <= now:
 		return Outcome_OUTCOME_EXPIRY_IN_PAST
@@ -175,9 +184,17 @@ func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 	s.wantRepack(e)
 }
 
-// relabel gives a file the label of a change, or none, and with a label its tier.
+// newLabel is the label of a file that a change creates or replaces.
+func (c *Change) newLabel() *entry.Label {
+	if c.Label == nil && len(c.Fields) > 0 {
+		return &entry.Label{Fields: c.Fields}
+	}
+	return c.Label
+}
+
+// relabel replaces a file's label, and its tier too if the change has a whole label.
 func (s *Shard) relabel(e *entry.Entry, c *Change) {
-	if e.Label = c.Label; c.Label != nil && c.Tier != e.Tier {
+	if e.Label = c.newLabel(); c.Label != nil && c.Tier != e.Tier {
 		s.setTier(e, c.Tier)
 		s.planCooling(e)
 	}

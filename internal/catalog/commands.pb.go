@@ -37,21 +37,25 @@ const (
 	Verb_VERB_RENAME Verb = 8
 	// Adds a part to an upload, or replaces one. The offset is its number.
 	Verb_VERB_PUT_PART Verb = 9
+	// Sets the tier and, if the change has a label, the file's fields and any checksums that
+	// it has. The content, its ETag and the expiry stay.
+	Verb_VERB_RELABEL Verb = 10
 )
 
 // Enum value maps for Verb.
 var (
 	Verb_name = map[int32]string{
-		0: "VERB_APPEND",
-		1: "VERB_PUT",
-		2: "VERB_OVERWRITE",
-		3: "VERB_TRUNCATE",
-		4: "VERB_DELETE",
-		5: "VERB_SET_EXPIRY",
-		6: "VERB_SET_TIER",
-		7: "VERB_LINK",
-		8: "VERB_RENAME",
-		9: "VERB_PUT_PART",
+		0:  "VERB_APPEND",
+		1:  "VERB_PUT",
+		2:  "VERB_OVERWRITE",
+		3:  "VERB_TRUNCATE",
+		4:  "VERB_DELETE",
+		5:  "VERB_SET_EXPIRY",
+		6:  "VERB_SET_TIER",
+		7:  "VERB_LINK",
+		8:  "VERB_RENAME",
+		9:  "VERB_PUT_PART",
+		10: "VERB_RELABEL",
 	}
 	Verb_value = map[string]int32{
 		"VERB_APPEND":     0,
@@ -64,6 +68,7 @@ var (
 		"VERB_LINK":       7,
 		"VERB_RENAME":     8,
 		"VERB_PUT_PART":   9,
+		"VERB_RELABEL":    10,
 	}
 )
 
@@ -109,6 +114,8 @@ const (
 	// The command makes no sense: a bug in its sender.
 	Outcome_OUTCOME_MALFORMED    Outcome = 8
 	Outcome_OUTCOME_NO_SUCH_PART Outcome = 9
+	// Decoded bytes cannot be added to a file that is stored encoded.
+	Outcome_OUTCOME_ENCODED_FILE Outcome = 40
 	// The file lives in another shard: ask there, with the pointer.
 	Outcome_OUTCOME_ELSEWHERE Outcome = 10
 	// The pointer leads nowhere any more: tell the name's shard.
@@ -154,6 +161,7 @@ var (
 		7:  "OUTCOME_TOO_MANY_LINKS",
 		8:  "OUTCOME_MALFORMED",
 		9:  "OUTCOME_NO_SUCH_PART",
+		40: "OUTCOME_ENCODED_FILE",
 		10: "OUTCOME_ELSEWHERE",
 		11: "OUTCOME_RETIRED",
 		12: "OUTCOME_CHECK_FORMERS",
@@ -184,6 +192,7 @@ var (
 		"OUTCOME_TOO_MANY_LINKS":   7,
 		"OUTCOME_MALFORMED":        8,
 		"OUTCOME_NO_SUCH_PART":     9,
+		"OUTCOME_ENCODED_FILE":     40,
 		"OUTCOME_ELSEWHERE":        10,
 		"OUTCOME_RETIRED":          11,
 		"OUTCOME_CHECK_FORMERS":    12,
@@ -1036,7 +1045,7 @@ type Change struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Verb   Verb                   `protobuf:"varint,1,opt,name=verb,proto3,enum=quarry.catalog.Verb" json:"verb,omitempty"`
 	Target *Target                `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
-	// A hash of the request's URL and idempotency key, and one of its body.
+	// A hash of the request's URL and idempotency key, and one of its body and headers.
 	Key         []byte      `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Fingerprint uint64      `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Conditions  *Conditions `protobuf:"bytes,5,opt,name=conditions,proto3" json:"conditions,omitempty"`
@@ -1056,9 +1065,15 @@ type Change struct {
 	// The sender has a right to the name's bucket only, so none to a guest's file.
 	Confined bool `protobuf:"varint,14,opt,name=confined,proto3" json:"confined,omitempty"`
 	// Deleting a name that is free is a success too, with a receipt but no Info.
-	MayBeMissing  bool `protobuf:"varint,15,opt,name=may_be_missing,json=mayBeMissing,proto3" json:"may_be_missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayBeMissing bool `protobuf:"varint,15,opt,name=may_be_missing,json=mayBeMissing,proto3" json:"may_be_missing,omitempty"`
+	// For a put, or an append that creates the file, which has no label.
+	Fields []*entry.Field `protobuf:"bytes,16,rep,name=fields,proto3" json:"fields,omitempty"`
+	// The gateway has decoded the bytes, so they must not go into a file that is stored encoded.
+	Decoded bool `protobuf:"varint,17,opt,name=decoded,proto3" json:"decoded,omitempty"`
+	// The fingerprint of a repeat that leaves the conditions out, if that is another.
+	BareFingerprint uint64 `protobuf:"fixed64,18,opt,name=bare_fingerprint,json=bareFingerprint,proto3" json:"bare_fingerprint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -1194,6 +1209,27 @@ func (x *Change) GetMayBeMissing() bool {
 		return x.MayBeMissing
 	}
 	return false
+}
+
+func (x *Change) GetFields() []*entry.Field {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Change) GetDecoded() bool {
+	if x != nil {
+		return x.Decoded
+	}
+	return false
+}
+
+func (x *Change) GetBareFingerprint() uint64 {
+	if x != nil {
+		return x.BareFingerprint
+	}
+	return 0
 }
 
 // Replay returns the answer that a change got in this shard, or NOT_FOUND. It changes nothing.
@@ -1519,8 +1555,12 @@ func (x *Decide) GetAssembly() *Assembly {
 type Assembly struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By rising number. Each must still have the tag that it has here.
-	Parts         []*ChosenPart `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
-	Label         *entry.Label  `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	Parts []*ChosenPart `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	Label *entry.Label  `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	// The file that all of the parts were copied from, or zero.
+	CopyOf uint64 `protobuf:"varint,3,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
+	// Present if the upload replaces that very file. It then expires as that would have.
+	Inherited     *Lifespan `protobuf:"bytes,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,6 +1609,81 @@ func (x *Assembly) GetLabel() *entry.Label {
 	return nil
 }
 
+func (x *Assembly) GetCopyOf() uint64 {
+	if x != nil {
+		return x.CopyOf
+	}
+	return 0
+}
+
+func (x *Assembly) GetInherited() *Lifespan {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
+}
+
+// Lifespan is all that decides when a file expires.
+type Lifespan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Expiry        *entry.Expiry          `protobuf:"bytes,1,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	CreatedAt     int64                  `protobuf:"varint,2,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	ModifiedAt    int64                  `protobuf:"varint,3,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lifespan) Reset() {
+	*x = Lifespan{}
+	mi := &file_internal_catalog_commands_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lifespan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lifespan) ProtoMessage() {}
+
+func (x *Lifespan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_commands_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lifespan.ProtoReflect.Descriptor instead.
+func (*Lifespan) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Lifespan) GetExpiry() *entry.Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+func (x *Lifespan) GetCreatedAt() int64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
+func (x *Lifespan) GetModifiedAt() int64 {
+	if x != nil {
+		return x.ModifiedAt
+	}
+	return 0
+}
+
 type ChosenPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        int64                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1579,7 +1694,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1706,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1719,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -1633,7 +1748,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1760,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1773,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -1686,7 +1801,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1813,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1826,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -1749,7 +1864,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1876,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1889,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -1816,7 +1931,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1943,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1956,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Unbind) GetName() string {
@@ -1879,7 +1994,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2006,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2019,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -1998,7 +2113,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2125,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2138,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Review) GetFile() uint64 {
@@ -2114,7 +2229,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2241,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2254,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -2166,7 +2281,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2293,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2306,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -2221,7 +2336,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2348,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2361,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -2282,7 +2397,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2409,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2422,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -2340,7 +2455,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2467,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2480,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -2385,7 +2500,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2512,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2525,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -2439,7 +2554,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2566,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2579,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -2499,7 +2614,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2626,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2639,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -2559,7 +2674,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2686,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2699,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -2610,7 +2725,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2737,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2750,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 // Reconsider has a file checked against the rules, once they have reached this revision.
@@ -2649,7 +2764,7 @@ type Reconsider struct {
 
 func (x *Reconsider) Reset() {
 	*x = Reconsider{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2776,7 @@ func (x *Reconsider) String() string {
 func (*Reconsider) ProtoMessage() {}
 
 func (x *Reconsider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2789,7 @@ func (x *Reconsider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconsider.ProtoReflect.Descriptor instead.
 func (*Reconsider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Reconsider) GetFile() uint64 {
@@ -2703,7 +2818,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2830,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2843,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Notice) GetId() uint64 {
@@ -2764,7 +2879,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2891,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2904,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -2831,6 +2946,8 @@ type Result struct {
 	Ticket uint64 `protobuf:"varint,10,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// With INPUTS_CHANGED.
 	ChangedInput uint32 `protobuf:"varint,11,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
+	// To Freeze.
+	Lifespan *Lifespan `protobuf:"bytes,20,opt,name=lifespan,proto3" json:"lifespan,omitempty"`
 	// After a sweep: there is work for another.
 	SweepAgain    bool `protobuf:"varint,12,opt,name=sweep_again,json=sweepAgain,proto3" json:"sweep_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2839,7 +2956,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2968,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2981,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -2944,6 +3061,13 @@ func (x *Result) GetChangedInput() uint32 {
 	return 0
 }
 
+func (x *Result) GetLifespan() *Lifespan {
+	if x != nil {
+		return x.Lifespan
+	}
+	return nil
+}
+
 func (x *Result) GetSweepAgain() bool {
 	if x != nil {
 		return x.SweepAgain
@@ -3016,7 +3140,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x10checked_revision\x18\x04 \x01(\x04R\x0fcheckedRevision\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
-	"\x05rules\x18\a \x01(\x04R\x05rules\"\xb3\x04\n" +
+	"\x05rules\x18\a \x01(\x04R\x05rules\"\xa5\x05\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -3035,7 +3159,10 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\aattempt\x18\f \x01(\x06R\aattempt\x12)\n" +
 	"\x05label\x18\r \x01(\v2\x13.quarry.entry.LabelR\x05label\x12\x1a\n" +
 	"\bconfined\x18\x0e \x01(\bR\bconfined\x12$\n" +
-	"\x0emay_be_missing\x18\x0f \x01(\bR\fmayBeMissing\"<\n" +
+	"\x0emay_be_missing\x18\x0f \x01(\bR\fmayBeMissing\x12+\n" +
+	"\x06fields\x18\x10 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x18\n" +
+	"\adecoded\x18\x11 \x01(\bR\adecoded\x12)\n" +
+	"\x10bare_fingerprint\x18\x12 \x01(\x06R\x0fbareFingerprint\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"R\n" +
@@ -3057,10 +3184,18 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"mayReplace\x12\x1c\n" +
 	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x14\n" +
 	"\x05unmet\x18\x05 \x01(\bR\x05unmet\x124\n" +
-	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\"g\n" +
+	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\"\xb8\x01\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x12)\n" +
-	"\x05label\x18\x02 \x01(\v2\x13.quarry.entry.LabelR\x05label\"6\n" +
+	"\x05label\x18\x02 \x01(\v2\x13.quarry.entry.LabelR\x05label\x12\x17\n" +
+	"\acopy_of\x18\x03 \x01(\x04R\x06copyOf\x126\n" +
+	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\"x\n" +
+	"\bLifespan\x12,\n" +
+	"\x06expiry\x18\x01 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x02 \x01(\x03R\tcreatedAt\x12\x1f\n" +
+	"\vmodified_at\x18\x03 \x01(\x03R\n" +
+	"modifiedAt\"6\n" +
 	"\n" +
 	"ChosenPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x10\n" +
@@ -3152,7 +3287,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x85\x04\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xbb\x04\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -3165,9 +3300,10 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x05index\x18\t \x01(\x04R\x05index\x12\x16\n" +
 	"\x06ticket\x18\n" +
 	" \x01(\x04R\x06ticket\x12#\n" +
-	"\rchanged_input\x18\v \x01(\rR\fchangedInput\x12\x1f\n" +
+	"\rchanged_input\x18\v \x01(\rR\fchangedInput\x124\n" +
+	"\blifespan\x18\x14 \x01(\v2\x18.quarry.catalog.LifespanR\blifespan\x12\x1f\n" +
 	"\vsweep_again\x18\f \x01(\bR\n" +
-	"sweepAgain*\xb8\x01\n" +
+	"sweepAgain*\xca\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vVERB_APPEND\x10\x00\x12\f\n" +
 	"\bVERB_PUT\x10\x01\x12\x12\n" +
@@ -3178,7 +3314,9 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\rVERB_SET_TIER\x10\x06\x12\r\n" +
 	"\tVERB_LINK\x10\a\x12\x0f\n" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
-	"\rVERB_PUT_PART\x10\t*\xaf\x05\n" +
+	"\rVERB_PUT_PART\x10\t\x12\x10\n" +
+	"\fVERB_RELABEL\x10\n" +
+	"*\xc9\x05\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -3189,7 +3327,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x11OUTCOME_TOO_LARGE\x10\x06\x12\x1a\n" +
 	"\x16OUTCOME_TOO_MANY_LINKS\x10\a\x12\x15\n" +
 	"\x11OUTCOME_MALFORMED\x10\b\x12\x18\n" +
-	"\x14OUTCOME_NO_SUCH_PART\x10\t\x12\x15\n" +
+	"\x14OUTCOME_NO_SUCH_PART\x10\t\x12\x18\n" +
+	"\x14OUTCOME_ENCODED_FILE\x10(\x12\x15\n" +
 	"\x11OUTCOME_ELSEWHERE\x10\n" +
 	"\x12\x13\n" +
 	"\x0fOUTCOME_RETIRED\x10\v\x12\x19\n" +
@@ -3223,7 +3362,7 @@ func file_internal_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),              // 0: quarry.catalog.Verb
 	(Outcome)(0),           // 1: quarry.catalog.Outcome
@@ -3237,42 +3376,44 @@ var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Freeze)(nil),         // 9: quarry.catalog.Freeze
 	(*Decide)(nil),         // 10: quarry.catalog.Decide
 	(*Assembly)(nil),       // 11: quarry.catalog.Assembly
-	(*ChosenPart)(nil),     // 12: quarry.catalog.ChosenPart
-	(*Resolve)(nil),        // 13: quarry.catalog.Resolve
-	(*Thaw)(nil),           // 14: quarry.catalog.Thaw
-	(*Unlock)(nil),         // 15: quarry.catalog.Unlock
-	(*Unbind)(nil),         // 16: quarry.catalog.Unbind
-	(*Swap)(nil),           // 17: quarry.catalog.Swap
-	(*Review)(nil),         // 18: quarry.catalog.Review
-	(*Renew)(nil),          // 19: quarry.catalog.Renew
-	(*ExpireLease)(nil),    // 20: quarry.catalog.ExpireLease
-	(*Fence)(nil),          // 21: quarry.catalog.Fence
-	(*CloseSlab)(nil),      // 22: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),     // 23: quarry.catalog.MarkSealed
-	(*Released)(nil),       // 24: quarry.catalog.Released
-	(*ReserveCopy)(nil),    // 25: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),    // 26: quarry.catalog.ReplaceCopy
-	(*AbandonCopy)(nil),    // 27: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),          // 28: quarry.catalog.Sweep
-	(*Reconsider)(nil),     // 29: quarry.catalog.Reconsider
-	(*Notice)(nil),         // 30: quarry.catalog.Notice
-	(*Blocker)(nil),        // 31: quarry.catalog.Blocker
-	(*Result)(nil),         // 32: quarry.catalog.Result
-	(entry.Code)(0),        // 33: quarry.entry.Code
-	(*Slab)(nil),           // 34: quarry.catalog.Slab
-	(*BarredStores)(nil),   // 35: quarry.catalog.BarredStores
-	(*entry.Rulebook)(nil), // 36: quarry.entry.Rulebook
-	(*Pointer)(nil),        // 37: quarry.catalog.Pointer
-	(*Conditions)(nil),     // 38: quarry.catalog.Conditions
-	(*NewChunk)(nil),       // 39: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),   // 40: quarry.entry.Expiry
-	(entry.Tier)(0),        // 41: quarry.entry.Tier
-	(*entry.Label)(nil),    // 42: quarry.entry.Label
-	(*Lease)(nil),          // 43: quarry.catalog.Lease
-	(*Info)(nil),           // 44: quarry.catalog.Info
-	(*Binding)(nil),        // 45: quarry.catalog.Binding
-	(*Transaction)(nil),    // 46: quarry.catalog.Transaction
-	(*Hold)(nil),           // 47: quarry.catalog.Hold
+	(*Lifespan)(nil),       // 12: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),     // 13: quarry.catalog.ChosenPart
+	(*Resolve)(nil),        // 14: quarry.catalog.Resolve
+	(*Thaw)(nil),           // 15: quarry.catalog.Thaw
+	(*Unlock)(nil),         // 16: quarry.catalog.Unlock
+	(*Unbind)(nil),         // 17: quarry.catalog.Unbind
+	(*Swap)(nil),           // 18: quarry.catalog.Swap
+	(*Review)(nil),         // 19: quarry.catalog.Review
+	(*Renew)(nil),          // 20: quarry.catalog.Renew
+	(*ExpireLease)(nil),    // 21: quarry.catalog.ExpireLease
+	(*Fence)(nil),          // 22: quarry.catalog.Fence
+	(*CloseSlab)(nil),      // 23: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),     // 24: quarry.catalog.MarkSealed
+	(*Released)(nil),       // 25: quarry.catalog.Released
+	(*ReserveCopy)(nil),    // 26: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),    // 27: quarry.catalog.ReplaceCopy
+	(*AbandonCopy)(nil),    // 28: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),          // 29: quarry.catalog.Sweep
+	(*Reconsider)(nil),     // 30: quarry.catalog.Reconsider
+	(*Notice)(nil),         // 31: quarry.catalog.Notice
+	(*Blocker)(nil),        // 32: quarry.catalog.Blocker
+	(*Result)(nil),         // 33: quarry.catalog.Result
+	(entry.Code)(0),        // 34: quarry.entry.Code
+	(*Slab)(nil),           // 35: quarry.catalog.Slab
+	(*BarredStores)(nil),   // 36: quarry.catalog.BarredStores
+	(*entry.Rulebook)(nil), // 37: quarry.entry.Rulebook
+	(*Pointer)(nil),        // 38: quarry.catalog.Pointer
+	(*Conditions)(nil),     // 39: quarry.catalog.Conditions
+	(*NewChunk)(nil),       // 40: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),   // 41: quarry.entry.Expiry
+	(entry.Tier)(0),        // 42: quarry.entry.Tier
+	(*entry.Label)(nil),    // 43: quarry.entry.Label
+	(*entry.Field)(nil),    // 44: quarry.entry.Field
+	(*Lease)(nil),          // 45: quarry.catalog.Lease
+	(*Info)(nil),           // 46: quarry.catalog.Info
+	(*Binding)(nil),        // 47: quarry.catalog.Binding
+	(*Transaction)(nil),    // 48: quarry.catalog.Transaction
+	(*Hold)(nil),           // 49: quarry.catalog.Hold
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -3282,59 +3423,63 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	8,  // 4: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
 	9,  // 5: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
 	10, // 6: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	13, // 7: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	14, // 8: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	15, // 9: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	16, // 10: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	17, // 11: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	18, // 12: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
-	33, // 13: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	19, // 14: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	20, // 15: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	21, // 16: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	34, // 17: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	22, // 18: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	23, // 19: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	24, // 20: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	25, // 21: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	26, // 22: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	27, // 23: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	35, // 24: quarry.catalog.Command.bar_stores:type_name -> quarry.catalog.BarredStores
-	28, // 25: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	36, // 26: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
-	29, // 27: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
-	37, // 28: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	14, // 7: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	15, // 8: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	16, // 9: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	17, // 10: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	18, // 11: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	19, // 12: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
+	34, // 13: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	20, // 14: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	21, // 15: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	22, // 16: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	35, // 17: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	23, // 18: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	24, // 19: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	25, // 20: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	26, // 21: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	27, // 22: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	28, // 23: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	36, // 24: quarry.catalog.Command.bar_stores:type_name -> quarry.catalog.BarredStores
+	29, // 25: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	37, // 26: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
+	30, // 27: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
+	38, // 28: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
 	0,  // 29: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
 	4,  // 30: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	38, // 31: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	39, // 32: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	40, // 33: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	41, // 34: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	42, // 35: quarry.catalog.Change.label:type_name -> quarry.entry.Label
-	37, // 36: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	37, // 37: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	11, // 38: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	12, // 39: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	42, // 40: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
-	37, // 41: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	39, // 42: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	33, // 43: quarry.catalog.Review.code:type_name -> quarry.entry.Code
-	43, // 44: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 45: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
-	37, // 46: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 47: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	44, // 48: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	37, // 49: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	31, // 50: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	45, // 51: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	46, // 52: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	34, // 53: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	47, // 54: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	39, // 31: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	40, // 32: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	41, // 33: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	42, // 34: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	43, // 35: quarry.catalog.Change.label:type_name -> quarry.entry.Label
+	44, // 36: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	38, // 37: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	38, // 38: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	11, // 39: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	13, // 40: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	43, // 41: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
+	12, // 42: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	41, // 43: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	38, // 44: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	40, // 45: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	34, // 46: quarry.catalog.Review.code:type_name -> quarry.entry.Code
+	45, // 47: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 48: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
+	38, // 49: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 50: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	46, // 51: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	38, // 52: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	32, // 53: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	47, // 54: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	48, // 55: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	35, // 56: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	49, // 57: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	12, // 58: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -3382,14 +3527,14 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_AdoptRules)(nil),
 		(*Command_Reconsider)(nil),
 	}
-	file_internal_catalog_commands_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_catalog_commands_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_commands_proto_rawDesc), len(file_internal_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,7 +58,7 @@ func (s *Shard) keepOnly(e *entry.Entry, parts []*Part) {
 }
 
 // assemble leaves a file with just these parts, in order. No byte moves.
-func (s *Shard) assemble(e *entry.Entry, parts []*Part, label *entry.Label, name string) {
+func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string) {
 	s.keepOnly(e, parts)
 	all := s.window(e, 0, entry.MaxSize)
 	extents, size := make([]*entry.Extent, 0, len(all.inside)), int64(0)
@@ -75,9 +75,15 @@ func (s *Shard) assemble(e *entry.Entry, parts []*Part, label *entry.Label, name
 	s.rewrite(e, all, extents)
 	s.resize(e, size)
 	e.CreatedAt, e.Expiry, e.Horizon, e.Assembled = s.summary.Now, s.rules().DefaultExpiry(name), 0, true
+	if a.Inherited != nil {
+		e.CreatedAt, e.Expiry = a.Inherited.CreatedAt, a.Inherited.Expiry
+	}
 	s.markRewritten(e, 0)
 	s.write(e, size, &Change{})
-	e.Label = label
+	if e.Label = a.Label; a.Inherited != nil {
+		e.ModifiedAt, e.WarmedAt = a.Inherited.ModifiedAt, s.summary.Now
+		s.coverExpiry(e)
+	}
 }
 
 func (v *View) listParts(q *ListParts) *Answer {

@@ -94,15 +94,22 @@ func (s *Shard) replay(key []byte, fingerprint uint64) *Result {
 	switch receipt := s.findReceipt(key); {
 	case receipt == nil:
 		return nil
-	case receipt.Fingerprint != fingerprint:
+	case receipt.Fingerprint != fingerprint && (receipt.BareFingerprint == 0 || receipt.BareFingerprint != fingerprint):
 		return ended(Outcome_OUTCOME_KEY_REUSED)
 	default:
 		return &Result{Outcome: Outcome(receipt.Refusal), Info: receipt.Info}
 	}
 }
 
-func (s *Shard) issueReceipt(key []byte, fingerprint uint64, info *Info) *Result {
-	s.saveReceipt(key, &Receipt{Fingerprint: fingerprint, Info: info})
+// keyed is a Change, or the Transaction that one began.
+type keyed interface {
+	GetKey() []byte
+	GetFingerprint() uint64
+	GetBareFingerprint() uint64
+}
+
+func (s *Shard) issueReceipt(request keyed, info *Info) *Result {
+	s.saveReceipt(request.GetKey(), &Receipt{Fingerprint: request.GetFingerprint(), BareFingerprint: request.GetBareFingerprint(), Info: info})
 	return &Result{Info: info}
 }
 
@@ -113,7 +120,7 @@ func (s *Shard) remember(c *Remember) *Result {
 	if replayed := s.replay(c.Key, c.Fingerprint); replayed != nil {
 		return replayed
 	}
-	return s.issueReceipt(c.Key, c.Fingerprint, &Info{Tag: c.Note})
+	return s.issueReceipt(&Change{Key: c.Key, Fingerprint: c.Fingerprint}, &Info{Tag: c.Note})
 }
 
 func (s *Shard) saveReceipt(key []byte, receipt *Receipt) {

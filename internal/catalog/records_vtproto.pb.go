@@ -225,6 +225,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.Fingerprint = m.Fingerprint
 	r.Info = m.Info.CloneVT()
 	r.Refusal = m.Refusal
+	r.BareFingerprint = m.BareFingerprint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -285,6 +286,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Replaced = m.Replaced.CloneVT()
 	r.Fingerprint = m.Fingerprint
 	r.Displaced = m.Displaced
+	r.BareFingerprint = m.BareFingerprint
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -868,6 +870,9 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 	if this.Refusal != that.Refusal {
 		return false
 	}
+	if this.BareFingerprint != that.BareFingerprint {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -955,6 +960,9 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 		return false
 	}
 	if this.Displaced != that.Displaced {
+		return false
+	}
+	if this.BareFingerprint != that.BareFingerprint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1946,6 +1954,12 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BareFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BareFingerprint))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Refusal != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refusal))
 		i--
@@ -2060,6 +2074,12 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BareFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BareFingerprint))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.Displaced != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Displaced))
@@ -3120,6 +3140,9 @@ func (m *Receipt) SizeVT() (n int) {
 	if m.Refusal != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refusal))
 	}
+	if m.BareFingerprint != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3195,6 +3218,9 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.Displaced != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Displaced))
+	}
+	if m.BareFingerprint != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5023,6 +5049,16 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BareFingerprint", wireType)
+			}
+			m.BareFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BareFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5510,6 +5546,16 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BareFingerprint", wireType)
+			}
+			m.BareFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BareFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8926,6 +8972,16 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BareFingerprint", wireType)
+			}
+			m.BareFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BareFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9422,6 +9478,16 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BareFingerprint", wireType)
+			}
+			m.BareFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BareFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ func (s *Shard) begin(c *Change, e *entry.Entry, link *entry.Link) *Result {
 	t := &Transaction{
 		Id: s.newID(), Source: &Pointer{File: e.Id, Generation: link.Generation}, Destination: c.Destination,
 		KeepsSource: c.Verb == Verb_VERB_LINK, Conditions: c.Conditions, BeganAt: s.summary.Now,
-		Key: c.Key, Fingerprint: c.Fingerprint,
+		Key: c.Key, Fingerprint: c.Fingerprint, BareFingerprint: c.BareFingerprint,
 	}
 	save(s.w, transactionSpace.key(t.Id), t)
 	return &Result{Transaction: t}
@@ -52,7 +52,7 @@ func (s *Shard) freeze(c *Freeze) *Result {
 	}
 	e.Link(c.Pointer.Generation).FrozenBy = c.Transaction
 	s.entries.put(e.Id, e)
-	return &Result{Info: describe(e)}
+	return &Result{Info: describe(e), Lifespan: &Lifespan{Expiry: e.Expiry.CloneVT(), CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt}}
 }
 
 func (s *Shard) decide(c *Decide) *Result {
@@ -95,7 +95,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	case c.Replaced != nil && !c.MayReplace:
 		return ended(Outcome_OUTCOME_EXISTS)
 	case source.Name == t.Destination:
-		return s.issueReceipt(t.Key, t.Fingerprint, describe(e)) // A rename onto itself changes nothing.
+		return s.issueReceipt(t, describe(e)) // A rename onto itself changes nothing.
 	case t.KeepsSource && len(e.Links) >= entry.MaxLinks:
 		return ended(Outcome_OUTCOME_TOO_MANY_LINKS)
 	case !hasParts:
@@ -106,7 +106,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	e.Links = append(e.Links, link)
 	e.Version++
 	if c.Assembly != nil {
-		s.assemble(e, parts, c.Assembly.Label, t.Destination)
+		s.assemble(e, parts, c.Assembly, t.Destination)
 	}
 	s.entries.put(e.Id, e)
 	if !t.KeepsSource {
@@ -121,7 +121,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	if own := e.Bucket(); own == "" || own == entry.BucketOf(link.Name) {
 		link.Guest = false
 	}
-	return s.issueReceipt(t.Key, t.Fingerprint, describe(e))
+	return s.issueReceipt(t, describe(e))
 }
 
 func (s *Shard) resolve(c *Resolve) *Result {

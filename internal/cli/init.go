@@ -31,6 +31,8 @@ A plan is YAML or JSON. Only "host" and "roles" are required:
   replicas: 3
   expiry_granularity: 1m
   port: 7400
+  s3_domain: s3.example.com       # serves S3 as BUCKET.s3.example.com too
+  aliases: [quarry.example.com]   # other names of the gateways, such as a load balancer's
   hosts:
     - {host: 10.0.0.1, rack: a, roles: [meta, store, gateway]}
     - {host: 10.0.0.2, rack: b, roles: [meta, store, gateway]}

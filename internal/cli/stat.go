@@ -25,6 +25,11 @@ func (a *app) statCommand() *cobra.Command {
 					fmt.Fprintf(w, "%s\n  size\t%d (%s)\n  pieces\t%d\n", file, info.Size, formatBytes(info.Size), info.Extents)
 					fmt.Fprintf(w, "  modified\t%s\n  expires\t%s\n", formatTime(info.Modified), formatTime(info.Expires))
 					fmt.Fprintf(w, "  version\t%d\n  etag\t%s\n  file id\t%s\n", info.Version, info.ETag, info.FileID)
+					for _, header := range [][2]string{{"type", info.ContentType}, {"encoding", info.ContentEncoding}} {
+						if header[1] != "" {
+							fmt.Fprintf(w, "  %s\t%q\n", header[0], header[1])
+						}
+					}
 				})
 			})
 		},

@@ -59,6 +59,8 @@ On a folder that was used before, the same cluster comes back.`,
 	shape.IntVar(&options.Racks, "racks", 0, "racks to deal the nodes over (default: each node its own)")
 	shape.DurationVar(&options.ExpiryGranularity, "expiry-granularity", config.DefaultExpiryGranularity,
 		"the unit to which chunks' lifetimes are rounded up")
+	shape.StringVar(&options.S3Domain, "s3-domain", "localhost", "serve S3 with the bucket in the host name, as BUCKET.`domain`")
+	shape.StringSliceVar(&options.Aliases, "alias", nil, "another host `name` under which clients reach the gateways")
 	shape.BoolVar(&options.InsecureHTTP, "insecure-http", false, insecureHTTPHelp)
 	cmd.Flags().StringVar(&options.Dir, "dir", defaultDir, "`folder` for data, identities, logs and cluster.json")
 	cmd.Flags().AddFlagSet(shape)

@@ -35,6 +35,9 @@ func (a *Authority) Admit(n Newcomer) (Member, error) {
 	if err != nil {
 		return Member{}, err
 	}
+	if err := a.PublicNames.validate(members); err != nil {
+		return Member{}, err
+	}
 	added := &members[len(members)-1]
 	added.Rack, added.Replaces = cmp.Or(n.Rack, a.rackFor(*added)), n.Replaces
 	a.Members = members

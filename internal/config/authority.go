@@ -23,6 +23,8 @@ type Authority struct {
 	CA         string   `json:"ca"`
 	CAKey      string   `json:"ca_key"`
 	Members    []Member `json:"members"`
+	// PublicNames are given to each gateway that is admitted.
+	PublicNames
 }
 
 // IdentityDir is where a cluster's directory keeps a node's identity.
@@ -46,6 +48,9 @@ func NewAuthority(plan Plan) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := plan.PublicNames.validate(members); err != nil {
+		return nil, err
+	}
 	cluster := Cluster{
 		ID:                rand.Text(),
 		Shards:            cmp.Or(plan.Shards, defaultShards),
@@ -61,7 +66,7 @@ func NewAuthority(plan Plan) (*Authority, error) {
 		return nil, err
 	}
 	return &Authority{
-		Cluster: cluster, Members: members,
+		Cluster: cluster, Members: members, PublicNames: plan.PublicNames,
 		Token: rand.Text(), AdminToken: rand.Text(),
 		CA: string(ca.certificate), CAKey: string(ca.key),
 	}, nil
@@ -84,7 +89,10 @@ func (a *Authority) Grow(plan Plan) error {
 	if err != nil {
 		return err
 	}
-	a.Members = members
+	if err := plan.PublicNames.validate(members); err != nil {
+		return err
+	}
+	a.Members, a.PublicNames = members, plan.PublicNames
 	return nil
 }
 
@@ -105,7 +113,7 @@ func (a *Authority) Save(dir string) ([]Member, error) {
 		return nil, err
 	}
 	for _, member := range added {
-		own, err := a.ca().issue(member)
+		own, err := a.ca().issue(member, a.PublicNames)
 		if err != nil {
 			return nil, err
 		}
@@ -132,6 +140,7 @@ func (a *Authority) node(m Member) Node {
 	node.S3Listen = m.S3Listen()
 	if m.Role == Gateway {
 		node.Token, node.AdminToken = a.Token, a.AdminToken
+		node.PublicNames = a.PublicNames
 	}
 	return node
 }

@@ -41,7 +41,7 @@ func newCA(clusterID string) (credentials, error) {
 
 // issue makes a node's certificate. Only a gateway's names its host, so that
 // no other node can pose as one to a client.
-func (ca credentials) issue(member Member) (credentials, error) {
+func (ca credentials) issue(member Member, public PublicNames) (credentials, error) {
 	issuer, err := tls.X509KeyPair(ca.certificate, ca.key)
 	if err != nil {
 		return credentials{}, fmt.Errorf("read the cluster's authority: %w", err)
@@ -53,10 +53,12 @@ func (ca credentials) issue(member Member) (credentials, error) {
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	if member.Role == Gateway {
-		if ip := net.ParseIP(member.Host); ip != nil {
-			template.IPAddresses = []net.IP{ip}
-		} else {
-			template.DNSNames = append(template.DNSNames, member.Host)
+		for _, name := range public.certified(member.Host) {
+			if ip := net.ParseIP(name); ip != nil {
+				template.IPAddresses = append(template.IPAddresses, ip)
+			} else {
+				template.DNSNames = append(template.DNSNames, name)
+			}
 		}
 	}
 	return certify(template, &issuer)

@@ -35,6 +35,8 @@ type Node struct {
 	S3Listen string `json:"s3_listen,omitempty"`
 	// PublicTLS makes a gateway serve both over TLS.
 	PublicTLS bool `json:"public_tls,omitempty"`
+	// PublicNames are a gateway's.
+	PublicNames
 	// Token and AdminToken are given to gateways only.
 	Token      string `json:"token,omitempty"`
 	AdminToken string `json:"admin_token,omitempty"`

@@ -36,8 +36,9 @@ type Plan struct {
 	Replicas          int           `yaml:"replicas"`
 	ExpiryGranularity time.Duration `yaml:"expiry_granularity"`
 	// Port is each host's lowest port, unless the host has its own.
-	Port  int    `yaml:"port"`
-	Hosts []Host `yaml:"hosts"`
+	Port        int    `yaml:"port"`
+	Hosts       []Host `yaml:"hosts"`
+	PublicNames `yaml:",inline"`
 	// InsecureHTTP keeps the public port plain, even off loopback.
 	InsecureHTTP bool `yaml:"-"`
 }

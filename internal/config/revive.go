@@ -26,7 +26,7 @@ func (a *Authority) Revive(dir, name, host string) (Member, error) {
 		}
 	}
 	lost.RevivedAt = max(time.Now().UnixMilli(), lost.RevivedAt+1)
-	own, err := a.ca().issue(*lost)
+	own, err := a.ca().issue(*lost, a.PublicNames)
 	if err != nil {
 		return Member{}, err
 	}

@@ -4,6 +4,7 @@ package entry
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -36,6 +37,15 @@ func ETag(file, contentVersion uint64) string {
 	tag := append(make([]byte, 0, 36), '"')
 	tag = append(strconv.AppendUint(tag, file, 16), '-')
 	return string(append(strconv.AppendUint(tag, contentVersion, 16), '"'))
+}
+
+// IsPlainETag reports whether a tag has the form that ETag gives. Unlike the MD5 that S3
+// takes for an ETag, such a tag says nothing about the content.
+func IsPlainETag(tag string) bool {
+	file, version, _ := strings.Cut(strings.Trim(tag, `"`), "-")
+	_, fileErr := strconv.ParseUint(file, 16, 64)
+	_, versionErr := strconv.ParseUint(version, 16, 64)
+	return fileErr == nil && versionErr == nil && len(file) <= 16
 }
 
 // Link returns the link of the given generation, or nil if it was retired.

@@ -857,7 +857,7 @@ func (x *PartRun) GetLength() int64 {
 	return 0
 }
 
-// Label is what a file's writer said about it. Quarry keeps it without reading it,
+// Label is what a file's writer said about it. A shard reads only its encoding,
 // and never changes one in place.
 type Label struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

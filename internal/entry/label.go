@@ -1,5 +1,43 @@
 package entry
 
+import "strings"
+
+const (
+	// MaxFieldBytes bounds the names and values of a label's fields, which each write to its file rewrites.
+	MaxFieldBytes = 8 << 10
+	// EncodingField says how the stored bytes are encoded, such as with gzip.
+	EncodingField = "content-encoding"
+)
+
+// Field returns the value of a field, or "" if the label has none of that name.
+func (l *Label) Field(name string) string {
+	for _, field := range l.GetFields() {
+		if field.Name == name {
+			return field.Value
+		}
+	}
+	return ""
+}
+
+// IsEncoded reports whether the file's writer said that its bytes are encoded.
+func (l *Label) IsEncoded() bool {
+	encoding := l.Field(EncodingField)
+	return encoding != "" && !strings.EqualFold(encoding, "identity")
+}
+
+// Amended returns the label with the fields of another, and with its checksums if it has any.
+// A nil one changes nothing.
+func (l *Label) Amended(by *Label) *Label {
+	if by == nil {
+		return l
+	}
+	amended := &Label{Fields: by.Fields, Tag: l.GetTag(), Sums: l.GetSums(), Parts: l.GetParts()}
+	if len(by.Sums) > 0 {
+		amended.Sums = by.Sums
+	}
+	return amended
+}
+
 // AfterChange returns what stays true of a label once the content has changed.
 func (l *Label) AfterChange() *Label {
 	switch {

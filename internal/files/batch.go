@@ -37,6 +37,8 @@ type Append struct {
 	Name, IdempotencyKey string
 	Conditions           *catalog.Conditions
 	Expiry               *entry.Expiry
+	Fields               []*entry.Field
+	Decoded              bool
 	Data                 []byte
 	// Refusal, if set, is its result: the door could not understand it.
 	Refusal error
@@ -116,7 +118,7 @@ func (s *Service) enlist(ctx context.Context, appends []Append, members []member
 	leaseless := make([]error, s.meta.Shards()+1)
 	for i, a := range appends {
 		m, c := &members[i], byName[a.Name]
-		if m.Err = cmp.Or(a.Refusal, checkBatched(a.Data)); m.Err != nil {
+		if m.Err = cmp.Or(a.Refusal, checkBatched(a.Data), checkTags(sender, a.Conditions)); m.Err != nil {
 			continue
 		}
 		if c == nil {
@@ -133,11 +135,11 @@ func (s *Service) enlist(ctx context.Context, appends []Append, members []member
 		}
 		requests[i] = Request{
 			Verb: catalog.Verb_VERB_APPEND, Name: a.Name, IdempotencyKey: a.IdempotencyKey, Conditions: a.Conditions, Expiry: a.Expiry,
-			sender: sender,
+			Fields: a.Fields, Decoded: a.Decoded, sender: sender,
 		}
-		m.request, m.key, m.route = &requests[i], s.hashKey(&requests[i]), c.route
-		m.attempt = attempt
-		m.body.small, m.body.fingerprint = a.Data, xxhash.Sum64(a.Data)
+		m.request, m.route, m.attempt = &requests[i], c.route, attempt
+		m.body.small, m.body.hash = a.Data, xxhash.Sum64(a.Data)
+		s.identify(&m.write)
 		c.members, writes = append(c.members, m), append(writes, &m.write)
 	}
 	return convoys, writes

@@ -16,8 +16,8 @@ var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge
 
 // body is a request's bytes.
 type body struct {
-	written     []chunks.Written
-	fingerprint uint64
+	written []chunks.Written
+	hash    uint64
 	// small is a body that is staged on its way to each commit that needs it.
 	small  []byte
 	buffer *[]byte
@@ -86,7 +86,7 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 	case len(data) > stagedBytes:
 		return s.streamAfter(ctx, request, data, b)
 	}
-	b.small, b.fingerprint = data, xxhash.Sum64(data)
+	b.small, b.hash = data, xxhash.Sum64(data)
 	return nil
 }
 

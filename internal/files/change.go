@@ -2,10 +2,9 @@ package files
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
@@ -36,6 +35,14 @@ type Request struct {
 	// Verify, if set, is called once the body is in, and may still refuse it. It returns
 	// the label of a put, a part or a first append. With a label, Tier counts too.
 	Verify func() (*entry.Label, error)
+	// Label is that of a request without a body.
+	Label *entry.Label
+	// Fields are for a put, or an append that creates a file, which has no label.
+	Fields []*entry.Field
+	// Decoded says that the Body comes from Decode, and so cannot go into an encoded file.
+	Decoded bool
+	// InOrder has a put wait for the others of its kind whose bodies reached this gateway earlier.
+	InOrder bool
 
 	// assembly makes a rename the completion of an upload.
 	assembly *catalog.Assembly
@@ -55,7 +62,7 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 // change carries out a request that has been checked.
 func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info, err error) {
 	request.sender = keyring.From(ctx)
-	w := write{request: request, route: s.newRoute(&catalog.Target{Name: request.Name})}
+	w := write{request: request, label: request.Label, route: s.newRoute(&catalog.Target{Name: request.Name})}
 	defer s.releaseBody(&w.body)
 	if request.Body != nil {
 		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
@@ -69,12 +76,19 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 				return nil, err
 			}
 		}
+		if request.InOrder {
+			done, err := s.putOrder.await(ctx, s.rt, request.Name)
+			defer done()
+			if err != nil {
+				return nil, err
+			}
+		}
 		if err := request.sender.Check(ctx); err != nil {
 			return nil, err // A body can be kept open for longer than a revocation may take.
 		}
 		w.route = s.newRoute(w.route.target) // A long body's time is not the commit's.
 	}
-	w.key = s.hashKey(request)
+	s.identify(&w)
 	info, err := s.commit(ctx, &w)
 	return info, w.explain(err)
 }
@@ -90,20 +104,19 @@ func (s *Service) check(ctx context.Context, request *Request) error {
 			return err
 		}
 	}
+	if err := checkTags(keyring.From(ctx), request.Conditions); err != nil {
+		return err
+	}
 	return s.checkName(ctx, request.Name)
 }
 
-// hashKey ties an idempotency key to its sender and to all that a URL says. A request
-// without one gets a random key, which makes the gateway's own retries safe.
-func (s *Service) hashKey(request *Request) []byte {
-	if request.IdempotencyKey == "" {
-		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.rt.Random()), s.rt.Random())
+// checkTags keeps a key that may not read from testing guesses of a file's content
+// against its MD5. It looks only at the request, so a refusal tells nothing either.
+func checkTags(sender *keyring.Key, conditions *catalog.Conditions) error {
+	for _, tag := range slices.Concat(conditions.GetMatch(), conditions.GetNoneMatch()) {
+		if tag != "*" && !entry.IsPlainETag(tag) && !sender.MayRead() {
+			return errGuessedTag
+		}
 	}
-	text := make([]byte, 0, 256)
-	text = binary.AppendVarint(append(text, byte(request.Verb), byte(request.Tier)), request.Offset)
-	for _, field := range [...]string{request.Name, request.Destination, request.IdempotencyKey} {
-		text = append(binary.AppendUvarint(text, uint64(len(field))), field...)
-	}
-	sum := sha256.Sum256(append(text, request.sender.Namespace()...))
-	return sum[:catalog.KeyBytes]
+	return nil
 }

@@ -13,22 +13,26 @@ import (
 // After each of these errors nothing has changed. After any other, a write may
 // or may not have happened.
 var (
-	ErrInvalid         = errors.New("bad request")
-	ErrNotFound        = errors.New("no such file")
-	ErrNoSuchBucket    = errors.New("no such bucket")
-	ErrNoSuchUpload    = errors.New("no such upload: it was completed or aborted, or has expired")
-	ErrNoSuchPart      = errors.New("the upload has no such part")
-	ErrBucketExists    = errors.New("the bucket exists")
-	ErrBucketNotEmpty  = errors.New("the bucket is not empty")
-	ErrExists          = errors.New("the name is taken")
-	ErrConditionFailed = errors.New("a condition of the request does not hold")
-	ErrKeyReused       = meta.ErrKeyReused
-	ErrExpiryInPast    = errors.New("the file would be gone at once")
-	ErrTooLarge        = errors.New("too large")
-	ErrOverloaded      = errors.New("the cluster is overloaded")
+	ErrInvalid             = errors.New("bad request")
+	ErrNotFound            = errors.New("no such file")
+	ErrNoSuchBucket        = errors.New("no such bucket")
+	ErrNoSuchUpload        = errors.New("no such upload: it was completed or aborted, or has expired")
+	ErrNoSuchPart          = errors.New("the upload has no such part")
+	ErrBucketExists        = errors.New("the bucket exists")
+	ErrBucketNotEmpty      = errors.New("the bucket is not empty")
+	ErrExists              = errors.New("the name is taken")
+	ErrConditionFailed     = errors.New("a condition of the request does not hold")
+	ErrKeyReused           = meta.ErrKeyReused
+	ErrExpiryInPast        = errors.New("the file would be gone at once")
+	ErrTooLarge            = errors.New("too large")
+	ErrUnsupportedEncoding = errors.New("unsupported Content-Encoding")
+	ErrEncodedFile         = errors.New("the file is stored with a Content-Encoding, so decoded bytes cannot be appended; to append encoded ones, leave the header out")
+	ErrOverloaded          = errors.New("the cluster is overloaded")
 )
 
 var errOtherBucket = fmt.Errorf("%w: the name is a link to a file of another bucket, which only a key for all buckets may use", keyring.ErrForbidden)
+
+var errGuessedTag = fmt.Errorf("%w: a key that may not read can name only * or an ETag that an append has answered with", keyring.ErrForbidden)
 
 // Two kinds of ErrInvalid.
 var (
@@ -55,6 +59,8 @@ func refusal(result *catalog.Result) error {
 		return &UnmetError{result.Info}
 	case catalog.Outcome_OUTCOME_NO_SUCH_PART:
 		return ErrNoSuchPart
+	case catalog.Outcome_OUTCOME_ENCODED_FILE:
+		return ErrEncodedFile
 	case catalog.Outcome_OUTCOME_EXISTS:
 		return ErrExists
 	case catalog.Outcome_OUTCOME_KEY_REUSED:

@@ -41,6 +41,8 @@ type Service struct {
 	// No request depends on streamMemory or readAheadMemory: they only make it faster.
 	readAheadMemory, streamDisk budget
 	draining                    *flow.Limit
+	decodingMemory              *flow.Limit
+	putOrder                    putOrder
 	buffers                     rpc.BufferPool
 }
 
@@ -53,5 +55,6 @@ func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, 
 	s.stagingMemory.limit, s.batchMemory.limit, s.readAheadMemory.limit = 256<<20, 256<<20, 256<<20
 	s.streamMemory.limit, s.readMemory.limit, s.streamDisk.limit = 512<<20, 512<<20, 16<<30
 	s.draining = flow.NewSemaphore(rt, drainedAtOnce)
+	s.decodingMemory = flow.NewLimit(rt, decodingLimit)
 	return s, removeScratchFiles(scratch)
 }

@@ -10,7 +10,6 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/keyring"
 )
 
 // An upload in parts lives in a shard, as catalog/parts.go lays out, so any gateway
@@ -22,30 +21,15 @@ func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, 
 	if err := s.checkName(ctx, name); err != nil {
 		return "", err
 	}
-	id := fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random())
-	if idempotencyKey != "" {
-		var err error
-		if id, err = s.firstUploadID(ctx, name, idempotencyKey, id); err != nil {
-			return "", err
-		}
+	id, err := s.FirstChoice(ctx, name, "the id of an upload", idempotencyKey, fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random()))
+	if err != nil {
+		return "", err
 	}
-	_, err := s.change(ctx, &Request{
+	_, err = s.change(ctx, &Request{
 		Verb: catalog.Verb_VERB_PUT, Name: entry.UploadName(name, id), IdempotencyKey: idempotencyKey, Tier: tier,
 		Body: strings.NewReader(""), Verify: func() (*entry.Label, error) { return label, nil },
 	})
 	return id, err
-}
-
-// firstUploadID returns the id that the first attempt to begin an upload offered.
-func (s *Service) firstUploadID(ctx context.Context, name, idempotencyKey, id string) (string, error) {
-	// No request that changes a file has a destination without a slash.
-	key := s.hashKey(&Request{Name: name, Destination: "begin an upload", IdempotencyKey: idempotencyKey, sender: keyring.From(ctx)})
-	remember := &catalog.Command{Kind: &catalog.Command_Remember{Remember: &catalog.Remember{Key: key, Note: id}}}
-	result, err := s.meta.Do(ctx, entry.ShardOfName(name, s.meta.Shards()), remember)
-	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
-		err = refusal(result)
-	}
-	return result.GetInfo().GetTag(), err
 }
 
 // UploadBegan returns when an upload began, by its gateway's clock.
@@ -72,10 +56,10 @@ func (s *Service) AbortUpload(ctx context.Context, request Request, id string) e
 
 // CompleteUpload puts the chosen parts under the request's name as one new file, in one
 // commit, if the request's conditions hold for what has that name. Otherwise the upload stays.
-func (s *Service) CompleteUpload(ctx context.Context, request Request, id string, parts []*catalog.ChosenPart, label *entry.Label) (*catalog.Info, error) {
+func (s *Service) CompleteUpload(ctx context.Context, request Request, id string, assembly *catalog.Assembly) (*catalog.Info, error) {
 	request.Verb, request.Destination = catalog.Verb_VERB_RENAME, request.Name
 	request.Conditions, request.DestinationConditions = nil, request.Conditions
-	request.assembly = &catalog.Assembly{Parts: parts, Label: label}
+	request.assembly = assembly
 	return s.changeUpload(ctx, request, id)
 }
 

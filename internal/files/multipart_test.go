@@ -37,10 +37,10 @@ func TestTheMostPartsInReverse(t *testing.T) {
 
 		// A part may be replaced after a gateway has looked at it, and before it completes the upload.
 		put(7, "other")
-		_, err = c.Files.CompleteUpload(ctx, request, id, chosen, nil)
+		_, err = c.Files.CompleteUpload(ctx, request, id, &catalog.Assembly{Parts: chosen})
 		c.Check(errors.Is(err, files.ErrNoSuchPart), "with a replaced part: %v", err)
 		put(7, chosen[6].Tag)
-		_, err = c.Files.CompleteUpload(ctx, request, id, chosen, nil)
+		_, err = c.Files.CompleteUpload(ctx, request, id, &catalog.Assembly{Parts: chosen})
 		c.Must(err)
 		c.Check(bytes.Equal(c.Read(request.Name), want), "the file is not its parts")
 	})

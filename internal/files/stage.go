@@ -63,6 +63,9 @@ func (s *Service) stageAndCommit(writes ...*write) {
 	for _, w := range writes {
 		bytes += len(w.body.small)
 		commandBytes += bookkeepingBytes + len(w.request.Name) + w.request.Conditions.SizeVT() + w.label.SizeVT()
+		for _, field := range w.request.Fields {
+			commandBytes += field.SizeVT()
+		}
 	}
 	stager := s.smallWrites
 	if bytes > smallBytes {

@@ -74,7 +74,7 @@ func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, 
 		for i := range lanes {
 			err = cmp.Or(err, lanes[(turn+i)%len(lanes)].collect(b))
 		}
-		b.fingerprint = hash.Sum64()
+		b.hash = hash.Sum64()
 	}()
 
 	for total := int64(0); ; turn++ {

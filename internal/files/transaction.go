@@ -25,7 +25,7 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 	if err != nil || locked.Outcome != catalog.Outcome_OUTCOME_DONE {
 		return locked, err
 	}
-	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: locked.Pointer.GetGeneration()}
+	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: locked.Pointer.GetGeneration(), Assembly: w.request.assembly}
 	var replaced *catalog.Info
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer}
@@ -35,9 +35,13 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 			return frozen, err
 		case frozen.Outcome == catalog.Outcome_OUTCOME_DONE:
 			decide.Replaced, replaced = held.Pointer, frozen.Info
+			if decide.Assembly.GetCopyOf() == replaced.File {
+				decide.Assembly = decide.Assembly.CloneVT()
+				decide.Assembly.Inherited = frozen.Lifespan
+			}
 		}
 	}
-	decide.Unmet, decide.Assembly = !w.request.DestinationConditions.Met(replaced), w.request.assembly
+	decide.Unmet = !w.request.DestinationConditions.Met(replaced)
 	result, err := w.take(s.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
 	switch {
 	case result.GetOutcome() != catalog.Outcome_OUTCOME_CONDITION_FAILED:

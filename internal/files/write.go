@@ -14,10 +14,12 @@ import (
 // write is a request on its way to being committed.
 type write struct {
 	request *Request
-	key     []byte
-	body    body
-	label   *entry.Label
-	route   route
+	// key and the fingerprints are those of its receipt.
+	key                          []byte
+	fingerprint, bareFingerprint uint64
+	body                         body
+	label                        *entry.Label
+	route                        route
 	// reply is to the last attempt that was made along with other writes.
 	reply commitReply
 	// uncertain is set once a command that could make the change got no answer.
@@ -29,9 +31,10 @@ type write struct {
 func (w *write) command(writer uint64) *catalog.Command {
 	r := w.request
 	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
-		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.body.fingerprint, Conditions: r.Conditions,
+		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.fingerprint, Conditions: r.Conditions,
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
-		Attempt: w.attempt, Confined: r.sender.Scoped(), Label: w.label, MayBeMissing: r.MayBeMissing,
+		Attempt: w.attempt, Confined: r.sender.Scoped(), Label: w.label, MayBeMissing: r.MayBeMissing, Fields: r.Fields, Decoded: r.Decoded,
+		BareFingerprint: w.bareFingerprint,
 	}}}
 }
 
@@ -100,7 +103,7 @@ func (s *Service) checkFormers(ctx context.Context, r *route, binding *catalog.B
 		return replayed, fmt.Errorf("%w: the name keeps being given to other files", meta.ErrUnavailable)
 	}
 	for i, w := range writes {
-		commands[i] = &catalog.Command{Kind: &catalog.Command_Replay{Replay: &catalog.Replay{Key: w.key, Fingerprint: w.body.fingerprint}}}
+		commands[i] = &catalog.Command{Kind: &catalog.Command_Replay{Replay: &catalog.Replay{Key: w.key, Fingerprint: w.fingerprint}}}
 	}
 	for _, former := range binding.Formers {
 		results, err := s.meta.DoAll(ctx, former.Shard, commands)

@@ -1,11 +1,11 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
 	"time"
 
 	"fernhill.example/quarry/internal/files"
-	"fernhill.example/quarry/internal/patient"
 )
 
 // batchResult is the status and headers, or the error, that a single append would get.
@@ -29,13 +29,22 @@ type landing struct {
 
 func (x *exchange) batch() error {
 	// Ignoring one of these would leave a client relying on it.
-	for _, name := range appendHeaders {
+	for _, name := range decidingHeaders {
 		if _, given := x.header(name); given {
 			return invalid("%s belongs to each append of a batch, not to the request", name)
 		}
 	}
-	decode := func(body []byte) ([]files.Append, error) { return decodeBatch(body, x.caller) }
-	appended, err := x.Files.AppendBatch(x.r.Context(), patient.Body(x.r), x.r.ContentLength, decode)
+	return x.withPlainBody(x.appendBatch)
+}
+
+func (x *exchange) appendBatch(body io.Reader, length int64) error {
+	appended, err := x.Files.AppendBatch(x.r.Context(), body, length, func(body []byte) ([]files.Append, error) {
+		appends, err := decodeBatch(body, x.caller)
+		for i := range appends {
+			appends[i].Decoded = x.encoding() != ""
+		}
+		return appends, err
+	})
 	if err != nil {
 		return err
 	}

@@ -2,11 +2,13 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
 	"strings"
 
+	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
 )
@@ -21,7 +23,10 @@ const (
 )
 
 // appendHeaders are those that an append in a batch may have, as net/http spells them.
-var appendHeaders = []string{
+var appendHeaders = slices.Concat(decidingHeaders, []string{"Content-Type", "Cache-Control", "Content-Disposition"})
+
+// decidingHeaders are those that the batch's own request must not have.
+var decidingHeaders = []string{
 	keyHeader, "If-Match", "If-None-Match", "Quarry-If-Size", "Quarry-If-File-Id", "Quarry-Ttl", "Quarry-Ttl-Anchor", "Quarry-Expires-At",
 }
 
@@ -90,7 +95,7 @@ func (d *batchDecoder) headers(a *files.Append) error {
 			return invalid("it has %s twice", name)
 		case appendHeaders[known] == keyHeader:
 			a.IdempotencyKey = value
-		case strings.Count(value, ",") >= maxTags:
+		case known < len(decidingHeaders) && strings.Count(value, ",") >= maxTags:
 			return invalid("%s lists more than %d values", name, maxTags)
 		case others == nil:
 			others = fields{appendHeaders[known]: {value}}
@@ -103,9 +108,11 @@ func (d *batchDecoder) headers(a *files.Append) error {
 		return nil
 	}
 	// A bad value leaves the rest of the batch readable, so it costs only its own append.
-	if a.Conditions, a.Refusal = others.conditions(); a.Refusal == nil {
-		a.Expiry, a.Refusal = others.expiry()
-	}
+	var errs [3]error
+	a.Conditions, errs[0] = others.conditions()
+	a.Expiry, errs[1] = others.expiry()
+	a.Fields, errs[2] = others.description(catalog.Verb_VERB_APPEND)
+	a.Refusal = cmp.Or(errs[:]...)
 	return nil
 }
 

@@ -28,11 +28,13 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrNoSuchBucket, http.StatusNotFound, "no_such_bucket"),
 	problem.Is(files.ErrExists, http.StatusConflict, "exists"),
 	problem.Is(files.ErrKeyReused, http.StatusConflict, "idempotency_conflict"),
+	problem.Is(files.ErrEncodedFile, http.StatusConflict, "encoding_conflict"),
 	problem.Is(repack.ErrInputsChanged, http.StatusConflict, "inputs_changed"),
 	problem.Is(members.ErrNoSuchNode, http.StatusNotFound, "not_found"),
 	problem.Is(members.ErrRefused, http.StatusConflict, "refused"),
 	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "precondition_failed"),
 	problem.Is(files.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"),
+	problem.Is(files.ErrUnsupportedEncoding, http.StatusUnsupportedMediaType, "unsupported_encoding"),
 	problem.Is(files.ErrOverloaded, http.StatusTooManyRequests, "overloaded"),
 	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "no_space"),
 }
@@ -56,6 +58,10 @@ func (x *exchange) fail(err error) int {
 	switch p.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		x.w.Header().Set("Retry-After", "1")
+	case http.StatusUnsupportedMediaType:
+		if x.r.Method == http.MethodPost {
+			x.w.Header().Set("Accept-Encoding", files.Encodings)
+		}
 	case http.StatusUnauthorized:
 		x.w.Header().Set("WWW-Authenticate", "Bearer")
 	}

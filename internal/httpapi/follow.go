@@ -19,7 +19,8 @@ func (x *exchange) follow() error {
 		if err := x.admitRead(info); err != nil {
 			return err
 		}
-		x.w.Header().Set("Content-Type", "application/octet-stream")
+		x.w.Header().Set("Content-Type", defaultType)
+		forbidScript(x.w.Header())
 		x.w.Header().Set("Trailer", "Quarry-Follow-End")
 		x.answering = true
 		_, err := out.Write(nil)

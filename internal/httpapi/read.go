@@ -74,6 +74,9 @@ func (x *exchange) admitRead(info *catalog.Info) error {
 	x.showVersion(info)
 	x.w.Header().Set("Quarry-Extents", strconv.FormatInt(info.Extents, 10))
 	if !changed.Met(info) {
+		if caching := info.Label.Field("cache-control"); caching != "" {
+			x.w.Header().Set("Cache-Control", caching)
+		}
 		return errNotModified
 	}
 	return nil
@@ -94,7 +97,7 @@ func (x *exchange) beginRead(info *catalog.Info, part *files.Range) error {
 		header.Set("Content-Range", part.ContentRange(info.Size))
 		status, length = http.StatusPartialContent, part.To-part.From
 	}
-	header.Set("Content-Type", "application/octet-stream")
+	x.showDescription(info.Label)
 	header.Set("Content-Length", strconv.FormatInt(length, 10))
 	x.w.WriteHeader(status)
 	x.answering = true

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -46,9 +47,12 @@ func (x *exchange) withBody(verb catalog.Verb) *files.Request {
 	return &files.Request{Verb: verb, Body: patient.Body(x.r), Length: x.r.ContentLength}
 }
 
-func (x *exchange) create(verb catalog.Verb) (err error) {
-	request := x.withBody(verb)
+// create carries out a request that may make a new file.
+func (x *exchange) create(request *files.Request) (err error) {
 	if request.Expiry, err = x.expiry(); err != nil {
+		return err
+	}
+	if request.Fields, err = x.description(request.Verb); err != nil {
 		return err
 	}
 	return x.change(request)
@@ -58,17 +62,24 @@ func (x *exchange) append() error {
 	if err := x.allowAppend(x.caller, x.name); err != nil {
 		return err
 	}
-	return x.create(catalog.Verb_VERB_APPEND)
+	return x.withPlainBody(func(body io.Reader, length int64) error {
+		return x.create(&files.Request{Verb: catalog.Verb_VERB_APPEND, Body: body, Length: length, Decoded: x.encoding() != ""})
+	})
 }
 
 func (x *exchange) put() error {
 	if _, partial := x.header("Content-Range"); partial {
 		return invalid("PUT replaces a whole file; PATCH ?offset=N overwrites a range")
 	}
-	return x.create(catalog.Verb_VERB_PUT)
+	request := x.withBody(catalog.Verb_VERB_PUT)
+	request.InOrder = x.r.Close // Its next put comes on another connection, perhaps before this one is answered.
+	return x.create(request)
 }
 
 func (x *exchange) overwrite() (err error) {
+	if x.encoding() != "" {
+		return errEncodedOverwrite
+	}
 	request := x.withBody(catalog.Verb_VERB_OVERWRITE)
 	if request.Offset, err = x.number("offset", 0); err != nil {
 		return err

@@ -78,6 +78,9 @@ func (k *Key) AllowCluster() error {
 // Scoped reports whether the key is for some buckets only.
 func (k *Key) Scoped() bool { return k != nil && len(k.buckets) > 0 }
 
+// MayRead reports whether the key may learn the content of files in its buckets.
+func (k *Key) MayRead() bool { return k == nil || k.right.includes(Read) }
+
 // Namespace keeps this key's idempotency keys apart from those of others, who
 // could otherwise fetch its answers, or use a key up before it does. The keys of
 // cluster.json share the empty one.

@@ -28,6 +28,7 @@ type Options struct {
 	Racks             int
 	ExpiryGranularity time.Duration
 	InsecureHTTP      bool
+	config.PublicNames
 }
 
 func (o Options) plan() (config.Plan, error) {
@@ -51,7 +52,7 @@ func (o Options) plan() (config.Plan, error) {
 	}
 	plan := config.Plan{
 		Shards: o.Shards, Replicas: o.Replicas, ExpiryGranularity: o.ExpiryGranularity,
-		Port: port, InsecureHTTP: o.InsecureHTTP,
+		Port: port, InsecureHTTP: o.InsecureHTTP, PublicNames: o.PublicNames,
 	}
 	add := func(host config.Host, role config.Role, count int) {
 		for index := range count {

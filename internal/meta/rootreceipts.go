@@ -24,7 +24,7 @@ const (
 )
 
 // ErrKeyReused refuses a request, which has changed nothing.
-var ErrKeyReused = errors.New("the idempotency key was used before with another body")
+var ErrKeyReused = errors.New("the idempotency key was used before with another body or other headers")
 
 // ChangeRosterOnce commits a command that has a receipt, unless one with that key has taken
 // effect before. It returns the roster at that moment, and the receipt of the first

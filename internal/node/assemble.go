@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -79,7 +80,10 @@ func assembleGateway(w World, path string, registry prometheus.Registerer) (*Nod
 			Files: g.Files, Repacker: g.Repacker, Inspector: g.Inspector, Members: g.Operator(),
 			Keys: g.Keys, Metrics: requests.Door("http"), Logger: w.Logger,
 		}),
-		s3: s3api.New(s3api.Config{Files: g.Files, Keys: g.Keys, Metrics: requests.Door("s3"), Logger: w.Logger}),
+		s3: s3api.New(s3api.Config{
+			Files: g.Files, Keys: g.Keys, Hosts: s3api.Hosts{Domain: strings.ToLower(w.Config.S3Domain), Names: w.Config.HostNames()},
+			Metrics: requests.Door("s3"), Logger: w.Logger,
+		}),
 	}, nil
 }
 

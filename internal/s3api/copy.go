@@ -2,9 +2,7 @@ package s3api
 
 import (
 	"cmp"
-	"errors"
 	"io"
-	"net/http"
 	"net/url"
 	"strings"
 
@@ -12,7 +10,6 @@ import (
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
-	"fernhill.example/quarry/internal/problem"
 )
 
 // source is one version of an object, as a stream. It must be closed.
@@ -78,26 +75,22 @@ func (x *exchange) copy() error {
 		return err
 	}
 	defer from.Close()
-	if directive == "COPY" {
+	switch ontoItself, err := x.isDestination(from); {
+	case err != nil:
+		return err
+	case ontoItself && directive == "REPLACE":
+		return x.copyOntoItself(from, &entry.Label{Fields: fields}, tier, named)
+	case from.name == x.name() && named == "" && !x.has("X-Amz-Storage-Class"):
+		return invalidRequest("a copy of an object onto itself must change its metadata or storage class")
+	case ontoItself:
+		return x.copyOntoItself(from, nil, tier, named)
+	case directive == "COPY":
 		fields = from.info.Label.GetFields()
-	}
-	conditions, ontoItself := x.conditions(""), from.name == x.name()
-	if ontoItself {
-		if directive == "COPY" && named == "" && !x.has("X-Amz-Storage-Class") {
-			return invalidRequest("a copy of an object onto itself must change its metadata or storage class")
-		}
-		if !conditions.Met(from.info) {
-			return files.ErrConditionFailed
-		}
-		// It means to change attributes only, so it must not undo an append that comes between.
-		conditions = &catalog.Conditions{Match: []string{from.info.ETag()}}
 	}
 	inherited, _ := checksumOf(from.info.Label)
 	b := newBody(from, from.length, cmp.Or(named, inherited))
-	info, err := x.store(b, fields, tier, conditions)
-	if ontoItself && errors.Is(err, files.ErrConditionFailed) {
-		return problem.New(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
-	} else if err != nil {
+	info, err := x.store(b, fields, tier, x.conditions(""))
+	if err != nil {
 		return err
 	}
 	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ModifiedAt), checksumElements(b.label(nil)), fullObject})
@@ -121,7 +114,7 @@ func (x *exchange) copyPart() error {
 		return invalidArgument("the source has only %d bytes", from.info.Size)
 	}
 	b := newBody(from, from.length, a)
-	info, err := x.storePart(b, number)
+	info, err := x.storePart(b, number, noteSource(from))
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ const documentMemory = 128 << 20
 type Config struct {
 	Files   *files.Service
 	Keys    *keyring.Ring
+	Hosts   Hosts
 	Metrics metrics.Door
 	Logger  *slog.Logger
 }
@@ -36,7 +37,7 @@ type door struct {
 	documents *semaphore.Weighted
 }
 
-// New returns the handler of a port that serves nothing but S3, with buckets in the path.
+// New returns the handler of a port that serves nothing but S3.
 func New(c Config) http.Handler {
 	return &door{Config: c, documents: semaphore.NewWeighted(documentMemory)}
 }
@@ -48,7 +49,7 @@ type exchange struct {
 	w     http.ResponseWriter
 	r     *http.Request
 	query url.Values
-	// bucket and key are empty where the path has none.
+	// bucket and key are empty where the request names none.
 	bucket, key string
 
 	caller    *keyring.Key
@@ -61,7 +62,6 @@ type exchange struct {
 
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	began, x := time.Now(), &exchange{door: d, ctx: r.Context(), w: w, r: r}
-	x.bucket, x.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	if r.ContentLength == 0 && strings.EqualFold(x.header("Expect"), "100-continue") {
 		// net/http would leave this out, and botocore then misreads the connection's next answer.
 		w.WriteHeader(http.StatusContinue)
@@ -89,6 +89,9 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (x *exchange) serve() (operation string, err error) {
+	if x.bucket, x.key, err = x.Hosts.locate(x.r.Host, x.r.URL.Path); err != nil {
+		return "", err
+	}
 	if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
 		return "", invalidArgument("the query cannot be read: %v", err)
 	}

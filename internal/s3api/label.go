@@ -14,9 +14,8 @@ import (
 
 const (
 	userPrefix = "x-amz-meta-"
-	// maxUserBytes and maxFieldBytes bound a label, which each write to its file rewrites.
-	maxUserBytes  = 2 << 10
-	maxFieldBytes = 8 << 10
+	// maxUserBytes is S3's bound on the user's metadata.
+	maxUserBytes = 2 << 10
 
 	defaultContentType = "application/octet-stream"
 )
@@ -54,8 +53,8 @@ func (x *exchange) attributes() (fields []*entry.Field, tier entry.Tier, err err
 		}
 		fields, fieldBytes = append(fields, &entry.Field{Name: name, Value: strings.TrimSpace(value)}), fieldBytes+len(name)+len(value)
 	}
-	if userBytes > maxUserBytes || fieldBytes > maxFieldBytes {
-		return nil, 0, badRequest("MetadataTooLarge", "an object has at most %d bytes of user metadata, and %d of headers in all", maxUserBytes, maxFieldBytes)
+	if userBytes > maxUserBytes || fieldBytes > entry.MaxFieldBytes {
+		return nil, 0, badRequest("MetadataTooLarge", "an object has at most %d bytes of user metadata, and %d of headers in all", maxUserBytes, entry.MaxFieldBytes)
 	}
 	slices.SortFunc(fields, func(a, b *entry.Field) int { return cmp.Compare(a.Name, b.Name) })
 	tier, err = tierOf(cmp.Or(x.header("X-Amz-Storage-Class"), storageClasses[entry.Tier_TIER_HOT]))

@@ -58,8 +58,10 @@ func actionAfter(span int64, describe func(days int64) action) []action {
 	if span == 0 {
 		return nil
 	}
-	return []action{describe((span + day - 1) / day)}
+	return []action{describe(daysOf(span))}
 }
+
+func daysOf(span int64) int64 { return (span + day - 1) / day }
 
 func (l lifecycleRule) translate() (*entry.Rule, error) {
 	ttl, ttlErr := spanOf(l.Expiration)
@@ -80,6 +82,7 @@ func (l lifecycleRule) translate() (*entry.Rule, error) {
 		// S3 counts from an object's last change, and an append is one.
 		rule.Expiry = &entry.Expiry{Ttl: ttl, Anchor: entry.Anchor_ANCHOR_MODIFIED}
 	}
+	restoreExactSettings(rule)
 	return rule, nil
 }
 
@@ -126,7 +129,7 @@ func (x *exchange) getLifecycle() error {
 	}
 	var document lifecycle
 	for _, rule := range rules {
-		l := lifecycleRule{ID: rule.Name, Status: "Enabled"}
+		l := lifecycleRule{ID: idOf(rule), Status: "Enabled"}
 		l.Filter.Prefix = rule.Prefix
 		l.Expiration = actionAfter(rule.Expiry.GetTtl(), func(days int64) action { return action{Days: days} })
 		l.Transition = actionAfter(rule.ColdAfter, func(days int64) action {

@@ -96,9 +96,9 @@ func (x *exchange) beginPart() (int64, algorithm, error) {
 	return number, planOf(upload.Info).algorithm, nil
 }
 
-func (x *exchange) storePart(b *body, number int64) (*catalog.Info, error) {
+func (x *exchange) storePart(b *body, number int64, fields []*entry.Field) (*catalog.Info, error) {
 	request := x.request(catalog.Verb_VERB_PUT_PART)
-	b.attach(request, func() *entry.Label { return b.label(nil) })
+	b.attach(request, func() *entry.Label { return b.label(fields) })
 	info, err := x.Files.PutPart(x.ctx, *request, x.uploadID(), number)
 	return info, b.explain(err)
 }
@@ -112,7 +112,7 @@ func (x *exchange) putPart() error {
 	if err != nil {
 		return err
 	}
-	if _, err := x.storePart(b, number); err != nil {
+	if _, err := x.storePart(b, number, nil); err != nil {
 		return err
 	}
 	label := b.label(nil)

@@ -62,17 +62,17 @@ func (x *exchange) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	var label *entry.Label
+	whole := &catalog.Assembly{Parts: chosen}
 	upload, err := x.Files.FindUpload(x.ctx, x.name(), x.uploadID(), 0, catalog.MaxParts)
 	if err == nil {
-		label, err = x.labelOfWhole(upload, c, chosen)
+		err = x.describeWhole(whole, upload, c)
 	}
 	// An upload that is gone may have been completed by an earlier attempt, whose answer is then repeated.
 	if err != nil && !errors.Is(err, files.ErrNoSuchUpload) {
 		return err
 	}
 	request := files.Request{Name: x.name(), Conditions: x.conditions(""), IdempotencyKey: fmt.Sprint(c.Part)}
-	info, err := x.Files.CompleteUpload(x.ctx, request, x.uploadID(), chosen, label)
+	info, err := x.Files.CompleteUpload(x.ctx, request, x.uploadID(), whole)
 	if err != nil {
 		return explainCondition(request.Conditions, err)
 	}
@@ -80,8 +80,8 @@ func (x *exchange) completeUpload() error {
 		Location, Bucket, Key, ETag string
 		Checksums                   []element
 		ChecksumType                string `xml:",omitempty"`
-	}{Location: x.location(), Bucket: x.bucket, Key: x.key, ETag: info.ETag(), Checksums: checksumElements(label)}
-	_, checksum := checksumOf(label)
+	}{Location: x.location(), Bucket: x.bucket, Key: x.key, ETag: info.ETag(), Checksums: checksumElements(whole.Label)}
+	_, checksum := checksumOf(whole.Label)
 	result.ChecksumType = checksumType(checksum)
 	return x.answerDocument("CompleteMultipartUploadResult", result)
 }
@@ -93,20 +93,20 @@ func (x *exchange) location() string {
 	return "http://" + x.r.Host + x.r.URL.EscapedPath()
 }
 
-// labelOfWhole checks what the client says of the parts, and describes the object that they make.
-func (x *exchange) labelOfWhole(upload files.Upload, c completion, chosen []*catalog.ChosenPart) (*entry.Label, error) {
+// describeWhole checks what the client says of the parts, and describes the object that they make.
+func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c completion) error {
 	p := planOf(upload.Info)
 	label, tags := &entry.Label{Fields: p.fields}, md5.New()
 	var parts []*catalog.Part
 	var size int64
-	for i, choice := range chosen {
+	for i, choice := range whole.Parts {
 		at, found := slices.BinarySearchFunc(upload.Parts, choice.Number, func(p *catalog.Part, n int64) int { return cmp.Compare(p.Number, n) })
 		if !found || upload.Parts[at].Label.Tag != choice.Tag || !hasChecksums(upload.Parts[at], c.Part[i].Checksums) {
-			return nil, fmt.Errorf("%w: number %d with that ETag and checksum", files.ErrNoSuchPart, choice.Number)
+			return fmt.Errorf("%w: number %d with that ETag and checksum", files.ErrNoSuchPart, choice.Number)
 		}
 		part := upload.Parts[at]
-		if part.Length < leastPartBytes && i < len(chosen)-1 {
-			return nil, badRequest("EntityTooSmall", "every part but the last has at least %d bytes", leastPartBytes)
+		if part.Length < leastPartBytes && i < len(whole.Parts)-1 {
+			return badRequest("EntityTooSmall", "every part but the last has at least %d bytes", leastPartBytes)
 		}
 		tag, _ := hex.DecodeString(choice.Tag) // It is the part's own.
 		tags.Write(tag)
@@ -114,10 +114,11 @@ func (x *exchange) labelOfWhole(upload files.Upload, c completion, chosen []*cat
 		parts, size = append(parts, part), size+part.Length
 	}
 	if x.has("X-Amz-Mp-Object-Size") && x.header("X-Amz-Mp-Object-Size") != strconv.FormatInt(size, 10) {
-		return nil, invalidRequest("the parts have %d bytes, not x-amz-mp-object-size", size)
+		return invalidRequest("the parts have %d bytes, not x-amz-mp-object-size", size)
 	}
 	label.Tag = fmt.Sprintf("%x-%d", tags.Sum(nil), len(parts))
-	return label, x.sumWhole(label, p, c, parts)
+	whole.Label, whole.CopyOf = label, commonSource(parts)
+	return x.sumWhole(label, p, c, parts)
 }
 
 func hasChecksums(part *catalog.Part, declared []element) bool {

@@ -24,7 +24,10 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-var shared = &testcluster.Shared{Options: testcluster.Options{Gateways: 2, Shards: 8}}
+// alias stands for the name of a load balancer.
+const alias = "balancer.example.com"
+
+var shared = &testcluster.Shared{Options: testcluster.Options{Gateways: 2, Shards: 8, Flags: []string{"--alias", alias}}}
 
 func TestMain(m *testing.M) { testcluster.Main(m, shared) }
 

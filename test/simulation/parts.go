@@ -110,7 +110,7 @@ func (l *load) complete(request files.Request, id string, parts [][]byte) error 
 		if upload, err := g.Files.FindUpload(ctx, uploadTarget, id, 0, 0); err == nil && upload.Info.Extents < int64(len(parts)) {
 			l.record.exercised["check: upload that a repack had joined"]++
 		}
-		_, err := g.Files.CompleteUpload(ctx, request, id, chosen, &entry.Label{Tag: id})
+		_, err := g.Files.CompleteUpload(ctx, request, id, &catalog.Assembly{Parts: chosen, Label: &entry.Label{Tag: id}})
 		return err
 	}, files.ErrNoSuchUpload, files.ErrNoSuchPart); err != nil {
 		return err
