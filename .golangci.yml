@@ -32,8 +32,9 @@ linters:
           files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/members
+            - pkg: fernhill.example/quarry/internal/policy
         work:
-          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members}/*"]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,policy}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/files
             - pkg: fernhill.example/quarry/internal/repack
@@ -41,23 +42,23 @@ linters:
             - pkg: fernhill.example/quarry/internal/repair
             - pkg: fernhill.example/quarry/internal/inspect
         access:
-          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect}/*"]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,policy,files,repack,reclaim,repair,inspect}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/chunks
             - pkg: fernhill.example/quarry/internal/census
         leases:
-          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census}/*"]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,policy,files,repack,reclaim,repair,inspect,chunks,census}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/lease
             - pkg: fernhill.example/quarry/internal/keyring
         nodes:
-          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring}/*"]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,policy,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/meta
             - pkg: fernhill.example/quarry/internal/store
             - pkg: fernhill.example/quarry/internal/placement
         engines:
-          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement}/*"]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,policy,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/catalog
             - pkg: fernhill.example/quarry/internal/roster
@@ -65,13 +66,13 @@ linters:
             - pkg: fernhill.example/quarry/internal/slab
             - pkg: fernhill.example/quarry/internal/codec
         words:
-          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec}/*"]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,policy,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/entry
             - pkg: fernhill.example/quarry/internal/config
             - pkg: fernhill.example/quarry/internal/metrics
         ground:
-          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,bench/wire,httpapi,s3api,console,members,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec,entry,config,metrics,sim}/*"]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,bench/wire,httpapi,s3api,console,members,policy,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec,entry,config,metrics,sim}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/disk
             - pkg: fernhill.example/quarry/internal/kv

@@ -49,7 +49,7 @@ func (t Taker) compare(ctx context.Context, shard uint32, node *roster.Node, rec
 	if node.Serving() {
 		ctx, cancel := t.Runtime.WithTimeout(ctx, storeTimeout)
 		defer cancel()
-		if answer, err := t.Stores.Tally(ctx, node.Address, shard); err == nil {
+		if answer, err := t.Stores.Tally(ctx, node.Target(), shard); err == nil {
 			held, c.Cramped = entry.TallyOf(answer.Sums), answer.FreeBytes < answer.TotalBytes/5
 		}
 	}

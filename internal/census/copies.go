@@ -31,7 +31,7 @@ func (t Taker) Copies(ctx context.Context, slabs []*catalog.Slab) [][]*store.Cop
 		if !node.Serving() {
 			return
 		}
-		if answers, err := t.Stores.Stat(ctx, node.Address, ids[names[i]]); err == nil {
+		if answers, err := t.Stores.Stat(ctx, node.Target(), ids[names[i]]); err == nil {
 			for j, info := range answers {
 				*places[names[i]][j] = info
 			}

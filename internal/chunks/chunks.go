@@ -75,7 +75,7 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	}
 }
 
-func (c *Client) address(store string) string { return c.meta.Roster().Node(store).GetAddress() }
+func (c *Client) address(store string) string { return c.meta.Roster().Node(store).Target() }
 
 // slowAfter is how long a store may take over so many bytes before another is tried.
 func slowAfter(bytes int) time.Duration {

@@ -22,7 +22,7 @@ type writer struct {
 
 func newWriter(c *rig.Cluster) writer {
 	ctx, metadata := context.Background(), meta.NewClient(c.Runtime, c.Network, c.Config.Cluster)
-	session := lease.NewSession(c.Runtime, metadata)
+	session := lease.NewSession(c.Runtime, metadata, c.Config.ID)
 	c.Runtime.Go(func() { session.Run(ctx) })
 	c.Must(metadata.EachShard(func(shard uint32) error { return session.Ensure(ctx, shard) }))
 	return writer{c, chunks.NewClient(c.Runtime, metadata, session, c.Inspector.Stores, slog.New(slog.DiscardHandler))}

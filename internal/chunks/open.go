@@ -103,6 +103,6 @@ func (c *Client) openIn(ctx context.Context, kind catalog.SlabKind, code entry.C
 func (c *Client) agreeOnBars(ctx context.Context, shard uint32) {
 	refreshing, cancel := c.rt.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
-	current, _ := c.meta.RefreshRoster(refreshing) // The last one known will do.
-	_ = c.meta.BarStores(ctx, shard, current)      // Or the shard's leader does.
+	_, _ = c.meta.RefreshRoster(refreshing) // Or the next heartbeat does.
+	_ = c.meta.RefreshBars(ctx, shard)      // Or the shard's leader does, within a second.
 }

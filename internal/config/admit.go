@@ -102,11 +102,11 @@ func (a *Authority) Present() []Member {
 }
 
 // contacts are the meta nodes that the founders' list does not tell of.
-func (a *Authority) contacts() (addresses []string) {
+func (a *Authority) contacts() (targets []string) {
 	for _, m := range a.Members[min(len(a.Cluster.Founders), len(a.Members)):] {
 		if m.Role == Meta && !m.Removed {
-			addresses = append(addresses, m.PeerAddress())
+			targets = append(targets, m.Target())
 		}
 	}
-	return addresses
+	return targets
 }

@@ -10,11 +10,12 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"net/url"
 	"time"
 )
 
-// peerName is in every node's certificate. Nodes ask of each other only that
-// they belong to the cluster, so a node may move to another address.
+// peerName is in every node's certificate, for TLS to check. Which node it is stands
+// there as an rpc.Identity, and not as a host's name, so a node may move to another address.
 const peerName = "node.quarry.internal"
 
 // Certificates are valid at any time that a clock could show: a node whose
@@ -49,6 +50,7 @@ func (ca credentials) issue(member Member, public PublicNames) (credentials, err
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: member.Name},
 		DNSNames:    []string{peerName},
+		URIs:        []*url.URL{member.identity().URI()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}

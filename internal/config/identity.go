@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"fernhill.example/quarry/internal/rpc"
 )
 
 // The files of an identity directory.
@@ -58,6 +60,11 @@ func (i *Identity) read() error {
 	}
 	if i.certificate, err = tls.LoadX509KeyPair(i.path(certificateFile), i.path(keyFile)); err != nil {
 		return err
+	}
+	if certified, err := rpc.IdentityIn(i.certificate.Leaf); err != nil {
+		return err
+	} else if certified != i.Certified() {
+		return fmt.Errorf("%s describes %s, but %s is the certificate of %s", nodeFile, i.Certified().URI(), certificateFile, certified.URI())
 	}
 	_, err = os.Stat(i.path(foundingFile))
 	if errors.Is(err, fs.ErrNotExist) {

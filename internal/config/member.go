@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"fernhill.example/quarry/internal/rpc"
 )
 
 // reservedPorts lie at the bottom of each host's range: the public port of its
@@ -66,6 +68,15 @@ func (m Member) url(port int) string {
 
 // PeerAddress is where the other nodes reach it.
 func (m Member) PeerAddress() string { return joinPort(m.Host, m.PeerPort) }
+
+// Target is what a call to the member is addressed to.
+func (m Member) Target() string {
+	return rpc.Target{Role: string(m.Role), Name: m.Name, RevivedAt: m.RevivedAt, Address: m.PeerAddress()}.String()
+}
+
+func (m Member) identity() rpc.Identity {
+	return Node{ID: m.ID, Name: m.Name, Role: m.Role, Serial: m.Serial, RevivedAt: m.RevivedAt}.Certified()
+}
 
 // ListenAddresses are the addresses that the node binds.
 func (m Member) ListenAddresses() (peer, http string) {

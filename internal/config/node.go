@@ -2,7 +2,11 @@
 // that lives outside the node's data directory.
 package config
 
-import "time"
+import (
+	"time"
+
+	"fernhill.example/quarry/internal/rpc"
+)
 
 // Role is what a node does.
 type Role string
@@ -41,10 +45,15 @@ type Node struct {
 	Token      string `json:"token,omitempty"`
 	AdminToken string `json:"admin_token,omitempty"`
 
-	// Contacts are addresses at which to ask for the cluster, should its founders be gone.
+	// Contacts are meta nodes, each an rpc.Target, to ask for the cluster, should its founders be gone.
 	Contacts []string `json:"contacts,omitempty"`
 
 	Cluster Cluster `json:"cluster"`
+}
+
+// Certified is the identity that the node's certificate states.
+func (n Node) Certified() rpc.Identity {
+	return rpc.Identity{ID: n.ID, Name: n.Name, Role: string(n.Role), Serial: n.Serial, RevivedAt: n.RevivedAt}
 }
 
 // Cluster is what is fixed when a cluster is founded.

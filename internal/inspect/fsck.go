@@ -55,7 +55,7 @@ func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
 	errs := make([]error, len(stores))
 	task.Each(in.Runtime, len(stores), 16, func(i int) {
 		if stores[i].Serving() {
-			errs[i] = c.findStrays(ctx, stores[i].Address)
+			errs[i] = c.findStrays(ctx, stores[i].Target())
 		}
 	})
 	err := errors.Join(append(errs, c.findUnrecorded(ctx))...)

@@ -68,7 +68,9 @@ type Report struct {
 	Groups      []*GroupReport         `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
 	Appends     *Appends               `protobuf:"bytes,7,opt,name=appends,proto3" json:"appends,omitempty"`
 	// The last few slabs that it wanted, and found deleted.
-	GoneSlabs     []uint64 `protobuf:"varint,8,rep,packed,name=gone_slabs,json=goneSlabs,proto3" json:"gone_slabs,omitempty"`
+	GoneSlabs []uint64 `protobuf:"varint,8,rep,packed,name=gone_slabs,json=goneSlabs,proto3" json:"gone_slabs,omitempty"`
+	// The nodes that it has lately found to speak another version of the protocol.
+	Mismatches    []*Mismatch `protobuf:"bytes,30,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,67 @@ func (x *Report) GetGoneSlabs() []uint64 {
 	return nil
 }
 
+func (x *Report) GetMismatches() []*Mismatch {
+	if x != nil {
+		return x.Mismatches
+	}
+	return nil
+}
+
+// Mismatch is a node that the reporter cannot work with.
+type Mismatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// A sentence with both nodes' versions.
+	Refusal       string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mismatch) Reset() {
+	*x = Mismatch{}
+	mi := &file_internal_inspect_inspect_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mismatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mismatch) ProtoMessage() {}
+
+func (x *Mismatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_inspect_inspect_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
+func (*Mismatch) Descriptor() ([]byte, []int) {
+	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Mismatch) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Mismatch) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // Appends is what a gateway has acknowledged since it started.
 type Appends struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -175,7 +238,7 @@ type Appends struct {
 
 func (x *Appends) Reset() {
 	*x = Appends{}
-	mi := &file_internal_inspect_inspect_proto_msgTypes[2]
+	mi := &file_internal_inspect_inspect_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +250,7 @@ func (x *Appends) String() string {
 func (*Appends) ProtoMessage() {}
 
 func (x *Appends) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_inspect_inspect_proto_msgTypes[2]
+	mi := &file_internal_inspect_inspect_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +263,7 @@ func (x *Appends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appends.ProtoReflect.Descriptor instead.
 func (*Appends) Descriptor() ([]byte, []int) {
-	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{2}
+	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Appends) GetSeconds() float64 {
@@ -257,7 +320,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_internal_inspect_inspect_proto_msgTypes[3]
+	mi := &file_internal_inspect_inspect_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +332,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_inspect_inspect_proto_msgTypes[3]
+	mi := &file_internal_inspect_inspect_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +345,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{3}
+	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupReport) GetGroup() uint32 {
@@ -381,7 +444,7 @@ type Remainder struct {
 
 func (x *Remainder) Reset() {
 	*x = Remainder{}
-	mi := &file_internal_inspect_inspect_proto_msgTypes[4]
+	mi := &file_internal_inspect_inspect_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +456,7 @@ func (x *Remainder) String() string {
 func (*Remainder) ProtoMessage() {}
 
 func (x *Remainder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_inspect_inspect_proto_msgTypes[4]
+	mi := &file_internal_inspect_inspect_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +469,7 @@ func (x *Remainder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remainder.ProtoReflect.Descriptor instead.
 func (*Remainder) Descriptor() ([]byte, []int) {
-	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{4}
+	return file_internal_inspect_inspect_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Remainder) GetStore() string {
@@ -435,7 +498,7 @@ var File_internal_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/inspect/inspect.proto\x12\x0equarry.inspect\"\x0f\n" +
-	"\rReportRequest\"\xa9\x02\n" +
+	"\rReportRequest\"\xe3\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x04R\x04boot\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -447,7 +510,13 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x1b.quarry.inspect.GroupReportR\x06groups\x121\n" +
 	"\aappends\x18\a \x01(\v2\x17.quarry.inspect.AppendsR\aappends\x12\x1d\n" +
 	"\n" +
-	"gone_slabs\x18\b \x03(\x04R\tgoneSlabs\"|\n" +
+	"gone_slabs\x18\b \x03(\x04R\tgoneSlabs\x128\n" +
+	"\n" +
+	"mismatches\x18\x1e \x03(\v2\x18.quarry.inspect.MismatchR\n" +
+	"mismatches\"8\n" +
+	"\bMismatch\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"|\n" +
 	"\aAppends\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
@@ -487,23 +556,25 @@ func file_internal_inspect_inspect_proto_rawDescGZIP() []byte {
 	return file_internal_inspect_inspect_proto_rawDescData
 }
 
-var file_internal_inspect_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_inspect_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_inspect_inspect_proto_goTypes = []any{
 	(*ReportRequest)(nil), // 0: quarry.inspect.ReportRequest
 	(*Report)(nil),        // 1: quarry.inspect.Report
-	(*Appends)(nil),       // 2: quarry.inspect.Appends
-	(*GroupReport)(nil),   // 3: quarry.inspect.GroupReport
-	(*Remainder)(nil),     // 4: quarry.inspect.Remainder
+	(*Mismatch)(nil),      // 2: quarry.inspect.Mismatch
+	(*Appends)(nil),       // 3: quarry.inspect.Appends
+	(*GroupReport)(nil),   // 4: quarry.inspect.GroupReport
+	(*Remainder)(nil),     // 5: quarry.inspect.Remainder
 }
 var file_internal_inspect_inspect_proto_depIdxs = []int32{
-	3, // 0: quarry.inspect.Report.groups:type_name -> quarry.inspect.GroupReport
-	2, // 1: quarry.inspect.Report.appends:type_name -> quarry.inspect.Appends
-	4, // 2: quarry.inspect.GroupReport.remainders:type_name -> quarry.inspect.Remainder
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: quarry.inspect.Report.groups:type_name -> quarry.inspect.GroupReport
+	3, // 1: quarry.inspect.Report.appends:type_name -> quarry.inspect.Appends
+	2, // 2: quarry.inspect.Report.mismatches:type_name -> quarry.inspect.Mismatch
+	5, // 3: quarry.inspect.GroupReport.remainders:type_name -> quarry.inspect.Remainder
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_inspect_inspect_proto_init() }
@@ -517,7 +588,7 @@ func file_internal_inspect_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_inspect_inspect_proto_rawDesc), len(file_internal_inspect_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,7 +20,9 @@ const justWait = "Nothing, unless this lasts: then read the meta nodes' logs."
 
 // problems lists the worst first.
 func (o observation) problems() []Problem {
-	problems := append([]Problem{}, o.shardProblems()...)
+	mismatches := o.mismatches()
+	problems := append([]Problem{}, mismatchProblems(mismatches)...)
+	problems = append(problems, o.shardProblems()...)
 	problems = append(problems, o.clockProblems()...)
 	problems = append(problems, o.slabProblems()...)
 	leaders := Leaders(o.reports)
@@ -33,6 +35,7 @@ func (o observation) problems() []Problem {
 			}
 		}
 		switch {
+		case report == nil && mismatches[node.Name] != "": // It is not down, and must not be replaced.
 		case report == nil:
 			problems = append(problems, down(node))
 		case node.Disk == roster.Disk_DISK_FAILED:

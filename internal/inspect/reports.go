@@ -14,7 +14,7 @@ func (in Inspector) Reports(ctx context.Context, nodes []*roster.Node) []*Report
 	defer cancel()
 	reports := make([]*Report, len(nodes))
 	task.Each(in.Runtime, len(nodes), len(nodes), func(i int) {
-		if report := (&Report{}); in.Stores.Network.Call(ctx, nodes[i].Address, reportRoute, &ReportRequest{}, report) == nil {
+		if report := (&Report{}); in.Stores.Network.Call(ctx, nodes[i].Target(), reportRoute, &ReportRequest{}, report) == nil {
 			reports[i] = report
 		}
 	})

@@ -13,6 +13,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/task"
 )
@@ -61,9 +62,9 @@ type shardLease struct {
 	renewed chan struct{}
 }
 
-// NewSession returns a holder without leases. Run gets and keeps them.
-func NewSession(rt task.Runtime, client *meta.Client) *Session {
-	s := &Session{rt: rt, meta: client, holder: rt.Random() | 1, shards: make([]shardLease, client.Shards()+1)}
+// NewSession returns a holder without leases, for the node with that id. Run gets and keeps them.
+func NewSession(rt task.Runtime, client *meta.Client, node uint64) *Session {
+	s := &Session{rt: rt, meta: client, holder: entry.NewHolder(node, rt.Random()), shards: make([]shardLease, client.Shards()+1)}
 	for i := range s.shards {
 		l := &s.shards[i]
 		l.hurry, l.reads, l.renewed = task.NewSignal(), map[*Read]struct{}{}, make(chan struct{})

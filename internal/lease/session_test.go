@@ -12,7 +12,7 @@ import (
 // idleSession never runs: the tests ask what it would tell its one shard.
 func idleSession() (*Session, *shardLease) {
 	rt := task.System()
-	s := NewSession(rt, meta.NewClient(rt, nil, config.Cluster{Shards: 1}))
+	s := NewSession(rt, meta.NewClient(rt, nil, config.Cluster{Shards: 1}), 1)
 	return s, &s.shards[1]
 }
 

@@ -100,7 +100,7 @@ func TestADeadStoreIsRebuiltOnManyOthers(t *testing.T) {
 
 // createSlab records an open slab with a copy on store-4, whatever the roster says.
 func createSlab(c *rig.Cluster) catalog.Outcome {
-	session := lease.NewSession(c.Runtime, c.Meta)
+	session := lease.NewSession(c.Runtime, c.Meta, c.Config.ID)
 	c.Runtime.Go(func() { session.Run(context.Background()) })
 	c.Must(session.Ensure(context.Background(), 1))
 	slab := &catalog.Slab{Writer: session.Holder(), Serial: session.OpenSerial(), Copies: []*catalog.Copy{{Store: "store-1"}, {Store: "store-2"}, {Store: "store-4"}}}

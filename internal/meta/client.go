@@ -47,6 +47,9 @@ type Client struct {
 	roster   atomic.Pointer[roster.Roster]
 	// kept is the roster that the process would start with, as its Memory has it.
 	kept atomic.Pointer[roster.Roster]
+	// informed is closed once the root group has answered.
+	informed     chan struct{}
+	informedOnce sync.Once
 }
 
 type groupClient struct {
@@ -62,6 +65,7 @@ type groupClient struct {
 // NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
 func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Client {
 	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), lateness: newLateness()}
+	c.informed = make(chan struct{})
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
 		c.groups[shard].commands = task.NewBatcher(rt, commandLimits, func(_ int, calls []*commandCall) { c.sendCommands(shard, calls) })
@@ -73,6 +77,9 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 
 // Roster returns the newest roster that this process has seen.
 func (c *Client) Roster() *roster.Roster { return c.roster.Load() }
+
+// Informed is closed once the roster is newer than the start of this process.
+func (c *Client) Informed() <-chan struct{} { return c.informed }
 
 // Shards is how many shards there are. They count from 1.
 func (c *Client) Shards() int { return len(c.groups) - 1 }
@@ -95,7 +102,7 @@ func (c *Client) adopt(newer *roster.Roster) {
 	}
 }
 
-func (c *Client) address(node uint64) string { return c.Roster().NodeByID(node).GetAddress() }
+func (c *Client) address(node uint64) string { return c.Roster().NodeByID(node).Target() }
 func (c *Client) name(node uint64) string    { return c.Roster().NodeByID(node).GetName() }
 
 // call finds a group's leader and gets its answer. It also reports whether the
@@ -120,6 +127,8 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 			return response, repeated, nil
 		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
 			return nil, false, ErrOverloaded
+		case rpc.ReasonOf(err) == rpc.Forbidden:
+			return nil, repeated, fmt.Errorf("%w: %w", unavailable(group), err)
 		case err == nil && response.Status == Status_STATUS_UNKNOWN, err != nil && !errors.Is(err, rpc.ErrNotSent):
 			repeated = true
 		case response.Leader != 0 && c.address(response.Leader) == "":

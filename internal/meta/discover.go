@@ -19,16 +19,30 @@ const (
 	longestSeekPause = 8 * time.Second
 )
 
-var hearsayRoute = rpc.Route{Name: "node.roster"}
+// A roster says who is a member and which keys are valid, so it is taken only from a
+// meta node. Any other node is asked only where the meta nodes are.
+var (
+	hearsayRoute    = rpc.Route{Name: "meta.known_roster"}
+	directionsRoute = rpc.Route{Name: "node.directions"}
+)
 
-// ShareRoster lets any node ask this one for its roster. Every roster was once
-// committed, so the newer of two is the better, wherever it comes from.
-func (c *Client) ShareRoster(mux rpc.Mux) {
-	rpc.Handle(mux, hearsayRoute, func(_ context.Context, request *RosterRequest) (*Response, error) {
-		if current := c.Roster(); current.Version > request.Version {
-			return &Response{Roster: current}, nil
+// knownRoster answers even without a leader. Every roster was once committed, so
+// the newer of two is the better.
+func (s *Server) knownRoster(_ context.Context, request *RosterRequest) (*Response, error) {
+	if current := s.client.Roster(); current.Version > request.Version {
+		return &Response{Roster: current}, nil
+	}
+	return &Response{}, nil
+}
+
+// GiveDirections lets any node ask this one where the meta nodes are.
+func (c *Client) GiveDirections(mux rpc.Mux) {
+	rpc.Handle(mux, directionsRoute, func(context.Context, *DirectionsRequest) (*Directions, error) {
+		directions := &Directions{}
+		for _, n := range c.Roster().WithRole(config.Meta) {
+			directions.Targets = append(directions.Targets, n.Target())
 		}
-		return &Response{}, nil
+		return directions, nil
 	})
 }
 
@@ -49,21 +63,49 @@ func (s *Seeker) Seek(ctx context.Context) {
 		return
 	}
 	s.notBefore = c.rt.Elapsed() + min(missedFor/8, longestSeekPause)
-	addresses := []string{anyOf(c.rt, known.WithRole(config.Meta)).Address}
-	if len(s.Contacts) > 0 {
-		addresses = append(addresses, anyOf(c.rt, s.Contacts))
-	}
-	if missedFor > longOutage {
-		addresses = append(addresses, anyOf(c.rt, known.Nodes).Address)
-	}
-	task.Each(c.rt, len(addresses), len(addresses), func(i int) { c.borrowRoster(ctx, addresses[i]) })
+	task.All(c.rt, func() {
+		c.borrowRoster(ctx, anyOf(c.rt, known.WithRole(config.Meta)).Target())
+	}, func() {
+		c.followAny(ctx, s.Contacts)
+	}, func() {
+		if missedFor > longOutage {
+			c.followAny(ctx, c.askDirections(ctx, anyOf(c.rt, known.Nodes)))
+		}
+	})
 }
 
-// borrowRoster adopts a node's roster, if that is newer.
-func (c *Client) borrowRoster(ctx context.Context, address string) {
+func (c *Client) askDirections(ctx context.Context, of *roster.Node) []string {
 	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
 	defer cancel()
-	if response := (&Response{}); c.network.Call(ctx, address, hearsayRoute, &RosterRequest{Version: c.Roster().Version}, response) == nil {
+	if directions := (&Directions{}); c.network.Call(ctx, of.Target(), directionsRoute, &DirectionsRequest{}, directions) == nil {
+		return directions.Targets
+	}
+	return nil
+}
+
+// followAny asks one of the targets that are new to this node for its roster. They may be
+// out of date or made up, so only a meta node whose certificate is not known to have ended will do.
+func (c *Client) followAny(ctx context.Context, targets []string) {
+	known := c.Roster()
+	var leads []string
+	for _, text := range targets {
+		target, err := rpc.ParseTarget(text)
+		member := known.Node(target.Name)
+		target.RevivedAt = max(target.RevivedAt, member.GetRevivedAt())
+		if err == nil && target.Role == string(config.Meta) && !known.WasRemoved(target.Name) && target.String() != member.Target() {
+			leads = append(leads, target.String())
+		}
+	}
+	if len(leads) > 0 {
+		c.borrowRoster(ctx, anyOf(c.rt, leads))
+	}
+}
+
+// borrowRoster adopts a meta node's roster, if that is newer.
+func (c *Client) borrowRoster(ctx context.Context, target string) {
+	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	if response := (&Response{}); c.network.Call(ctx, target, hearsayRoute, &RosterRequest{Version: c.Roster().Version}, response) == nil {
 		c.adopt(response.Roster)
 	}
 }

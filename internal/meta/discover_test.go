@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -17,7 +18,8 @@ type movedGroup struct {
 	current *roster.Roster
 }
 
-func (n movedGroup) Call(_ context.Context, address string, route rpc.Route, _, message rpc.Message) error {
+func (n movedGroup) Call(_ context.Context, target string, route rpc.Route, _, message rpc.Message) error {
+	_, address, _ := strings.Cut(target, "@")
 	switch response := message.(*Response); {
 	case address == "founder" && route == hearsayRoute:
 		response.Roster = n.current

@@ -38,7 +38,9 @@ func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
 	if !response.completeRoster(known) {
 		response, _, err = c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Node: node}, attemptTimeout)
 	}
-	c.adopt(response.GetRoster())
+	if c.adopt(response.GetRoster()); err == nil {
+		c.informedOnce.Do(func() { close(c.informed) })
+	}
 	return err
 }
 

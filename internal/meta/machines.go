@@ -29,9 +29,7 @@ type shardMachine struct {
 
 func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
 	var batch catalog.Batch
-	if err := batch.UnmarshalVT(command); err != nil {
-		return &Response{}
-	}
+	mustDecode(batch.UnmarshalVT(command))
 	return &Response{Results: m.shard.Apply(w, index, now, &batch)}
 }
 
@@ -55,10 +53,9 @@ type rootMachine struct {
 func (m *rootMachine) Apply(w kv.Writer, index uint64, now time.Time, encoded []byte) any {
 	var command roster.Command
 	var receipt *roster.Receipt
-	switch err := command.UnmarshalVT(encoded); {
-	case err == nil && command.Receipt != nil:
+	if mustDecode(command.UnmarshalVT(encoded)); command.Receipt != nil {
 		receipt = m.applyOnce(w, index, now, &command)
-	case err == nil:
+	} else {
 		m.roster = m.roster.Apply(&command)
 	}
 	return &Response{Roster: m.roster, Receipt: receipt}

@@ -45,10 +45,10 @@ func (m *Memory) Recall() error {
 	return nil
 }
 
-// Keep writes the client's roster if a group has moved or a node has left since the last time.
+// Keep writes the client's roster if a group has moved, or a node has left or been revived, since the last time.
 func (m *Memory) Keep() error {
 	current, kept := m.Client.Roster(), m.Client.kept.Load()
-	if len(current.Removed) == len(kept.Removed) && slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
+	if len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) && slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
 		return nil
 	}
 	encoded := rpc.Marshal(current)
@@ -57,4 +57,12 @@ func (m *Memory) Keep() error {
 		m.Client.kept.Store(current)
 	}
 	return err
+}
+
+// revivals changes whenever a node is revived.
+func revivals(r *roster.Roster) (sum int64) {
+	for _, n := range r.Nodes {
+		sum += n.RevivedAt
+	}
+	return sum
 }

@@ -545,6 +545,132 @@ func (x *RosterRequest) GetAlive() []uint64 {
 	return nil
 }
 
+type DirectionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectionsRequest) Reset() {
+	*x = DirectionsRequest{}
+	mi := &file_internal_meta_meta_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectionsRequest) ProtoMessage() {}
+
+func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectionsRequest.ProtoReflect.Descriptor instead.
+func (*DirectionsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{7}
+}
+
+// Directions are the meta nodes that a node knows of, each an rpc.Target.
+type Directions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Targets       []string               `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Directions) Reset() {
+	*x = Directions{}
+	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Directions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Directions) ProtoMessage() {}
+
+func (x *Directions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Directions.ProtoReflect.Descriptor instead.
+func (*Directions) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Directions) GetTargets() []string {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+// RefreshBarsRequest asks a shard's leader to bar the stores that the newest roster bars.
+type RefreshBarsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefreshBarsRequest) Reset() {
+	*x = RefreshBarsRequest{}
+	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefreshBarsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefreshBarsRequest) ProtoMessage() {}
+
+func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefreshBarsRequest.ProtoReflect.Descriptor instead.
+func (*RefreshBarsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RefreshBarsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 var File_internal_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_meta_meta_proto_rawDesc = "" +
@@ -582,7 +708,13 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
-	"\x05alive\x18\x03 \x03(\x04R\x05alive*_\n" +
+	"\x05alive\x18\x03 \x03(\x04R\x05alive\"\x13\n" +
+	"\x11DirectionsRequest\"&\n" +
+	"\n" +
+	"Directions\x12\x18\n" +
+	"\atargets\x18\x01 \x03(\tR\atargets\"*\n" +
+	"\x12RefreshBarsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard*_\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_ANSWERED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
@@ -602,34 +734,37 @@ func file_internal_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_meta_meta_proto_goTypes = []any{
-	(Status)(0),            // 0: quarry.meta.Status
-	(*Response)(nil),       // 1: quarry.meta.Response
-	(*ProposeRequest)(nil), // 2: quarry.meta.ProposeRequest
-	(*AskRequest)(nil),     // 3: quarry.meta.AskRequest
-	(*WatchRequest)(nil),   // 4: quarry.meta.WatchRequest
-	(*ScanRequest)(nil),    // 5: quarry.meta.ScanRequest
-	(*ClaimRequest)(nil),   // 6: quarry.meta.ClaimRequest
-	(*RosterRequest)(nil),  // 7: quarry.meta.RosterRequest
-	(*catalog.Result)(nil), // 8: quarry.catalog.Result
-	(*catalog.Answer)(nil), // 9: quarry.catalog.Answer
-	(*roster.Roster)(nil),  // 10: quarry.roster.Roster
-	(*roster.Receipt)(nil), // 11: quarry.roster.Receipt
-	(*catalog.Query)(nil),  // 12: quarry.catalog.Query
-	(*catalog.Look)(nil),   // 13: quarry.catalog.Look
-	(*roster.Node)(nil),    // 14: quarry.roster.Node
+	(Status)(0),                // 0: quarry.meta.Status
+	(*Response)(nil),           // 1: quarry.meta.Response
+	(*ProposeRequest)(nil),     // 2: quarry.meta.ProposeRequest
+	(*AskRequest)(nil),         // 3: quarry.meta.AskRequest
+	(*WatchRequest)(nil),       // 4: quarry.meta.WatchRequest
+	(*ScanRequest)(nil),        // 5: quarry.meta.ScanRequest
+	(*ClaimRequest)(nil),       // 6: quarry.meta.ClaimRequest
+	(*RosterRequest)(nil),      // 7: quarry.meta.RosterRequest
+	(*DirectionsRequest)(nil),  // 8: quarry.meta.DirectionsRequest
+	(*Directions)(nil),         // 9: quarry.meta.Directions
+	(*RefreshBarsRequest)(nil), // 10: quarry.meta.RefreshBarsRequest
+	(*catalog.Result)(nil),     // 11: quarry.catalog.Result
+	(*catalog.Answer)(nil),     // 12: quarry.catalog.Answer
+	(*roster.Roster)(nil),      // 13: quarry.roster.Roster
+	(*roster.Receipt)(nil),     // 14: quarry.roster.Receipt
+	(*catalog.Query)(nil),      // 15: quarry.catalog.Query
+	(*catalog.Look)(nil),       // 16: quarry.catalog.Look
+	(*roster.Node)(nil),        // 17: quarry.roster.Node
 }
 var file_internal_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	8,  // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	9,  // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	10, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	11, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
-	12, // 5: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	13, // 6: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
-	13, // 7: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
-	14, // 8: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	11, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	12, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	13, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	14, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	15, // 5: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	16, // 6: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
+	16, // 7: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
+	17, // 8: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -648,7 +783,7 @@ func file_internal_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_meta_proto_rawDesc), len(file_internal_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,7 @@ func (c *Client) beatThroughRelay(ctx context.Context, account *roster.Node) boo
 	metas := known.WithRole(config.Meta)
 	relay := metas[account.Id%uint64(len(metas))]
 	// Meta nodes are few, and their beats also tell each other of new addresses.
-	return account.Role != string(config.Meta) && !relay.Down && known.Reflects(account) && c.beatThrough(ctx, relay.Address, account)
+	return account.Role != string(config.Meta) && !relay.Down && known.Reflects(account) && c.beatThrough(ctx, relay.Target(), account)
 }
 
 // beatAround serves a node that cannot reach the leader. A leader hears most of its replicas.

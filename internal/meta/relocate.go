@@ -30,7 +30,7 @@ func (r *relocations) hear(account *roster.Node, current *roster.Roster) {
 	if r.byNode == nil {
 		r.byNode = map[uint64]relocation{}
 	}
-	r.byNode[account.Id] = relocation{known.Address, account.Address}
+	r.byNode[account.Id] = relocation{known.Target(), account.Target()}
 }
 
 // address is where this node's replicas reach a peer.

@@ -13,4 +13,5 @@ var (
 	claimRoute   = rpc.Route{Name: "meta.claim"}
 	rosterRoute  = rpc.Route{Name: "meta.roster"}
 	relayRoute   = rpc.Route{Name: "meta.relay"}
+	barsRoute    = rpc.Route{Name: "meta.refresh_bars"}
 )

@@ -79,6 +79,7 @@ func Open(c Config) (*Server, error) {
 	s.host, err = raftgroup.Open(raftgroup.Config{
 		ID: s.id, Runtime: c.Runtime, Network: c.Network, Dir: c.Log, Store: c.Store, Logger: c.Logger,
 		Address: s.address, Name: s.client.name, NewMachine: s.newMachine, Founding: founding, MayVote: s.mayVote,
+		CheckCommand: checkCommand, CheckRecord: checkRecord,
 		SegmentBytes: c.SegmentBytes, RetainBytes: c.RetainBytes,
 	})
 	return s, err
@@ -94,6 +95,8 @@ func (s *Server) Register(mux rpc.Mux) {
 	handle(s, mux, claimRoute, s.claim)
 	handle(s, mux, rosterRoute, s.roster)
 	handle(s, mux, relayRoute, s.relay)
+	handle(s, mux, barsRoute, s.refreshBars)
+	rpc.Handle(mux, hearsayRoute, s.knownRoster)
 }
 
 // handle registers a handler whose errors come from the Raft host.

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -58,9 +60,27 @@ func (r SlabRecords) Disowns(slab uint64, copyID uint32) bool {
 }
 
 // BarStores tells a shard on which stores a roster allows no new copy. The shard
-// keeps the newest that it is told, so anyone may tell it.
+// keeps the newest that it is told, so any meta node may tell it.
 func (c *Client) BarStores(ctx context.Context, shard uint32, current *roster.Roster) error {
-	barred := &catalog.BarredStores{RosterVersion: current.DrainsChangedAt, Stores: current.BarredStores()}
-	_, err := c.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_BarStores{BarStores: barred}})
+	_, err := c.Do(ctx, shard, barCommand(current))
 	return err
+}
+
+func barCommand(current *roster.Roster) *catalog.Command {
+	barred := &catalog.BarredStores{RosterVersion: current.DrainsChangedAt, Stores: current.BarredStores()}
+	return &catalog.Command{Kind: &catalog.Command_BarStores{BarStores: barred}}
+}
+
+// RefreshBars has a shard's leader look up which stores are barred. It serves writers,
+// which may not say so themselves: one of them could then bar every store for good.
+func (c *Client) RefreshBars(ctx context.Context, shard uint32) error {
+	_, _, err := c.call(ctx, shard, barsRoute, &RefreshBarsRequest{Shard: shard}, attemptTimeout)
+	return err
+}
+
+func (s *Server) refreshBars(ctx context.Context, request *RefreshBarsRequest) (*Response, error) {
+	refreshing, cancel := s.rt.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	current, _ := s.client.RefreshRoster(refreshing) // The last one known will do.
+	return s.commit(ctx, request.Shard, rpc.Marshal(&catalog.Batch{Commands: []*catalog.Command{barCommand(current)}}))
 }

@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -22,7 +23,7 @@ func (n *Node) join() {
 	if err := memory.Recall(); err != nil {
 		n.Logger.Warn("the kept roster cannot be read, so the node asks its peers", "cause", err)
 	}
-	n.Meta.ShareRoster(n.Mux)
+	n.Meta.GiveDirections(n.Mux)
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
 		for {
 			if err := n.checkMembership(); err != nil {
@@ -41,17 +42,14 @@ func (n *Node) join() {
 
 // checkMembership says why the roster has no place for this node.
 func (n *Node) checkMembership() error {
-	current, account := n.Meta.Roster(), n.describe()
-	switch rival := current.Rival(account); {
-	case rival == nil:
+	switch refusal := n.guard.Dismissal(); {
+	case refusal == nil:
 		return nil
-	case current.WasRemoved(account.Name):
-		return ErrRemoved
-	case rival.Name == account.Name && rival.RevivedAt > account.RevivedAt:
-		return fmt.Errorf("%s was revived at %s, so %w", rival.Name, rival.Address, ErrRemoved)
+	case refusal.Reason == rpc.Removed:
+		return fmt.Errorf("%s, so %w", refusal.Message, ErrRemoved)
 	default:
-		return fmt.Errorf(`the cluster gave this node's name or id to %s at %s, so an old copy of %s issued this identity: `+
-			`delete it, and run "quarry node add" while the cluster answers`, rival.Name, rival.Address, config.AuthorityFile)
+		return fmt.Errorf(`%s, so an old copy of %s issued this identity: delete it, and run "quarry node add" while the cluster answers`,
+			refusal.Message, config.AuthorityFile)
 	}
 }
 

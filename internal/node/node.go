@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/policy"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/store"
@@ -31,13 +32,15 @@ type World struct {
 	Memory disk.Dir
 }
 
-// Node is an assembled node. Serve its Mux, and Run it.
+// Node is an assembled node. Serve its Handlers, and Run it.
 type Node struct {
 	World
+	// Mux has the node's handlers, which do not ask who calls them.
 	Mux  rpc.Mux
 	Meta *meta.Client
 
-	boot uint64
+	guard *policy.Guard
+	boot  uint64
 	// jobs run for the node's life. One that returns an error ends the node.
 	jobs []func(context.Context) error
 	// disk, sluggish and reporters add what a role has to say about itself.
@@ -49,7 +52,10 @@ type Node struct {
 }
 
 func newNode(w World) *Node {
-	n := &Node{World: w, Mux: rpc.Mux{}, Meta: meta.NewClient(w.Runtime, w.Network, w.Config.Cluster), boot: w.Runtime.Random() | 1}
+	n := &Node{World: w, Mux: rpc.Mux{}, guard: policy.NewGuard(w.Runtime, w.Config, w.Logger), boot: w.Runtime.Random() | 1}
+	n.Network = n.guard.Watch(w.Network)
+	n.Meta = meta.NewClient(w.Runtime, n.Network, w.Config.Cluster)
+	n.guard.Members = n.Meta
 	n.disk = func() roster.Disk { return roster.Disk_DISK_FINE }
 	n.sluggish = func() bool { return false }
 	n.join()
@@ -57,6 +63,9 @@ func newNode(w World) *Node {
 	n.always(func(ctx context.Context) { n.Meta.Heartbeat(ctx, n.describe) })
 	return n
 }
+
+// Handlers are the node's handlers as its peers get to see them: behind the policy.
+func (n *Node) Handlers() rpc.Mux { return n.guard.Protect(n.Mux) }
 
 func (n *Node) always(job func(context.Context)) {
 	n.jobs = append(n.jobs, func(ctx context.Context) error { job(ctx); return nil })
@@ -84,7 +93,7 @@ func (n *Node) describe() *roster.Node {
 }
 
 func (n *Node) report() *inspect.Report {
-	report := &inspect.Report{Boot: n.boot}
+	report := &inspect.Report{Boot: n.boot, Mismatches: n.guard.Mismatches()}
 	for _, add := range n.reporters {
 		add(report)
 	}

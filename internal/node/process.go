@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/metrics"
 	"fernhill.example/quarry/internal/patient"
+	"fernhill.example/quarry/internal/protocol"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
@@ -55,7 +56,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	}
 	defer peers.Close()
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
-		return rpc.Serve(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Mux))
+		return rpc.Serve(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Handlers()))
 	})
 	for address, handler := range map[string]http.Handler{c.HTTPListen: n.withPages(doors.native, registry), c.S3Listen: doors.s3} {
 		if address == "" {
@@ -74,6 +75,6 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	if c.Role == config.Gateway || c.Role == config.Meta {
 		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime) })
 	}
-	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen)
+	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen, "protocol", protocol.Version)
 	return n.Run(ctx)
 }

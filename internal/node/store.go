@@ -11,11 +11,12 @@ import (
 // NewStore assembles a store.
 func NewStore(w World, slabs disk.Dir) (*Node, error) {
 	n := newNode(w)
-	server, err := store.Open(w.Runtime, slabs, w.Network, w.Logger)
+	server, err := store.Open(w.Runtime, slabs, n.Network, w.Logger)
 	if err != nil {
 		return nil, err
 	}
 	server.Register(n.Mux)
+	n.guard.Granted = server.Granted
 	n.always(server.Recount)
 	n.always(reclaim.StoreSweeper{Runtime: w.Runtime, Meta: n.Meta, Logger: w.Logger, Name: w.Config.Name, Stock: server.Stock()}.Run)
 	n.always(reclaim.Rebooker{Runtime: w.Runtime, Meta: n.Meta, Stock: server.Stock()}.Run)

@@ -15,7 +15,7 @@ import (
 // newWriter assembles a node that writes and reads chunks under leases.
 func newWriter(w World) (*Node, *lease.Session, *chunks.Client) {
 	n := newNode(w)
-	session := lease.NewSession(w.Runtime, n.Meta)
+	session := lease.NewSession(w.Runtime, n.Meta, w.Config.ID)
 	n.always(session.Run)
 	data := chunks.NewClient(w.Runtime, n.Meta, session, n.stores(), w.Logger)
 	n.reporters = append(n.reporters, func(report *inspect.Report) { report.GoneSlabs = data.Gone() })

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/protocol"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -102,6 +103,10 @@ func (a *applier) run(ctx context.Context) {
 				for count < len(jobs) && len(jobs[count].entries) > 0 {
 					count++
 				}
+				if err := a.checkEntries(jobs[:count]); err != nil {
+					a.group.host.halt(err)
+					return
+				}
 				a.apply(jobs[:count])
 			}
 			jobs = jobs[count:]
@@ -127,7 +132,7 @@ func mayRestAfter(jobs []job) bool {
 // apply commits the jobs' entries as one batch.
 func (a *applier) apply(jobs []job) {
 	g, old := a.group, a.state
-	a.state = &State{Voters: old.Voters, Learners: old.Learners, NowUnixNanos: old.NowUnixNanos, Slot: old.Slot}
+	a.state = &State{Voters: old.Voters, Learners: old.Learners, NowUnixNanos: old.NowUnixNanos, Slot: old.Slot, Protocol: protocol.Version}
 	batch := a.store.NewBatch()
 	keys := kv.WriterWithin(batch, slotPrefix(g.id, old.Slot))
 	outcomes, commands := make([]outcome, 0, len(jobs[0].entries)), 0

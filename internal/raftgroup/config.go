@@ -51,6 +51,11 @@ type Config struct {
 	// NewMachine is called for each replica that has state, at Open and after
 	// a snapshot has replaced that state.
 	NewMachine func(group uint32, state kv.Reader) Machine
+	// CheckCommand and CheckRecord say why a machine would not understand a command, or a
+	// key and value of a snapshot. Such a command is not proposed. If another replica
+	// has committed it all the same, the host halts. Without them, all is understood.
+	CheckCommand func(group uint32, command []byte) error
+	CheckRecord  func(group uint32, key, value []byte) error
 	// Founding lists the voters of groups to create if this disk does not have
 	// them. It is nil except at a cluster's first start.
 	Founding map[uint32][]uint64

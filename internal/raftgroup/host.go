@@ -28,15 +28,17 @@ type Host struct {
 	running context.Context // nil outside Run
 	busy    int             // goroutines and handlers that Run must wait for
 	idle    task.Signal
+	stop    context.CancelFunc // ends running
+	halted  error              // why, if a replica did not understand something
 }
 
-// Run serves until ctx ends, or until the log cannot be written. When it
-// returns, the host has stopped using its disk and store, for good.
+// Run serves until ctx ends, until the log cannot be written, or until a replica
+// meets something that it does not understand. When it returns, the host has stopped using its disk and store, for good.
 func (h *Host) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h.mu.Lock()
-	h.running = ctx
+	h.running, h.stop = ctx, cancel
 	for _, g := range h.groups {
 		h.spawnLocked(g.applier.run)
 	}
@@ -57,7 +59,7 @@ func (h *Host) Run(ctx context.Context) error {
 	for !h.isIdle() {
 		h.rt.Wait(context.WithoutCancel(ctx), h.idle, task.Forever)
 	}
-	return cmp.Or(err, h.writer.segment.file.Close())
+	return cmp.Or(err, h.halted, h.writer.segment.file.Close())
 }
 
 // spawn starts work that Run will wait for, unless the host is not running.

@@ -40,7 +40,7 @@ func (c Change) confChange() *raftpb.ConfChange {
 
 func decodeChange(data []byte) (Change, bool) {
 	var decoded raftpb.ConfChange
-	if proto.Unmarshal(data, &decoded) != nil {
+	if proto.Unmarshal(data, &decoded) != nil || len(decoded.ProtoReflect().GetUnknown()) > 0 || len(decoded.Context) > 0 {
 		return Change{}, false
 	}
 	for kind := AddLearner; kind <= Remove; kind++ {

@@ -17,11 +17,22 @@ func Open(config Config) (*Host, error) {
 	}
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
+	if config.CheckCommand == nil {
+		config.CheckCommand = func(uint32, []byte) error { return nil }
+	}
+	if config.CheckRecord == nil {
+		config.CheckRecord = func(uint32, []byte, []byte) error { return nil }
+	}
 	logs, lastSegment, err := readLog(config.Dir)
 	if err != nil {
 		return nil, err
 	}
 	states := readStates(config.Store)
+	for _, id := range slices.Sorted(maps.Keys(states)) {
+		if err := states[id].check(); err != nil {
+			return nil, &HaltError{Group: id, What: "the state on its disk", Cause: err}
+		}
+	}
 	if err := found(config, states); err != nil {
 		return nil, err
 	}

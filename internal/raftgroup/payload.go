@@ -23,12 +23,3 @@ func decodePayload(data []byte) (kind byte, number uint64, command []byte) {
 	}
 	return data[0], binary.LittleEndian.Uint64(data[1:]), data[payloadHeaderBytes:]
 }
-
-func (e *Entry) wellFormed() bool {
-	if e.ChangesMembers {
-		_, ok := decodeChange(e.Data)
-		return ok
-	}
-	kind, _, _ := decodePayload(e.Data)
-	return len(e.Data) == 0 || kind == commandKind || kind == confirmationKind
-}

@@ -33,6 +33,9 @@ func (h *Host) Propose(ctx context.Context, group uint32, command []byte) (any, 
 	if len(command) > MaxCommandBytes {
 		return nil, ErrTooLarge
 	}
+	if err := h.config.CheckCommand(group, command); err != nil {
+		return nil, fmt.Errorf("a command was not proposed: %w", err)
+	}
 	var p *proposal
 	var err error
 	g := h.group(group)

@@ -530,7 +530,9 @@ type State struct {
 	// Which of the group's key spaces on this node is the live one.
 	Slot uint32 `protobuf:"varint,6,opt,name=slot,proto3" json:"slot,omitempty"`
 	// The replica was dropped, and has had no snapshot since.
-	Dropped       bool `protobuf:"varint,7,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped bool `protobuf:"varint,7,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// The protocol.Version of the program that last changed the replica.
+	Protocol      uint32 `protobuf:"varint,20,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +614,13 @@ func (x *State) GetDropped() bool {
 		return x.Dropped
 	}
 	return false
+}
+
+func (x *State) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
 }
 
 // Page is one part of a snapshot.
@@ -844,7 +853,7 @@ const file_internal_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\aentries\x18\b \x03(\v2\x17.quarry.raftgroup.EntryR\aentries\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb9\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd5\x01\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -852,7 +861,8 @@ const file_internal_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\blearners\x18\x04 \x03(\x04R\blearners\x12$\n" +
 	"\x0enow_unix_nanos\x18\x05 \x01(\x10R\fnowUnixNanos\x12\x12\n" +
 	"\x04slot\x18\x06 \x01(\rR\x04slot\x12\x18\n" +
-	"\adropped\x18\a \x01(\bR\adropped\"\xd5\x01\n" +
+	"\adropped\x18\a \x01(\bR\adropped\x12\x1a\n" +
+	"\bprotocol\x18\x14 \x01(\rR\bprotocol\"\xd5\x01\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +

@@ -48,6 +48,11 @@ func replay(name string, data []byte) (map[uint32]*replicaLog, error) {
 		if !ok && expected > 1 && !holdsFrame(data[offset:], salt) {
 			return logs, nil
 		}
+		if ok && sequence == expected {
+			if err := frameSchema().Check(body); err != nil {
+				return nil, fmt.Errorf("the Raft log %s is sound at byte %d, but %w: run the release that wrote it", name, offset, err)
+			}
+		}
 		if !ok || sequence != expected || !replayFrame(logs, body) {
 			return nil, &DamagedLogError{Segment: name, Offset: offset}
 		}

@@ -36,6 +36,10 @@ func (h *Host) receivePage(_ context.Context, page *Page) (*PageReceipt, error) 
 	if g.do(func() { slot = g.expectPage(page) }); slot == 0 {
 		return nil, errPageRefused
 	}
+	if err := h.checkPage(page); err != nil {
+		h.halt(&HaltError{Group: page.Group, What: "a snapshot", Cause: err})
+		return nil, errPageRefused
+	}
 	batch := h.config.Store.NewBatch()
 	keys := kv.WriterWithin(batch, slotPrefix(g.id, slot))
 	for _, pair := range page.Pairs {

@@ -30,7 +30,7 @@ func (m *Message) wellFormed() bool {
 	case raftpb.MsgApp:
 		term := m.LogTerm
 		for _, entry := range m.Entries {
-			if entry.Term < term || !entry.wellFormed() {
+			if entry.Term < term {
 				return false
 			}
 			term = entry.Term

@@ -69,7 +69,7 @@ func (s *shardChores) seal(ctx context.Context, slabs []*catalog.Slab) error {
 		}
 		var err error
 		for _, held := range slab.Copies {
-			err = errors.Join(err, s.Stores.Seal(sealing, nodes.Node(held.Store).Address, census.Shape(slab, held)))
+			err = errors.Join(err, s.Stores.Seal(sealing, nodes.Node(held.Store).Target(), census.Shape(slab, held)))
 		}
 		if err == nil {
 			commands[i] = &catalog.Command{Kind: &catalog.Command_MarkSealed{MarkSealed: &catalog.MarkSealed{Slab: slab.Id}}}
@@ -98,7 +98,7 @@ func (s *shardChores) delete(ctx context.Context, slabs []*catalog.Slab) error {
 	errs := make([]error, len(names))
 	task.Each(s.Runtime, len(names), 32, func(i int) {
 		if node := s.Meta.Roster().Node(names[i]); node.Serving() {
-			errs[i] = s.Stores.Delete(deleting, node.Address, byStore[names[i]])
+			errs[i] = s.Stores.Delete(deleting, node.Target(), byStore[names[i]])
 		}
 	})
 	_, err := s.Meta.DoAll(ctx, s.shard, commands)

@@ -26,6 +26,7 @@ func TestACopyThatWasNeverPutInPlaceIsReclaimed(t *testing.T) {
 		c.Must(err)
 		slab, disk := reserved.Slab, c.Disks["store-1"]
 		before, shape := disk.Names(), census.Shape(slab, slab.Pending)
+		c.Must(c.Inspector.Stores.Grant(ctx, slab.Copies[0].Store, census.CopyID(slab, slab.Copies[0]), "store-1"))
 		c.Must(c.Inspector.Stores.Fetch(ctx, "store-1", &store.FetchRequest{
 			Id: shape.Id, Shape: shape.Shape, Sources: []*store.Source{{Address: slab.Copies[0].Store, Copy: slab.Copies[0].Id}},
 		}))

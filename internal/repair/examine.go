@@ -82,5 +82,5 @@ func (r *Repairer) seal(ctx context.Context, slab *catalog.Slab, held *catalog.C
 }
 
 func (r *Repairer) address(held *catalog.Copy) string {
-	return r.Meta.Roster().Node(held.Store).GetAddress()
+	return r.Meta.Roster().Node(held.Store).Target()
 }

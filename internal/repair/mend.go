@@ -19,6 +19,8 @@ const (
 	sealTimeout = 10 * time.Second
 	// copyTimeout bounds the copying or the verifying of one slab. Stores pace both.
 	copyTimeout = 90 * time.Second
+
+	_ = uint64(store.GrantLength - copyTimeout) // Asserts that no grant ends before the copying does.
 )
 
 // atOnce is how many copies a shard makes at a time: over all shards, about one for each store.
@@ -86,7 +88,7 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 			continue
 		}
 		// Even a damaged or a short copy may have the frames that the others lack.
-		if err := r.seal(ctx, slab, held); err == nil || errors.Is(err, store.ErrMissing) {
+		if err := r.seal(ctx, slab, held); (err == nil || errors.Is(err, store.ErrMissing)) && r.grant(ctx, slab, held) == nil {
 			fetch.Sources = append(fetch.Sources, &store.Source{Address: r.address(held), Copy: held.Id})
 		}
 	}
@@ -102,6 +104,13 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 		_ = r.Stores.Delete(ctx, r.address(old), []*store.CopyID{census.CopyID(slab, old)}) // Or the store's sweep does.
 	}
 	return slab, err
+}
+
+// grant lets the store of a slab's pending copy read one of the others.
+func (r *Repairer) grant(ctx context.Context, slab *catalog.Slab, held *catalog.Copy) error {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	return r.Stores.Grant(ctx, r.address(held), census.CopyID(slab, held), slab.Pending.Store)
 }
 
 // target prefers the old copy's own store, which keeps the copy set as it was.

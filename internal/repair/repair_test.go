@@ -37,7 +37,7 @@ func TestASurveyWaitsOnlyOnceForAShardThatIsDown(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: stores}, func(c *rig.Cluster) {
 		ctx := context.Background()
 		c.PlantSlabs(1, "store-1", "store-2", "store-3")
-		session := lease.NewSession(c.Runtime, c.Meta)
+		session := lease.NewSession(c.Runtime, c.Meta, c.Config.ID)
 		c.Runtime.Go(func() { session.Run(ctx) })
 		c.Must(session.Ensure(ctx, 1))
 		c.Processes[c.Meta.Roster().NodeByID(c.Meta.Roster().Groups[2].Replicas[0]).Name].Kill()

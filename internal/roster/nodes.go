@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/rpc"
 )
 
 // InService reports whether a node is a member that is not being drained.
@@ -14,6 +15,14 @@ func (n *Node) Draining() bool { return n.GetDrainedAt() != 0 }
 
 // TakesCopies reports whether a store may be given a new copy, if it answers.
 func (n *Node) TakesCopies() bool { return n.InService() && n.Disk == Disk_DISK_FINE }
+
+// Target is what a call to the node is addressed to, or "" if there is no such node.
+func (n *Node) Target() string {
+	if n == nil {
+		return ""
+	}
+	return rpc.Target{Role: n.Role, Name: n.Name, RevivedAt: n.RevivedAt, Address: n.Address}.String()
+}
 
 // WasRemoved reports whether a node of that name has left for good.
 func (r *Roster) WasRemoved(name string) bool {

@@ -36,7 +36,7 @@ func TestOnlyBuffersThatWereGivenBackAreUsedAgain(t *testing.T) {
 	})
 	for i := range byte(calls) {
 		request, response := blob(bytes.Repeat([]byte{i}, length)), &borrowed{}
-		err := p.client.Call(t.Context(), p.address, Route{Name: []string{"keep", "return"}[i%2], Lane: Bulk}, &request, response)
+		err := p.client.Call(t.Context(), p.target(), Route{Name: []string{"keep", "return"}[i%2], Lane: Bulk}, &request, response)
 		if err != nil || !bytes.Equal(response.blob, request) {
 			t.Fatalf("call %d came back changed, or with %v", i, err)
 		}

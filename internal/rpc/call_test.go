@@ -76,7 +76,7 @@ func TestSentMessagesArriveInOrderWhileACallHangs(t *testing.T) {
 	message := make(blob, 8)
 	for i := range uint64(count) {
 		binary.LittleEndian.PutUint64(message, i)
-		if err := p.client.Send(p.address, Route{Name: "note"}, &message); err != nil {
+		if err := p.client.Send(p.target(), Route{Name: "note"}, &message); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -124,8 +124,8 @@ func TestStrangersGetNothing(t *testing.T) {
 			"no certificate": anonymous, "a foreign certificate": impostor, "trust in another cluster": trusting,
 		} {
 			stranger, route := NewClient(config), Route{Name: "secret", Lane: lane}
-			_ = stranger.Send(p.address, route, &blob{})
-			if err := stranger.Call(t.Context(), p.address, route, &blob{}, &blob{}); !errors.Is(err, ErrNotSent) {
+			_ = stranger.Send(p.target(), route, &blob{})
+			if err := stranger.Call(t.Context(), p.target(), route, &blob{}, &blob{}); !errors.Is(err, ErrNotSent) {
 				t.Errorf("a client with %s got %v", name, err)
 			}
 			stranger.Close()

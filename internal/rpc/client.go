@@ -6,15 +6,13 @@ import (
 	"fmt"
 	"sync"
 	"time"
-
-	"google.golang.org/grpc"
 )
 
 var errClientClosed = fmt.Errorf("%w: the client is closed", ErrNotSent)
 
 // Client is the Network of a real process.
 type Client struct {
-	options []grpc.DialOption
+	config  *tls.Config
 	buffers BufferPool
 
 	mu      sync.RWMutex
@@ -24,8 +22,7 @@ type Client struct {
 
 // NewClient returns a client that connects to each peer when first asked to.
 func NewClient(config *tls.Config) *Client {
-	c := &Client{peers: map[string]*peer{}}
-	c.options = dialOptions(config, &c.buffers)
+	c := &Client{config: config, peers: map[string]*peer{}}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sweeper = time.AfterFunc(idleTimeout, c.closeIdlePeers)
@@ -33,7 +30,7 @@ func NewClient(config *tls.Config) *Client {
 }
 
 // Call implements Network.
-func (c *Client) Call(ctx context.Context, address string, route Route, request, response Message) error {
+func (c *Client) Call(ctx context.Context, target string, route Route, request, response Message) error {
 	if err := ctx.Err(); err != nil {
 		return notSent(err)
 	}
@@ -41,7 +38,7 @@ func (c *Client) Call(ctx context.Context, address string, route Route, request,
 	if err != nil {
 		return err
 	}
-	p, err := c.use(address)
+	p, err := c.use(target)
 	if err != nil {
 		return err
 	}
@@ -57,12 +54,12 @@ func (c *Client) Call(ctx context.Context, address string, route Route, request,
 }
 
 // Send implements Network.
-func (c *Client) Send(address string, route Route, message Message) error {
+func (c *Client) Send(target string, route Route, message Message) error {
 	record, err := newOutgoing(kindMessage, route.Name, message)
 	if err != nil {
 		return err
 	}
-	p, err := c.use(address)
+	p, err := c.use(target)
 	if err != nil {
 		return err
 	}
@@ -88,9 +85,9 @@ func (c *Client) Close() {
 }
 
 // use returns a peer that counts the caller among its users.
-func (c *Client) use(address string) (*peer, error) {
+func (c *Client) use(target string) (*peer, error) {
 	c.mu.RLock()
-	p := c.peers[address]
+	p := c.peers[target]
 	if p != nil {
 		defer c.mu.RUnlock()
 	} else {
@@ -100,9 +97,13 @@ func (c *Client) use(address string) (*peer, error) {
 		if c.peers == nil {
 			return nil, errClientClosed
 		}
-		if p = c.peers[address]; p == nil {
-			p = &peer{address: address, options: c.options, buffers: &c.buffers}
-			c.peers[address] = p
+		if p = c.peers[target]; p == nil {
+			meant, err := ParseTarget(target)
+			if err != nil {
+				return nil, notSent(err)
+			}
+			p = &peer{address: meant.Address, options: dialOptions(expecting(c.config, meant), &c.buffers), buffers: &c.buffers}
+			c.peers[target] = p
 		}
 	}
 	p.users.Add(1)
@@ -114,10 +115,10 @@ func (c *Client) use(address string) (*peer, error) {
 func (c *Client) closeIdlePeers() {
 	var idle []*peer
 	c.mu.Lock()
-	for address, p := range c.peers {
+	for target, p := range c.peers {
 		if p.users.Load() == 0 && !p.used.Swap(false) {
 			idle = append(idle, p)
-			delete(c.peers, address)
+			delete(c.peers, target)
 		}
 	}
 	if c.peers != nil {

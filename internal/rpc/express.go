@@ -24,7 +24,11 @@ type caller struct {
 }
 
 func (s *server) serveExpress(_ any, stream grpc.ServerStream) error {
-	ctx, cancel := context.WithCancel(stream.Context())
+	ctx, err := authenticated(stream.Context())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
 	c := &caller{server: s, ctx: ctx, outbox: newOutbox(&s.buffers)}
 	context.AfterFunc(ctx, func() { c.outbox.close() })
 	var sender sync.WaitGroup

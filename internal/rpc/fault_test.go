@@ -23,7 +23,7 @@ func TestPeerDiesAndReturns(t *testing.T) {
 		}
 		eventually(t, "calls and messages are not sent", func() bool {
 			return errors.Is(<-p.callLater(t.Context(), "echo", lane), ErrNotSent) &&
-				errors.Is(p.client.Send(p.address, Route{Name: "echo"}, &blob{}), ErrNotSent)
+				errors.Is(p.client.Send(p.target(), Route{Name: "echo"}, &blob{}), ErrNotSent)
 		})
 		p.start()
 		eventually(t, "a call succeeds", func() bool { return <-p.callLater(t.Context(), "echo", lane) == nil })
@@ -41,7 +41,7 @@ func TestNotSentIsTrueAcrossRestartsUnderLoad(t *testing.T) {
 			}
 			return echo(ctx, request)
 		}})
-		address := p.address
+		address := p.target()
 		ctx, cancel := context.WithCancel(t.Context())
 		var callers sync.WaitGroup
 		for range 16 {
@@ -86,7 +86,7 @@ func TestFrozenPeerTakesBoundedMemory(t *testing.T) {
 	message := make(blob, 16<<10)
 	var err error
 	for sent := 0; err == nil && sent < 2*outboxBytes; sent += len(message) {
-		err = p.client.Send(p.address, Route{Name: "freeze"}, &message)
+		err = p.client.Send(p.target(), Route{Name: "freeze"}, &message)
 	}
 	if !errors.Is(err, ErrNotSent) {
 		t.Errorf("sending without end gave %v", err)

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"net/url"
 	"sync"
 	"testing"
 	"time"
@@ -32,10 +33,12 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+var theNode = Identity{ID: 4, Name: "store-1", Role: "store", RevivedAt: 2}
+
 // newCluster returns the mutual TLS of a cluster whose nodes share one certificate.
 func newCluster() *tls.Config {
 	key := ed25519.NewKeyFromSeed([]byte(rand.Text() + rand.Text())[:ed25519.SeedSize])
-	template := &x509.Certificate{DNSNames: []string{"node"}, NotAfter: time.Now().Add(time.Hour)}
+	template := &x509.Certificate{DNSNames: []string{"node"}, URIs: []*url.URL{theNode.URI()}, NotAfter: time.Now().Add(time.Hour)}
 	certificate := must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 	trusted := x509.NewCertPool()
 	trusted.AddCert(must(x509.ParseCertificate(certificate)))
@@ -84,9 +87,13 @@ func (p *pair) start() {
 	p.Cleanup(p.stop)
 }
 
+func (p *pair) target() string {
+	return Target{Role: theNode.Role, Name: theNode.Name, RevivedAt: theNode.RevivedAt, Address: p.address}.String()
+}
+
 func (p *pair) call(ctx context.Context, name string, lane Lane, request blob) (blob, error) {
 	var response blob
-	err := p.client.Call(ctx, p.address, Route{Name: name, Lane: lane}, &request, &response)
+	err := p.client.Call(ctx, p.target(), Route{Name: name, Lane: lane}, &request, &response)
 	return response, err
 }
 

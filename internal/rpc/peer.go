@@ -17,7 +17,7 @@ const bulkConnections = 4
 
 var errDown = fmt.Errorf("%w: the last attempt to connect failed", ErrNotSent)
 
-// peer holds the connections to one address. Each is dialled when first needed.
+// peer holds the connections to one target. Each is dialled when first needed.
 type peer struct {
 	address string
 	options []grpc.DialOption
@@ -82,7 +82,7 @@ func (p *peer) callBulk(ctx context.Context, record outgoing, response Message) 
 		return err
 	}
 	defer p.returnBulkLink(l)
-	stream, err := l.connection.NewStream(ctx, &grpc.StreamDesc{}, "/"+serviceName+"/"+bulkStream)
+	stream, err := l.connection.NewStream(announcing(ctx), &grpc.StreamDesc{}, "/"+serviceName+"/"+bulkStream)
 	if err != nil {
 		return notSent(cmp.Or(ctx.Err(), err))
 	}

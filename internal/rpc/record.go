@@ -24,6 +24,7 @@ const (
 	kindReply
 	kindFailure // The body is the text of the handler's error.
 	kindBusy    // No handler saw the call.
+	kindRefusal // The body is a Reason, and a text.
 )
 
 var (
@@ -114,6 +115,11 @@ func (r incoming) outcome(response Message) error {
 		return response.UnmarshalVTUnsafe(r.body)
 	case kindFailure:
 		return &RemoteError{Message: string(r.body)}
+	case kindRefusal:
+		if len(r.body) == 0 {
+			return errMalformed
+		}
+		return &Refusal{Reason: Reason(r.body[0]), Message: string(r.body[1:])}
 	case kindBusy:
 		return errBusy
 	default:

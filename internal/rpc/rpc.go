@@ -59,18 +59,18 @@ type Route struct {
 	Lane Lane
 }
 
-// Network reaches other nodes by address. It is done with a request when the
-// method that took it returns.
+// Network reaches other nodes. A target is a Target as a string: only the node that it
+// names is sent anything. A Network is done with a request when the method that took it returns.
 type Network interface {
 	// Call waits for the peer's response, or for ctx to end.
-	Call(ctx context.Context, address string, route Route, request, response Message) error
+	Call(ctx context.Context, target string, route Route, request, response Message) error
 	// Send queues a message that has no response, and never blocks. Messages
 	// may be lost; those that arrive are usually in order. It always goes Express.
-	Send(address string, route Route, message Message) error
+	Send(target string, route Route, message Message) error
 }
 
 // Handler serves one route. The handler of a sent message returns nil, and
-// must not block: the peer's later messages wait for it.
+// must not block: the peer's later messages wait for it. CallerOf(ctx) is the peer.
 type Handler func(ctx context.Context, request []byte) (Message, error)
 
 // Mux holds a node's handlers by route name. It is filled before serving starts.

@@ -51,7 +51,10 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux M
 }
 
 func (s *server) serveBulk(_ any, stream grpc.ServerStream) error {
-	ctx := stream.Context()
+	ctx, err := authenticated(stream.Context())
+	if err != nil {
+		return err
+	}
 	select {
 	case s.bulkSlots <- struct{}{}:
 		defer func() { <-s.bulkSlots }()
@@ -86,9 +89,12 @@ func (s *server) answer(ctx context.Context, call incoming) outgoing {
 	}
 	if err != nil {
 		const maxErrorBytes = 16 << 10
-		text := errorText(err.Error())
+		kind, text := kindFailure, errorText(err.Error())
+		if refusal, ok := err.(*Refusal); ok { //nolint:errorlint // One that is wrapped is of a call that the handler made.
+			kind, text = kindRefusal, errorText([]byte{byte(refusal.Reason)})+text
+		}
 		text = text[:min(len(text), maxErrorBytes)]
-		reply = outgoing{kind: kindFailure, body: text, bodyBytes: len(text)}
+		reply = outgoing{kind: kind, body: text, bodyBytes: len(text)}
 	}
 	reply.id = call.id
 	return reply

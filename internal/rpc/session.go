@@ -37,7 +37,7 @@ func (s *session) run(connection *grpc.ClientConn, ended func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	stream, err := connection.NewStream(ctx, description, "/"+serviceName+"/"+expressStream)
+	stream, err := connection.NewStream(announcing(ctx), description, "/"+serviceName+"/"+expressStream)
 	if err != nil {
 		ended()
 		s.end(err)

@@ -24,17 +24,18 @@ type endpoint struct {
 }
 
 // Send implements rpc.Network.
-func (e *endpoint) Send(address string, route rpc.Route, message rpc.Message) error {
-	n, peer := e.network, e.network.host(address)
-	if e.process.dead || !peer.listening() {
-		return fmt.Errorf("send to %s: %w", address, rpc.ErrNotSent)
+func (e *endpoint) Send(target string, route rpc.Route, message rpc.Message) error {
+	n := e.network
+	peer, listening := n.reach(target)
+	if e.process.dead || !listening {
+		return fmt.Errorf("send to %s: %w", target, rpc.ErrNotSent)
 	}
 	buffer, err := n.marshal(message)
 	if err != nil {
 		return err
 	}
 	// A message belongs to a connection, so no later boot of the peer gets it.
-	receiver, handler := peer.process, peer.handler(route)
+	receiver, handler := peer.process, n.handler(e.host, peer, route)
 	deliver := func(buffer []byte) func() {
 		return func() { receiver.Go(func() { _, _ = handler(context.Background(), buffer) }) }
 	}
@@ -46,25 +47,26 @@ func (e *endpoint) Send(address string, route rpc.Route, message rpc.Message) er
 }
 
 // Call implements rpc.Network.
-func (e *endpoint) Call(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
+func (e *endpoint) Call(ctx context.Context, target string, route rpc.Route, request, response rpc.Message) error {
 	e.process.mustLive()
-	n, peer := e.network, e.network.host(address)
+	n := e.network
+	peer, listening := n.reach(target)
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if !peer.listening() {
+	if !listening {
 		task.Sleep(ctx, e.process, n.Conditions.LongestDelay)
-		return fmt.Errorf("call %s: %w", address, rpc.ErrNotSent)
+		return fmt.Errorf("call %s: %w", target, rpc.ErrNotSent)
 	}
 	buffer, err := n.marshal(request)
 	if err != nil {
 		return err
 	}
 	if n.Called != nil {
-		n.Called(e.host.address, address, route)
+		n.Called(e.host.address, peer.address, route)
 	}
 	c := &call{network: n, caller: n.world.current, client: n.world.current.process, server: peer.process, back: peer.linkTo(e.host)}
-	handler := peer.handler(route)
+	handler := n.handler(e.host, peer, route)
 	if !n.carry(e.host.linkTo(peer), func() { c.serve(handler, buffer) }) {
 		c.breakLater()
 	}
@@ -105,10 +107,9 @@ func (c *call) serve(handler rpc.Handler, request []byte) {
 		var response []byte
 		message, err := handler(ctx, request)
 		if err == nil && message != nil {
-			response, err = c.network.marshal(message)
-		}
-		if err != nil {
-			err = &rpc.RemoteError{Message: err.Error()}
+			if response, err = c.network.marshal(message); err != nil {
+				err = &rpc.RemoteError{Message: err.Error()}
+			}
 		}
 		c.server.serving = slices.DeleteFunc(c.server.serving, func(other *call) bool { return other == c })
 		c.answer(response, err)

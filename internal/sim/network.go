@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"fernhill.example/quarry/internal/protocol"
 	"fernhill.example/quarry/internal/rpc"
 )
 
@@ -37,6 +38,10 @@ type Network struct {
 	Conditions Conditions
 	// Called, if set, hears of each call as it leaves. It must not wait.
 	Called func(from, to string, route rpc.Route)
+	// Refused, if set, hears of each call or message that a handler refuses. It must not wait.
+	Refused func(route rpc.Route, caller rpc.Caller, refusal *rpc.Refusal)
+	// TargetsOnly fails the run at a call that gives a bare address, which a real network would not send.
+	TargetsOnly bool
 
 	world *World
 	hosts map[string]*host
@@ -47,7 +52,9 @@ type host struct {
 	address string
 	process *Process
 	mux     rpc.Mux
-	links   map[*host]*link
+	// identity is what the host's processes prove to their peers.
+	identity rpc.Identity
+	links    map[*host]*link
 }
 
 // link is one direction between two hosts.
@@ -66,6 +73,9 @@ func (n *Network) Serve(p *Process, address string, mux rpc.Mux) {
 	h := n.host(address)
 	h.process, h.mux = p, mux
 }
+
+// Certify gives the processes at an address their identity, as a certificate would.
+func (n *Network) Certify(address string, identity rpc.Identity) { n.host(address).identity = identity }
 
 // From returns the network as a process at an address sees it.
 func (n *Network) From(p *Process, address string) rpc.Network {
@@ -96,6 +106,20 @@ func (n *Network) host(address string) *host {
 	return h
 }
 
+// reach returns the host of a target, and reports whether the node that is meant listens
+// there. A test that plays a node's peers may give a bare address, and reach whoever it is.
+func (n *Network) reach(target string) (*host, bool) {
+	meant, err := rpc.ParseTarget(target)
+	if err == nil {
+		h := n.host(meant.Address)
+		return h, h.listening() && meant.Check(h.identity) == nil
+	}
+	if n.TargetsOnly && target != "" {
+		n.world.Fail(err)
+	}
+	return n.host(target), n.host(target).listening()
+}
+
 func (h *host) linkTo(other *host) *link {
 	l := h.links[other]
 	if l == nil {
@@ -107,12 +131,24 @@ func (h *host) linkTo(other *host) *link {
 
 func (h *host) listening() bool { return h.process != nil && !h.process.dead }
 
-func (h *host) handler(route rpc.Route) rpc.Handler {
-	if handler := h.mux[route.Name]; handler != nil {
-		return handler
-	}
-	return func(context.Context, []byte) (rpc.Message, error) {
-		return nil, fmt.Errorf("no handler for %s", route.Name)
+// handler returns what a caller at one host reaches at another. Of a handler's errors,
+// a refusal crosses the network as it is, and any other as its text.
+func (n *Network) handler(from, to *host, route rpc.Route) rpc.Handler {
+	handler, caller := to.mux[route.Name], rpc.Caller{Identity: from.identity, Protocol: protocol.Version}
+	return func(ctx context.Context, request []byte) (rpc.Message, error) {
+		if handler == nil {
+			return nil, &rpc.RemoteError{Message: "no handler for " + route.Name}
+		}
+		response, err := handler(rpc.WithCaller(ctx, caller), request)
+		if refusal, ok := err.(*rpc.Refusal); ok { //nolint:errorlint // One that is wrapped is of a call that the handler made.
+			if n.Refused != nil {
+				n.Refused(route, caller, refusal)
+			}
+			return nil, refusal
+		} else if err != nil {
+			return nil, &rpc.RemoteError{Message: err.Error()}
+		}
+		return response, nil
 	}
 }
 

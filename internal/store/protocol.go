@@ -47,6 +47,7 @@ var (
 	deleteRoute = rpc.Route{Name: "store.Delete"}
 	statRoute   = rpc.Route{Name: "store.Stat"}
 	tallyRoute  = rpc.Route{Name: "store.Tally"}
+	grantRoute  = rpc.Route{Name: "store.Grant"}
 	listRoute   = rpc.Route{Name: "store.List", Lane: rpc.Bulk}
 	verifyRoute = rpc.Route{Name: "store.Verify", Lane: rpc.Bulk}
 	fetchRoute  = rpc.Route{Name: "store.Fetch", Lane: rpc.Bulk}

@@ -26,6 +26,7 @@ type Server struct {
 	buffers rpc.BufferPool
 	pacer   *pacer
 	coder   *slab.Coder
+	grants  grants
 
 	// Each kind of work has a limit of its own, so that none can crowd out another. Each call
 	// that waits for the disk takes a thread, so a stalled disk must not be handed every request.
@@ -70,6 +71,7 @@ func (s *Server) Register(mux rpc.Mux) {
 	rpc.Handle(mux, listRoute, surveyed(s.surveys, s.list))
 	rpc.Handle(mux, tallyRoute, s.tally)
 	rpc.Handle(mux, readRoute, s.read)
+	rpc.Handle(mux, grantRoute, s.grant)
 }
 
 // Usage makes one cheap call to the disk.

@@ -635,9 +635,10 @@ func (x *ShapeRequest) GetShape() *Shape {
 }
 
 type Source struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Copy          uint32                 `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An rpc.Target.
+	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Copy          uint32 `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1097,60 @@ func (x *TallyResponse) GetTotalBytes() int64 {
 	return 0
 }
 
+// GrantRequest lets another store read one copy for a while, to make a new copy from it.
+type GrantRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The other store's name.
+	Reader        string `protobuf:"bytes,2,opt,name=reader,proto3" json:"reader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantRequest) Reset() {
+	*x = GrantRequest{}
+	mi := &file_internal_store_store_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantRequest) ProtoMessage() {}
+
+func (x *GrantRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_store_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
+func (*GrantRequest) Descriptor() ([]byte, []int) {
+	return file_internal_store_store_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GrantRequest) GetId() *CopyID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *GrantRequest) GetReader() string {
+	if x != nil {
+		return x.Reader
+	}
+	return ""
+}
+
 var File_internal_store_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_store_proto_rawDesc = "" +
@@ -1161,7 +1216,10 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x03 \x01(\x03R\tfreeBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x03R\n" +
-	"totalBytes*\x7f\n" +
+	"totalBytes\"L\n" +
+	"\fGrantRequest\x12$\n" +
+	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
+	"\x06reader\x18\x02 \x01(\tR\x06reader*\x7f\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x13\n" +
 	"\x0fREFUSAL_MISSING\x10\x01\x12\x12\n" +
@@ -1193,7 +1251,7 @@ func file_internal_store_store_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_store_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_store_store_proto_goTypes = []any{
 	(Refusal)(0),          // 0: quarry.store.Refusal
 	(Durability)(0),       // 1: quarry.store.Durability
@@ -1214,7 +1272,8 @@ var file_internal_store_store_proto_goTypes = []any{
 	(*ListRequest)(nil),   // 16: quarry.store.ListRequest
 	(*TallyRequest)(nil),  // 17: quarry.store.TallyRequest
 	(*TallyResponse)(nil), // 18: quarry.store.TallyResponse
-	(entry.Code)(0),       // 19: quarry.entry.Code
+	(*GrantRequest)(nil),  // 19: quarry.store.GrantRequest
+	(entry.Code)(0),       // 20: quarry.entry.Code
 }
 var file_internal_store_store_proto_depIdxs = []int32{
 	4,  // 0: quarry.store.Shape.gaps:type_name -> quarry.store.Span
@@ -1229,18 +1288,19 @@ var file_internal_store_store_proto_depIdxs = []int32{
 	3,  // 9: quarry.store.FetchRequest.id:type_name -> quarry.store.CopyID
 	5,  // 10: quarry.store.FetchRequest.shape:type_name -> quarry.store.Shape
 	11, // 11: quarry.store.FetchRequest.sources:type_name -> quarry.store.Source
-	19, // 12: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
+	20, // 12: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
 	3,  // 13: quarry.store.CopyList.ids:type_name -> quarry.store.CopyID
 	3,  // 14: quarry.store.CopyInfo.id:type_name -> quarry.store.CopyID
 	0,  // 15: quarry.store.CopyInfoList.refusal:type_name -> quarry.store.Refusal
 	14, // 16: quarry.store.CopyInfoList.copies:type_name -> quarry.store.CopyInfo
 	3,  // 17: quarry.store.ListRequest.after:type_name -> quarry.store.CopyID
 	0,  // 18: quarry.store.TallyResponse.refusal:type_name -> quarry.store.Refusal
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 19: quarry.store.GrantRequest.id:type_name -> quarry.store.CopyID
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_store_proto_init() }
@@ -1254,7 +1314,7 @@ func file_internal_store_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_store_proto_rawDesc), len(file_internal_store_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,11 +4,14 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"maps"
+	"slices"
 
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/raftgroup"
+	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/sim"
 )
 
@@ -17,6 +20,7 @@ type machine struct {
 	identity config.Node
 	memory   *sim.Disk
 	state    *kv.Memory
+	node     *node.Node
 }
 
 // Start boots a node that is not running.
@@ -24,6 +28,7 @@ func (c *Cluster) Start(name string) {
 	m, disk, founding := c.machines[name], c.Disks[name], c.Processes[name] == nil
 	identity, process := m.identity, c.world.NewProcess(name)
 	c.Processes[name] = process
+	c.network.Certify(name, identity.Certified())
 	process.Go(func() {
 		network := overheard{c.network.From(process, name), c, name}
 		w, dir := node.World{Config: identity, Runtime: process, Network: network, Logger: slog.New(slog.DiscardHandler), Memory: m.memory.Mount(process)}, disk.Mount(process)
@@ -41,9 +46,47 @@ func (c *Cluster) Start(name string) {
 			n = node.NewRepacker(w)
 		}
 		c.Must(err)
-		c.network.Serve(process, name, n.Mux)
+		m.node = n
+		c.network.Serve(process, name, trustingTheScript(n))
 		c.Must(n.Run(context.Background()))
 	})
+}
+
+// trustingTheScript holds every node to the policy but the gateway. A script runs
+// there, and may play the part of any role.
+func trustingTheScript(n *node.Node) rpc.Mux {
+	mux := rpc.Mux{}
+	for route, guarded := range n.Handlers() {
+		mux[route] = func(ctx context.Context, request []byte) (rpc.Message, error) {
+			if rpc.CallerOf(ctx).Name == "gateway-1" {
+				return n.Mux[route](ctx, request)
+			}
+			return guarded(ctx, request)
+		}
+	}
+	return mux
+}
+
+// As returns the network of someone who has a node's certificate, for use in the script.
+func (c *Cluster) As(identity rpc.Identity) rpc.Network {
+	address := identity.URI().String()
+	c.network.Certify(address, identity)
+	return c.network.From(c.Processes["gateway-1"], address)
+}
+
+// Identity returns that of a founder.
+func (c *Cluster) Identity(name string) rpc.Identity { return c.machines[name].identity.Certified() }
+
+// Assembled returns a node as it was last started.
+func (c *Cluster) Assembled(name string) *node.Node { return c.machines[name].node }
+
+// Routes returns the names of all calls that some node serves.
+func (c *Cluster) Routes() (names []string) {
+	for _, m := range c.machines {
+		names = slices.AppendSeq(names, maps.Keys(m.node.Mux))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // CutPower ends a node, which loses all that it has not synced.

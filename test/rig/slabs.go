@@ -17,7 +17,7 @@ import (
 func (c *Cluster) PlantSlabs(count int, stores ...string) []*catalog.Slab {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	session := lease.NewSession(c.Runtime, c.Meta)
+	session := lease.NewSession(c.Runtime, c.Meta, c.Config.ID)
 	c.Runtime.Go(func() { session.Run(ctx) })
 	c.Must(session.Ensure(ctx, 1))
 	do := func(command *catalog.Command) *catalog.Slab {

@@ -55,7 +55,7 @@ func (c *cluster) whole() error {
 		return g.Meta.EachShard(func(shard uint32) error {
 			return g.Inspector.EachPage(ctx, shard, func(slabs []*catalog.Slab) (err error) {
 				for _, slab := range slabs {
-					err = errors.Join(err, c.verify(ctx, g.Inspector.Stores, slab))
+					err = errors.Join(err, c.verify(ctx, g, slab))
 				}
 				return err
 			})
@@ -65,17 +65,18 @@ func (c *cluster) whole() error {
 
 // verify finds what fsck does not look for, and tells nobody of it: rot, and
 // the bytes of aborted repacks that were not punched out.
-func (c *cluster) verify(ctx context.Context, stores store.Client, slab *catalog.Slab) error {
+func (c *cluster) verify(ctx context.Context, g *node.Gateway, slab *catalog.Slab) error {
+	stores := g.Inspector.Stores
 	if slab.State != catalog.SlabState_SLAB_STATE_SEALED {
 		return fmt.Errorf("a slab is not sealed: %v", slab)
 	}
 	for _, held := range slab.Copies {
-		if err := stores.Verify(ctx, held.Store, census.Shape(slab, held)); err != nil {
+		if err := c.auditor(g).Verify(ctx, storeTarget(held), census.Shape(slab, held)); err != nil {
 			return err
 		}
 		for _, gap := range slab.Gaps {
 			request := &store.ReadRequest{Id: census.CopyID(slab, held), Offsets: []int64{gap.Offset}, Lengths: []int64{gap.Length}}
-			left, err := stores.Read(ctx, held.Store, request)
+			left, err := stores.Read(ctx, storeTarget(held), request)
 			if err != nil || slices.Max(left) != 0 {
 				return errors.Join(fmt.Errorf("%s keeps an aborted repack in %v", held.Store, slab), err)
 			}

@@ -110,7 +110,7 @@ func (c *cluster) verifyStripe(ctx context.Context, stores store.Client, record 
 	for i, held := range record.Copies {
 		holders[i] = held.Store
 		request := &store.ReadRequest{Id: census.CopyID(record, held), Offsets: []int64{0}, Lengths: []int64{record.Length}}
-		if copies[i], err = stores.Read(ctx, held.Store, request); err != nil {
+		if copies[i], err = stores.Read(ctx, storeTarget(held), request); err != nil {
 			return err
 		}
 	}

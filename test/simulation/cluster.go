@@ -36,6 +36,7 @@ func oneOf[T any](world *sim.World, choices ...T) T { return choices[world.Rand(
 // newCluster draws a cluster's shape.
 func newCluster(world *sim.World, director *sim.Process, record *record, log io.Writer) *cluster {
 	c := &cluster{world: world, director: director, network: world.NewNetwork(), record: record, log: log, coder: slab.NewCoder()}
+	c.network.TargetsOnly, c.network.Refused = true, c.checkRefusal
 	metas := oneOf(world, 3, 3, 3, 3, 3, 3, 4, 5)
 	c.config = config.Cluster{
 		ID: "simulated", Shards: oneOf(world, 1, 2, 2, 3), Replicas: metas - (metas+1)%2,

@@ -60,7 +60,7 @@ func (m *machine) start() {
 		n, err := m.assemble()
 		if err == nil {
 			m.node = n
-			c.network.Serve(m.process, m.Address, n.Mux)
+			c.network.Serve(m.process, m.Address, n.Handlers())
 			err = n.Run(context.Background())
 		}
 		if m.ailing == 0 && (!m.dismissed || !errors.Is(err, node.ErrRemoved)) {
@@ -77,6 +77,7 @@ func (m *machine) assemble() (*node.Node, error) {
 		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.Address, Contacts: m.contacts, Cluster: c.config},
 		Runtime: m.process, Network: c.network.From(m.process, m.Address), Logger: c.logger(m.Name), Memory: m.identity.Mount(m.process),
 	}
+	c.network.Certify(m.Address, w.Config.Certified())
 	switch m.Role {
 	case config.Meta:
 		// Short logs, so that checkpoints and snapshots are everyday events.

@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/placement"
+	"fernhill.example/quarry/internal/rpc"
 )
 
 // mostMetas keeps a world small enough to run by the thousand.
@@ -106,7 +107,7 @@ func (o *operator) add(like *machine) {
 		cluster: o.cluster, storage: newStorage(o.world), identity: o.world.NewDisk(),
 	}
 	for _, meta := range o.with(config.Meta) {
-		m.contacts = append(m.contacts, meta.Address)
+		m.contacts = append(m.contacts, rpc.Target{Role: string(config.Meta), Name: meta.Name, Address: meta.Address}.String())
 	}
 	if m.Role == config.Meta && o.world.Chance(0.5) {
 		m.Rack = name

@@ -1,0 +1,36 @@
+package simulation
+
+import (
+	"fmt"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/store"
+)
+
+// checkRefusal holds that the policy leaves each role all that it needs. Nodes try
+// again after a refusal, so a missing right might otherwise show only as a delay.
+func (c *cluster) checkRefusal(route rpc.Route, caller rpc.Caller, refusal *rpc.Refusal) {
+	switch {
+	case refusal.Reason == rpc.Removed:
+		c.record.exercised["check: a removed node refused"]++
+	case route.Name == "store.Read" && caller.Role == string(config.Store):
+		// A store forgets its grants when it restarts.
+	default:
+		c.world.Fail(fmt.Errorf("an honest node was refused: %w", refusal))
+	}
+}
+
+// auditor lets a check that runs in a gateway ask of stores what only a meta node may.
+func (c *cluster) auditor(g *node.Gateway) store.Client {
+	const name = "auditor"
+	c.network.Certify(name, rpc.Identity{ID: 1 << 32, Name: name, Role: string(config.Meta)})
+	return store.Client{Network: c.network.From(g.Runtime.(*sim.Process), name)}
+}
+
+func storeTarget(held *catalog.Copy) string {
+	return rpc.Target{Role: string(config.Store), Name: held.Store, Address: held.Store}.String()
+}
