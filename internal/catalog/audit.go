@@ -21,10 +21,9 @@ func (v *View) holdsOn(ids []uint64) *Answer {
 
 // audit counts from the extents themselves, trusting no hold's sums.
 func (v *View) audit(q *Audit) *Answer {
-	const mostVisited = 4 * MaxPage
-	a, uses, visited := &Answer{}, map[uint64]*Use{}, 0
+	a, uses, visited := &Answer{Summary: v.summary}, map[uint64]*Use{}, 0
 	full := func(file uint64, offset int64) bool {
-		if visited++; visited > mostVisited && !a.More {
+		if visited++; visited > MaxPage && !a.More {
 			a.More, a.NextAudit = true, &Audit{File: file, Offset: offset}
 		}
 		return a.More

@@ -17,20 +17,25 @@ func (v *View) chores(page *Page) *Answer {
 	for _, lease := range leases {
 		chores.Leases = append(chores.Leases, &Lease{Holder: lease.Holder, RenewedAt: lease.RenewedAt})
 	}
-	v.r.Scan(deadQueue.key(), deadQueue.end(), func(key, _ []byte) bool {
+	dead := firstKeys(v.r, deadQueue.key(page.GetAfterHold()+1), deadQueue.end(), chorePage)
+	for _, key := range dead {
 		if slab := number(key, 0); v.releasable(v.holds.get(v.r, slab), leases) {
 			chores.ReleasableHolds = append(chores.ReleasableHolds, slab)
 		}
-		return len(chores.ReleasableHolds) < chorePage
-	})
+	}
+	if len(dead) == chorePage {
+		chores.LastHold = number(dead[chorePage-1], 0)
+	}
 	v.r.Scan(noticeQueue.key(), noticeQueue.end(), func(key, value []byte) bool {
 		chores.Notices = append(chores.Notices, decode[Notice](key, value))
 		return len(chores.Notices) < chorePage
 	})
 	v.r.Scan(transactionSpace.key(), transactionSpace.end(), func(key, value []byte) bool {
-		if t := decode[Transaction](key, value); t.stalled(v.now) {
-			chores.StalledTransactions = append(chores.StalledTransactions, t.Id)
+		t := decode[Transaction](key, value)
+		if !t.stalled(v.now) {
+			return false // The rest began later.
 		}
+		chores.StalledTransactions = append(chores.StalledTransactions, t.Id)
 		return len(chores.StalledTransactions) < chorePage
 	})
 	a.Chores = chores

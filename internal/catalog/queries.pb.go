@@ -686,8 +686,10 @@ func (x *SlabsOn) GetAfter() uint64 {
 }
 
 type Page struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Of chores: the Chores.last_hold of the page before.
+	AfterHold     uint64 `protobuf:"varint,2,opt,name=after_hold,json=afterHold,proto3" json:"after_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +727,13 @@ func (*Page) Descriptor() ([]byte, []int) {
 func (x *Page) GetAfter() uint64 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *Page) GetAfterHold() uint64 {
+	if x != nil {
+		return x.AfterHold
 	}
 	return 0
 }
@@ -814,6 +823,8 @@ type Answer struct {
 	// To a Look with detail: the shard's time.
 	Now   int64   `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
 	Parts []*Part `protobuf:"bytes,21,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The query is too long for a lookup. It has no answer yet, and must be asked as a long one.
+	Deferred bool `protobuf:"varint,24,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	// Absent if the shard has nothing on the store.
 	Tally         *Tally `protobuf:"bytes,30,opt,name=tally,proto3" json:"tally,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1011,6 +1022,13 @@ func (x *Answer) GetParts() []*Part {
 	return nil
 }
 
+func (x *Answer) GetDeferred() bool {
+	if x != nil {
+		return x.Deferred
+	}
+	return false
+}
+
 func (x *Answer) GetTally() *Tally {
 	if x != nil {
 		return x.Tally
@@ -1083,6 +1101,8 @@ type Chores struct {
 	AwaitedCode entry.Code `protobuf:"varint,6,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
 	// The revision of the shard's rulebook.
 	RulesRevision uint64 `protobuf:"varint,7,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
+	// The last hold that was looked at for a release, or zero if none is left.
+	LastHold      uint64 `protobuf:"varint,10,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1182,13 @@ func (x *Chores) GetAwaitedCode() entry.Code {
 func (x *Chores) GetRulesRevision() uint64 {
 	if x != nil {
 		return x.RulesRevision
+	}
+	return 0
+}
+
+func (x *Chores) GetLastHold() uint64 {
+	if x != nil {
+		return x.LastHold
 	}
 	return 0
 }
@@ -1287,12 +1314,14 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\aSlabsOn\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04bins\x18\x02 \x03(\bR\x04bins\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"\x1c\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\";\n" +
 	"\x04Page\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"3\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
+	"\n" +
+	"after_hold\x18\x02 \x01(\x04R\tafterHold\"3\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xd3\x06\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xef\x06\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1319,11 +1348,12 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +
 	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12\x10\n" +
 	"\x03now\x18\x14 \x01(\x03R\x03now\x12*\n" +
-	"\x05parts\x18\x15 \x03(\v2\x14.quarry.catalog.PartR\x05parts\x12+\n" +
+	"\x05parts\x18\x15 \x03(\v2\x14.quarry.catalog.PartR\x05parts\x12\x1a\n" +
+	"\bdeferred\x18\x18 \x01(\bR\bdeferred\x12+\n" +
 	"\x05tally\x18\x1e \x01(\v2\x15.quarry.catalog.TallyR\x05tally\"F\n" +
 	"\x06Listed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
-	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\xbb\x02\n" +
+	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\xd8\x02\n" +
 	"\x06Chores\x12\x14\n" +
 	"\x05sweep\x18\x01 \x01(\bR\x05sweep\x12-\n" +
 	"\x06leases\x18\x02 \x03(\v2\x15.quarry.catalog.LeaseR\x06leases\x12)\n" +
@@ -1331,7 +1361,9 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\anotices\x18\x04 \x03(\v2\x16.quarry.catalog.NoticeR\anotices\x121\n" +
 	"\x14stalled_transactions\x18\x05 \x03(\x04R\x13stalledTransactions\x125\n" +
 	"\fawaited_code\x18\x06 \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12%\n" +
-	"\x0erules_revision\x18\a \x01(\x04R\rrulesRevision\"j\n" +
+	"\x0erules_revision\x18\a \x01(\x04R\rrulesRevision\x12\x1b\n" +
+	"\tlast_hold\x18\n" +
+	" \x01(\x04R\blastHold\"j\n" +
 	"\x03Use\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x18\n" +
 	"\aextents\x18\x02 \x01(\x03R\aextents\x12\x14\n" +

@@ -298,6 +298,7 @@ func (m *Page) CloneVT() *Page {
 	}
 	r := new(Page)
 	r.After = m.After
+	r.AfterHold = m.AfterHold
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -343,6 +344,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Summary = m.Summary.CloneVT()
 	r.Overdue = m.Overdue
 	r.Now = m.Now
+	r.Deferred = m.Deferred
 	r.Tally = m.Tally.CloneVT()
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*entry.Extent, len(rhs))
@@ -459,6 +461,7 @@ func (m *Chores) CloneVT() *Chores {
 	r.Sweep = m.Sweep
 	r.AwaitedCode = m.AwaitedCode
 	r.RulesRevision = m.RulesRevision
+	r.LastHold = m.LastHold
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*Lease, len(rhs))
 		for k, v := range rhs {
@@ -1071,6 +1074,9 @@ func (this *Page) EqualVT(that *Page) bool {
 	if this.After != that.After {
 		return false
 	}
+	if this.AfterHold != that.AfterHold {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1294,6 +1300,9 @@ func (this *Answer) EqualVT(that *Answer) bool {
 			return false
 		}
 	}
+	if this.Deferred != that.Deferred {
+		return false
+	}
 	if !this.Tally.EqualVT(that.Tally) {
 		return false
 	}
@@ -1394,6 +1403,9 @@ func (this *Chores) EqualVT(that *Chores) bool {
 		return false
 	}
 	if this.RulesRevision != that.RulesRevision {
+		return false
+	}
+	if this.LastHold != that.LastHold {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2179,6 +2191,11 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterHold != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterHold))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.After != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.After))
 		i--
@@ -2271,6 +2288,18 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.Deferred {
+		i--
+		if m.Deferred {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.LiveGroups) > 0 {
 		for iNdEx := len(m.LiveGroups) - 1; iNdEx >= 0; iNdEx-- {
@@ -2621,6 +2650,11 @@ func (m *Chores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastHold != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHold))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.RulesRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesRevision))
@@ -3115,6 +3149,9 @@ func (m *Page) SizeVT() (n int) {
 	if m.After != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.After))
 	}
+	if m.AfterHold != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterHold))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3260,6 +3297,9 @@ func (m *Answer) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Deferred {
+		n += 3
+	}
 	if m.Tally != nil {
 		l = m.Tally.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3326,6 +3366,9 @@ func (m *Chores) SizeVT() (n int) {
 	}
 	if m.RulesRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulesRevision))
+	}
+	if m.LastHold != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastHold))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4935,6 +4978,25 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterHold", wireType)
+			}
+			m.AfterHold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterHold |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5859,6 +5921,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LiveGroups = append(m.LiveGroups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deferred = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
@@ -6339,6 +6421,25 @@ func (m *Chores) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RulesRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastHold", wireType)
+			}
+			m.LastHold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastHold |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8092,6 +8193,25 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterHold", wireType)
+			}
+			m.AfterHold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterHold |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9021,6 +9141,26 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LiveGroups = append(m.LiveGroups, stringValue)
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deferred = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
@@ -9505,6 +9645,25 @@ func (m *Chores) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RulesRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastHold", wireType)
+			}
+			m.LastHold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastHold |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

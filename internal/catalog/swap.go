@@ -79,11 +79,19 @@ func (s *Shard) countRefusal(input uint32) {
 // check is the swap's comparison made ahead of time. It walks the extents only
 // if a user may have changed them.
 func (v *View) check(c *Swap) *Answer {
-	if e := v.liveEntry(c.GetFile()); e != nil && e.RewriteVersion == c.RewriteVersion {
-		if input, _ := entry.DigestOf(e, c.To, nil).Changed(c.Digest); input == entry.InputExtents {
-			return &Answer{}
-		}
+	if v.untouched(c) {
+		return &Answer{}
 	}
 	_, _, refusal := v.compare(c)
 	return &Answer{Result: refusal}
+}
+
+// untouched reports whether a swap's inputs are known to be unchanged, without a look at its extents.
+func (v *View) untouched(c *Swap) bool {
+	e := v.liveEntry(c.GetFile())
+	if e == nil || e.RewriteVersion != c.RewriteVersion {
+		return false
+	}
+	input, _ := entry.DigestOf(e, c.To, nil).Changed(c.Digest)
+	return input == entry.InputExtents
 }

@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -159,8 +160,12 @@ func (s *Service) eachUntilError(count int, work func(i int) error) error {
 			failure.CompareAndSwap(nil, &err)
 		}
 	})
-	if err := failure.Load(); err != nil {
+	switch err := failure.Load(); {
+	case err == nil:
+		return nil
+	case errors.Is(*err, meta.ErrOverloaded):
+		return ErrOverloaded
+	default:
 		return *err
 	}
-	return nil
 }

@@ -63,22 +63,21 @@ func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
 }
 
 func (c *check) audit(ctx context.Context, shard uint32) error {
-	summary := catalog.SummaryQuery()
 	for cursor := (&catalog.Audit{}); ; {
-		answers, err := c.Meta.AskAll(ctx, shard, []*catalog.Query{{Kind: &catalog.Query_Audit{Audit: cursor}}, summary})
+		answer, err := c.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Audit{Audit: cursor}})
 		if err != nil {
 			return err
 		}
 		c.mu.Lock()
-		for _, use := range answers[0].Uses {
+		for _, use := range answer.Uses {
 			c.extents[use.Slab] += use.Extents
 			c.result.ShortLivedChunks += use.ShortLived
 		}
 		if cursor.File == 0 {
-			c.result.Files += answers[1].Summary.Files
+			c.result.Files += answer.Summary.Files
 		}
 		c.mu.Unlock()
-		if cursor = answers[0].NextAudit; !answers[0].More {
+		if cursor = answer.NextAudit; !answer.More {
 			return nil
 		}
 	}

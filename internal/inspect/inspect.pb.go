@@ -313,7 +313,11 @@ type GroupReport struct {
 	// The last round of rebalancing of which the shard has done its part.
 	RebalancedRound uint64 `protobuf:"varint,11,opt,name=rebalanced_round,json=rebalancedRound,proto3" json:"rebalanced_round,omitempty"`
 	// It cannot tell the time.
-	Timeless      bool `protobuf:"varint,20,opt,name=timeless,proto3" json:"timeless,omitempty"`
+	Timeless bool `protobuf:"varint,20,opt,name=timeless,proto3" json:"timeless,omitempty"`
+	// How long its oldest commit has been waiting.
+	BacklogSeconds float64 `protobuf:"fixed64,30,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
+	// Set by any replica: it waits because too few members answer.
+	NoQuorum      bool `protobuf:"varint,31,opt,name=no_quorum,json=noQuorum,proto3" json:"no_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +436,20 @@ func (x *GroupReport) GetTimeless() bool {
 	return false
 }
 
+func (x *GroupReport) GetBacklogSeconds() float64 {
+	if x != nil {
+		return x.BacklogSeconds
+	}
+	return 0
+}
+
+func (x *GroupReport) GetNoQuorum() bool {
+	if x != nil {
+		return x.NoQuorum
+	}
+	return false
+}
+
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -521,7 +539,7 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\x9b\x03\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xe1\x03\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -537,7 +555,9 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	" \x03(\v2\x19.quarry.inspect.RemainderR\n" +
 	"remainders\x12)\n" +
 	"\x10rebalanced_round\x18\v \x01(\x04R\x0frebalancedRound\x12\x1a\n" +
-	"\btimeless\x18\x14 \x01(\bR\btimeless\"X\n" +
+	"\btimeless\x18\x14 \x01(\bR\btimeless\x12'\n" +
+	"\x0fbacklog_seconds\x18\x1e \x01(\x01R\x0ebacklogSeconds\x12\x1b\n" +
+	"\tno_quorum\x18\x1f \x01(\bR\bnoQuorum\"X\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -68,33 +67,6 @@ func down(node *roster.Node) Problem {
 		advice += " Restart no other meta node meanwhile."
 	}
 	return Problem{node.Name + " does not answer.", doing[config.Role(node.Role)], advice}
-}
-
-func (o observation) shardProblems() []Problem {
-	var stopped []uint32
-	var why string
-	leaders := Leaders(o.reports)
-	for group := range uint32(len(o.roster.Groups)) {
-		if leaders[group] == nil || leaders[group].Waiting != "" || group != roster.RootGroup && o.summaries[group-1] == nil {
-			stopped = append(stopped, group)
-		}
-	}
-	if len(stopped) == 0 {
-		return nil
-	}
-	for _, report := range o.reports {
-		for _, group := range report.GetGroups() {
-			if slices.Contains(stopped, group.Group) {
-				why = cmp.Or(why, group.Waiting)
-			}
-		}
-	}
-	return []Problem{{
-		fmt.Sprintf("Metadata groups take no requests (%d of %d), and the totals here leave them out: %s.",
-			len(stopped), len(o.roster.Groups), cmp.Or(why, "they have no leader")),
-		"They wait for enough replicas, rather than risk forgetting a write.",
-		`Bring back the meta nodes that are down, with their disks if at all possible. For one that is gone for good, see "quarry node revive".`,
-	}}
 }
 
 func (o observation) clockProblems() []Problem {

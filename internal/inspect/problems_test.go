@@ -61,3 +61,28 @@ func TestEachTroubleIsNamedOnce(t *testing.T) {
 		}
 	}
 }
+
+// Reviving a node may lose writes.
+func TestRevivingIsAdvisedOnlyForAMissingNodeThatAQuorumNeeds(t *testing.T) {
+	loseQuorum := func(o observation) {
+		shard := o.reports[0].Groups[1]
+		shard.Leads, shard.Waiting, shard.NoQuorum, o.summaries[0] = false, "no quorum", true, nil
+	}
+	for name, c := range map[string]struct {
+		change       func(observation)
+		what, advice string
+	}{
+		"a backlog":       {func(o observation) { o.reports[0].Groups[1].BacklogSeconds = 2.5 }, "are overloaded", "of meta-1"},
+		"a late answer":   {func(o observation) { o.summaries[0] = nil }, "did not answer in time", "of meta-1"},
+		"a silent leader": {func(o observation) { o.reports[0], o.summaries[0] = nil, nil }, "take no requests", "an election"},
+		"a partition":     {loseQuorum, "take no requests", "the network"},
+		"a missing node":  {func(o observation) { loseQuorum(o); o.reports[1] = nil }, "take no requests", "revive"},
+	} {
+		o := sound()
+		c.change(o)
+		first := o.problems()[0]
+		if !strings.Contains(first.What, c.what) || !strings.Contains(first.Advice, c.advice) || strings.Contains(first.Advice, "revive") != (c.advice == "revive") {
+			t.Errorf("%s: %q", name, first)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
@@ -18,7 +19,7 @@ import (
 const (
 	// attemptTimeout is about how long the others take to replace a frozen leader.
 	attemptTimeout = 1500 * time.Millisecond
-	// patience bounds all attempts at one request.
+	// patience is how long new attempts at one request are made.
 	patience = 10 * time.Second
 	// A group that has not answered for longer than any election is asked less often,
 	// or all the cluster's retries would add up to a storm.
@@ -57,9 +58,11 @@ type groupClient struct {
 	leader atomic.Uint64
 	// missedAt is when the first attempt since the last answer failed, or zero.
 	missedAt atomic.Int64
-	commands *task.Batcher[*commandCall]
-	queries  *task.Batcher[*queryCall]
-	listings *task.Batcher[*queryCall]
+	// foundAt is when the group last answered after such a failure.
+	foundAt atomic.Int64
+
+	commands, renewals *queue[*catalog.Command, *catalog.Result]
+	lookups, listings  *queue[*catalog.Query, *catalog.Answer]
 }
 
 // NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
@@ -68,9 +71,10 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 	c.informed = make(chan struct{})
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
-		c.groups[shard].commands = task.NewBatcher(rt, commandLimits, func(_ int, calls []*commandCall) { c.sendCommands(shard, calls) })
-		c.groups[shard].queries = task.NewBatcher(rt, queryLimits, func(_ int, calls []*queryCall) { c.sendQueries(shard, calls) })
-		c.groups[shard].listings = task.NewBatcher(rt, listingLimits, func(_ int, calls []*queryCall) { c.sendQueries(shard, calls) })
+		g := &c.groups[shard]
+		g.commands, g.renewals = newQueue(c, shard, commandBatches, c.sendCommands), newQueue(c, shard, commandBatches, c.sendCommands)
+		g.renewals.neverSheds = true
+		g.lookups, g.listings = newQueue(c, shard, lookupBatches, c.sendLookups), newQueue(c, shard, listingBatches, c.sendLongQueries)
 	}
 	return c
 }
@@ -120,12 +124,10 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 		err := c.attempt(ctx, node, route, request, response, timeout)
 		switch {
 		case err == nil && response.Status == Status_STATUS_ANSWERED:
-			if node != believed {
-				leader.CompareAndSwap(believed, node)
-			}
-			c.groups[group].missedAt.Store(0)
+			c.found(group, believed, node)
 			return response, repeated, nil
 		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
+			c.found(group, believed, node)
 			return nil, false, ErrOverloaded
 		case rpc.ReasonOf(err) == rpc.Forbidden:
 			return nil, repeated, fmt.Errorf("%w: %w", unavailable(group), err)
@@ -146,8 +148,20 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 	return nil, repeated, unavailable(group)
 }
 
+// found notes that a node has answered as a group's leader.
+func (c *Client) found(group uint32, believed, node uint64) {
+	g := &c.groups[group]
+	if node != believed {
+		g.leader.CompareAndSwap(believed, node)
+	}
+	if g.missedAt.Load() != 0 {
+		g.foundAt.Store(int64(c.rt.Elapsed()))
+		g.missedAt.Store(0)
+	}
+}
+
 func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, request rpc.Message, response *Response, timeout time.Duration) error {
-	limited, cancel := c.rt.WithTimeout(ctx, timeout)
+	limited, cancel := c.withProbes(ctx, node, request, timeout)
 	defer cancel()
 	begun := c.silent.begin(node, cancel)
 	err := c.network.Call(limited, c.address(node), route, request, response)

@@ -49,6 +49,9 @@ func (s *Server) countGateways() { s.gateways.Store(int64(s.client.Roster().Coun
 func (s *Server) propose(ctx context.Context, request *ProposeRequest) (*Response, error) {
 	s.sluggishness.note(int(request.Late))
 	s.load.Add(int64(request.Commands))
+	if request.Group != roster.RootGroup && !request.Renews && s.host.Backlog(request.Group) >= longestWait {
+		return nil, raftgroup.ErrOverloaded
+	}
 	if request.Group == roster.RootGroup || s.gateways.Load() <= 1 {
 		return s.commit(ctx, request.Group, request.Command)
 	}
@@ -68,7 +71,7 @@ func (s *Server) proposeTogether(shard uint32, proposals []*proposal) {
 	for i, p := range proposals {
 		batches[i], commands = p.Command, commands+int(p.Commands)
 	}
-	ctx, cancel := s.rt.WithTimeout(context.Background(), serveTimeout)
+	ctx, cancel := s.rt.WithTimeout(context.Background(), longestCall)
 	defer cancel()
 	response, err := s.commit(ctx, shard, slices.Concat(batches...))
 	results := response.GetResults()

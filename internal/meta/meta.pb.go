@@ -198,7 +198,11 @@ type ProposeRequest struct {
 	// How many commands the batch has.
 	Commands uint32 `protobuf:"varint,3,opt,name=commands,proto3" json:"commands,omitempty"`
 	// How many of the sender's commits to this node were late, since it last said so, if the node stands out.
-	Late          uint32 `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
+	Late uint32 `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
+	// See ProbeRequest.
+	Call uint64 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
+	// The batch renews leases, and so is taken even by a shard that is overloaded.
+	Renews        bool `protobuf:"varint,11,opt,name=renews,proto3" json:"renews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,10 +265,28 @@ func (x *ProposeRequest) GetLate() uint32 {
 	return 0
 }
 
+func (x *ProposeRequest) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *ProposeRequest) GetRenews() bool {
+	if x != nil {
+		return x.Renews
+	}
+	return false
+}
+
 type AskRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Queries       []*catalog.Query       `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Queries []*catalog.Query       `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`
+	Call    uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
+	// The queries are answered in full, once it is their turn. Otherwise they are
+	// lookups, and those that turn out to be long are deferred.
+	Long          bool `protobuf:"varint,11,opt,name=long,proto3" json:"long,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,18 +335,79 @@ func (x *AskRequest) GetQueries() []*catalog.Query {
 	return nil
 }
 
+func (x *AskRequest) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *AskRequest) GetLong() bool {
+	if x != nil {
+		return x.Long
+	}
+	return false
+}
+
+// ProbeRequest asks whether the node is still working on the request that has this
+// random number as its call. The answer is ANSWERED if it is, and otherwise UNKNOWN.
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Call          uint64                 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_internal_meta_meta_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProbeRequest) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
 // WatchRequest is a look that first waits, for a while, for the file to leave a version.
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Look          *catalog.Look          `protobuf:"bytes,1,opt,name=look,proto3" json:"look,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Call          uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[3]
+	mi := &file_internal_meta_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +419,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[3]
+	mi := &file_internal_meta_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +432,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{3}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WatchRequest) GetLook() *catalog.Look {
@@ -366,6 +449,13 @@ func (x *WatchRequest) GetVersion() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
 // ScanRequest asks for a page of a long layout. Without a scan it starts one, and
 // all its pages come from one log index.
 type ScanRequest struct {
@@ -373,13 +463,14 @@ type ScanRequest struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Scan          uint64                 `protobuf:"varint,2,opt,name=scan,proto3" json:"scan,omitempty"`
 	Look          *catalog.Look          `protobuf:"bytes,3,opt,name=look,proto3" json:"look,omitempty"`
+	Call          uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[4]
+	mi := &file_internal_meta_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +482,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[4]
+	mi := &file_internal_meta_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +495,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{4}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanRequest) GetShard() uint32 {
@@ -428,6 +519,13 @@ func (x *ScanRequest) GetLook() *catalog.Look {
 	return nil
 }
 
+func (x *ScanRequest) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
 // ClaimRequest asks for files to repack that no other repacker has been given.
 type ClaimRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -439,7 +537,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[5]
+	mi := &file_internal_meta_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +549,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[5]
+	mi := &file_internal_meta_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +562,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{5}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClaimRequest) GetShard() uint32 {
@@ -496,7 +594,7 @@ type RosterRequest struct {
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[6]
+	mi := &file_internal_meta_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +606,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[6]
+	mi := &file_internal_meta_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +619,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{6}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RosterRequest) GetVersion() uint64 {
@@ -553,7 +651,7 @@ type DirectionsRequest struct {
 
 func (x *DirectionsRequest) Reset() {
 	*x = DirectionsRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[7]
+	mi := &file_internal_meta_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +663,7 @@ func (x *DirectionsRequest) String() string {
 func (*DirectionsRequest) ProtoMessage() {}
 
 func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[7]
+	mi := &file_internal_meta_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +676,7 @@ func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectionsRequest.ProtoReflect.Descriptor instead.
 func (*DirectionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{7}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{8}
 }
 
 // Directions are the meta nodes that a node knows of, each an rpc.Target.
@@ -591,7 +689,7 @@ type Directions struct {
 
 func (x *Directions) Reset() {
 	*x = Directions{}
-	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_meta_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +701,7 @@ func (x *Directions) String() string {
 func (*Directions) ProtoMessage() {}
 
 func (x *Directions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_meta_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +714,7 @@ func (x *Directions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directions.ProtoReflect.Descriptor instead.
 func (*Directions) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Directions) GetTargets() []string {
@@ -636,7 +734,7 @@ type RefreshBarsRequest struct {
 
 func (x *RefreshBarsRequest) Reset() {
 	*x = RefreshBarsRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_meta_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +746,7 @@ func (x *RefreshBarsRequest) String() string {
 func (*RefreshBarsRequest) ProtoMessage() {}
 
 func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_meta_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +759,7 @@ func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshBarsRequest.ProtoReflect.Descriptor instead.
 func (*RefreshBarsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{9}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RefreshBarsRequest) GetShard() uint32 {
@@ -685,23 +783,35 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"\x04scan\x18\x06 \x01(\x04R\x04scan\x12\x14\n" +
 	"\x05files\x18\a \x03(\x04R\x05files\x12'\n" +
 	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\x120\n" +
-	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\"p\n" +
+	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\"\x9c\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
 	"\bcommands\x18\x03 \x01(\rR\bcommands\x12\x12\n" +
-	"\x04late\x18\x04 \x01(\rR\x04late\"S\n" +
+	"\x04late\x18\x04 \x01(\rR\x04late\x12\x12\n" +
+	"\x04call\x18\n" +
+	" \x01(\x06R\x04call\x12\x16\n" +
+	"\x06renews\x18\v \x01(\bR\x06renews\"{\n" +
 	"\n" +
 	"AskRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
-	"\aqueries\x18\x02 \x03(\v2\x15.quarry.catalog.QueryR\aqueries\"R\n" +
+	"\aqueries\x18\x02 \x03(\v2\x15.quarry.catalog.QueryR\aqueries\x12\x12\n" +
+	"\x04call\x18\n" +
+	" \x01(\x06R\x04call\x12\x12\n" +
+	"\x04long\x18\v \x01(\bR\x04long\"\"\n" +
+	"\fProbeRequest\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x06R\x04call\"f\n" +
 	"\fWatchRequest\x12(\n" +
 	"\x04look\x18\x01 \x01(\v2\x14.quarry.catalog.LookR\x04look\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"a\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04call\x18\n" +
+	" \x01(\x06R\x04call\"u\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04scan\x18\x02 \x01(\x04R\x04scan\x12(\n" +
-	"\x04look\x18\x03 \x01(\v2\x14.quarry.catalog.LookR\x04look\":\n" +
+	"\x04look\x18\x03 \x01(\v2\x14.quarry.catalog.LookR\x04look\x12\x12\n" +
+	"\x04call\x18\n" +
+	" \x01(\x06R\x04call\":\n" +
 	"\fClaimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"h\n" +
@@ -734,37 +844,38 @@ func file_internal_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_meta_meta_proto_goTypes = []any{
 	(Status)(0),                // 0: quarry.meta.Status
 	(*Response)(nil),           // 1: quarry.meta.Response
 	(*ProposeRequest)(nil),     // 2: quarry.meta.ProposeRequest
 	(*AskRequest)(nil),         // 3: quarry.meta.AskRequest
-	(*WatchRequest)(nil),       // 4: quarry.meta.WatchRequest
-	(*ScanRequest)(nil),        // 5: quarry.meta.ScanRequest
-	(*ClaimRequest)(nil),       // 6: quarry.meta.ClaimRequest
-	(*RosterRequest)(nil),      // 7: quarry.meta.RosterRequest
-	(*DirectionsRequest)(nil),  // 8: quarry.meta.DirectionsRequest
-	(*Directions)(nil),         // 9: quarry.meta.Directions
-	(*RefreshBarsRequest)(nil), // 10: quarry.meta.RefreshBarsRequest
-	(*catalog.Result)(nil),     // 11: quarry.catalog.Result
-	(*catalog.Answer)(nil),     // 12: quarry.catalog.Answer
-	(*roster.Roster)(nil),      // 13: quarry.roster.Roster
-	(*roster.Receipt)(nil),     // 14: quarry.roster.Receipt
-	(*catalog.Query)(nil),      // 15: quarry.catalog.Query
-	(*catalog.Look)(nil),       // 16: quarry.catalog.Look
-	(*roster.Node)(nil),        // 17: quarry.roster.Node
+	(*ProbeRequest)(nil),       // 4: quarry.meta.ProbeRequest
+	(*WatchRequest)(nil),       // 5: quarry.meta.WatchRequest
+	(*ScanRequest)(nil),        // 6: quarry.meta.ScanRequest
+	(*ClaimRequest)(nil),       // 7: quarry.meta.ClaimRequest
+	(*RosterRequest)(nil),      // 8: quarry.meta.RosterRequest
+	(*DirectionsRequest)(nil),  // 9: quarry.meta.DirectionsRequest
+	(*Directions)(nil),         // 10: quarry.meta.Directions
+	(*RefreshBarsRequest)(nil), // 11: quarry.meta.RefreshBarsRequest
+	(*catalog.Result)(nil),     // 12: quarry.catalog.Result
+	(*catalog.Answer)(nil),     // 13: quarry.catalog.Answer
+	(*roster.Roster)(nil),      // 14: quarry.roster.Roster
+	(*roster.Receipt)(nil),     // 15: quarry.roster.Receipt
+	(*catalog.Query)(nil),      // 16: quarry.catalog.Query
+	(*catalog.Look)(nil),       // 17: quarry.catalog.Look
+	(*roster.Node)(nil),        // 18: quarry.roster.Node
 }
 var file_internal_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	11, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	12, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	13, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	14, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
-	15, // 5: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	16, // 6: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
-	16, // 7: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
-	17, // 8: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	12, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	13, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	14, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	15, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	16, // 5: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	17, // 6: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
+	17, // 7: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
+	18, // 8: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -783,7 +894,7 @@ func file_internal_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_meta_proto_rawDesc), len(file_internal_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ var (
 	scanRoute    = rpc.Route{Name: "meta.scan", Lane: rpc.Bulk}
 	claimRoute   = rpc.Route{Name: "meta.claim"}
 	rosterRoute  = rpc.Route{Name: "meta.roster"}
+	probeRoute   = rpc.Route{Name: "meta.probe"}
 	relayRoute   = rpc.Route{Name: "meta.relay"}
 	barsRoute    = rpc.Route{Name: "meta.refresh_bars"}
 )

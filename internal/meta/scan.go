@@ -68,10 +68,11 @@ func (s *scans) closeAll() { s.closeIdle(math.MaxInt64) }
 // scan answers with no page if the scan is lost, and the reader starts over.
 func (s *Server) scan(ctx context.Context, request *ScanRequest) (*Response, error) {
 	var view shardView
-	response := &Response{Scan: request.Scan}
+	response, query := &Response{Scan: request.Scan}, request.Look.Query()
+	class := s.limits.forLong(query)
 	if request.Scan == 0 {
 		var err error
-		if view, response.Answers, err = s.look(ctx, request.Shard, request.Look); err != nil {
+		if view, response.Answers, err = s.answer(ctx, request.Shard, class, query); err != nil {
 			return nil, err
 		}
 		response.Scan = s.rt.Random() | 1
@@ -80,7 +81,10 @@ func (s *Server) scan(ctx context.Context, request *ScanRequest) (*Response, err
 		if view, ok = s.scans.take(request.Scan); !ok {
 			return &Response{}, nil
 		}
-		response.Answers = []*catalog.Answer{view.Ask(request.Look.Query())}
+		response.Answers = make([]*catalog.Answer, 1)
+		if err := s.fillIn(ctx, view, class, []*catalog.Query{query}, response.Answers); err != nil {
+			return nil, err
+		}
 	}
 	if !response.Answers[0].More {
 		view.Close()
@@ -97,6 +101,7 @@ var ErrScanLost = errors.New("the view that a layout was being read from is gone
 func (c *Client) Scan(ctx context.Context, shard uint32, look *catalog.Look, visit func(*catalog.Answer) error) error {
 	request := &ScanRequest{Shard: shard, Look: look.CloneVT()}
 	for {
+		request.Call = c.newCall()
 		response, _, err := c.call(ctx, shard, scanRoute, request, attemptTimeout)
 		if err != nil {
 			return err

@@ -11,15 +11,13 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/raftgroup"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
-
-// serveTimeout bounds the work for a request whose sender has long given up.
-const serveTimeout = 5 * time.Second
 
 // Config is what a meta node runs on.
 type Config struct {
@@ -53,6 +51,8 @@ type Server struct {
 	merger       *task.Batcher[*proposal]
 	gateways     atomic.Int64
 
+	inProgress  callsInProgress
+	limits      queryLimits
 	watchers    watchers
 	scans       scans
 	claims      claims
@@ -64,6 +64,7 @@ type Server struct {
 // Open recovers a meta node from its disk.
 func Open(c Config) (*Server, error) {
 	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, rt: c.Runtime, client: c.Client, logger: c.Logger}
+	s.limits = newQueryLimits(s.rt)
 	s.merger = s.newMerger()
 	s.relayed = task.NewBatcher(s.rt, relayLimits, s.passOn)
 	var founding map[uint32][]uint64
@@ -97,6 +98,7 @@ func (s *Server) Register(mux rpc.Mux) {
 	handle(s, mux, relayRoute, s.relay)
 	handle(s, mux, barsRoute, s.refreshBars)
 	rpc.Handle(mux, hearsayRoute, s.knownRoster)
+	rpc.Handle(mux, probeRoute, s.inProgress.answerProbe)
 }
 
 // handle registers a handler whose errors come from the Raft host.
@@ -105,8 +107,12 @@ func handle[R any, Request interface {
 	rpc.Message
 }](s *Server, mux rpc.Mux, route rpc.Route, serve func(context.Context, Request) (*Response, error)) {
 	rpc.Handle(mux, route, func(ctx context.Context, request Request) (*Response, error) {
-		ctx, cancel := s.rt.WithTimeout(ctx, serveTimeout)
+		ctx, cancel := s.rt.WithTimeout(ctx, longestCall)
 		defer cancel()
+		if call := callOf(request); call != 0 {
+			s.inProgress.add(call, +1)
+			defer s.inProgress.add(call, -1)
+		}
 		response, err := serve(ctx, request)
 		var elsewhere *raftgroup.NotLeaderError
 		switch {
@@ -114,7 +120,7 @@ func handle[R any, Request interface {
 			return response, nil
 		case errors.As(err, &elsewhere):
 			return &Response{Status: Status_STATUS_NOT_LEADER, Leader: elsewhere.Leader}, nil
-		case errors.Is(err, raftgroup.ErrOverloaded):
+		case errors.Is(err, raftgroup.ErrOverloaded), errors.Is(err, flow.ErrOverloaded):
 			return &Response{Status: Status_STATUS_OVERLOADED}, nil
 		default:
 			return &Response{Status: Status_STATUS_UNKNOWN}, nil

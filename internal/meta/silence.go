@@ -80,6 +80,13 @@ func (p pending) timedOut(now time.Duration) {
 	}
 }
 
+// heard notes a sign of life from a node at which an attempt has begun.
+func (s *silences) heard(node uint64, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.nodes[node].heardAt = now
+}
+
 // avoid returns a node, or if that is silent the next of the replicas that is not.
 func (s *silences) avoid(node uint64, replicas []uint64, now time.Duration) uint64 {
 	s.mu.Lock()

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/raftgroup"
@@ -30,7 +31,11 @@ func (s *Server) peek(shard uint32) (shardView, error) {
 }
 
 func (s *Server) ask(ctx context.Context, request *AskRequest) (*Response, error) {
-	view, answers, err := s.answer(ctx, request.Shard, request.Queries)
+	class := s.limits.forLookups()
+	if request.Long && len(request.Queries) > 0 {
+		class = s.limits.forLong(request.Queries[0])
+	}
+	view, answers, err := s.answer(ctx, request.Shard, class, request.Queries...)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +45,7 @@ func (s *Server) ask(ctx context.Context, request *AskRequest) (*Response, error
 
 // answer answers queries linearizably, and returns the last view that it used. If
 // an answer rests on a file's expiry, it first commits a time that is past it.
-func (s *Server) answer(ctx context.Context, shard uint32, queries []*catalog.Query) (shardView, []*catalog.Answer, error) {
+func (s *Server) answer(ctx context.Context, shard uint32, class queryClass, queries ...*catalog.Query) (shardView, []*catalog.Answer, error) {
 	s.load.Add(int64(len(queries)))
 	answers := make([]*catalog.Answer, len(queries))
 	for ctx.Err() == nil {
@@ -48,19 +53,11 @@ func (s *Server) answer(ctx context.Context, shard uint32, queries []*catalog.Qu
 		if err != nil {
 			return shardView{}, nil, err
 		}
-		view, settled := s.view(shard, snapshot), true
-		for i, query := range queries {
-			if answers[i] != nil {
-				continue
-			}
-			if answer := view.Ask(query); answer.Outcome() == catalog.Outcome_OUTCOME_TIME_UNCOMMITTED {
-				settled = false
-			} else {
-				answers[i] = answer
-				s.claims.noteRead(query, answer)
-			}
+		view := s.view(shard, snapshot)
+		if err := s.fillIn(ctx, view, class, queries, answers); err != nil {
+			return shardView{}, nil, err
 		}
-		if settled {
+		if !slices.Contains(answers, nil) {
 			return view, answers, nil
 		}
 		view.Close()
@@ -71,8 +68,25 @@ func (s *Server) answer(ctx context.Context, shard uint32, queries []*catalog.Qu
 	return shardView{}, nil, ctx.Err()
 }
 
-func (s *Server) look(ctx context.Context, shard uint32, look *catalog.Look) (shardView, []*catalog.Answer, error) {
-	return s.answer(ctx, shard, []*catalog.Query{look.Query()})
+// fillIn waits for a slot, and adds the missing answers that need no time to be
+// committed first. After an error the view is closed.
+func (s *Server) fillIn(ctx context.Context, view shardView, class queryClass, queries []*catalog.Query, answers []*catalog.Answer) error {
+	slot, err := class.limit.Acquire(ctx, class.key, 1)
+	if err != nil {
+		view.Close()
+		return err
+	}
+	defer slot.Release()
+	for i, query := range queries {
+		if answers[i] != nil {
+			continue
+		}
+		if answer := class.ask(view.View, query); answer.Outcome() != catalog.Outcome_OUTCOME_TIME_UNCOMMITTED {
+			answers[i] = answer
+			s.claims.noteRead(query, answer)
+		}
+	}
+	return nil
 }
 
 // Summary returns the summary of a shard that this node leads, perhaps a little stale.

@@ -2,13 +2,12 @@ package meta
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/flow"
 )
 
 // watchPatience is how long a watch waits for a change. It is short, because a
@@ -18,22 +17,31 @@ const watchPatience = 2 * time.Second
 // watchers are the requests that wait for a file to change.
 type watchers struct {
 	mu     sync.Mutex
-	byFile map[uint64][]task.Signal
+	byFile map[uint64]*nextChange
 }
 
-func (w *watchers) add(file uint64) (changed task.Signal, remove func()) {
-	changed = task.NewSignal()
+// nextChange is shared by all who wait for the same change.
+type nextChange struct {
+	came    chan struct{}
+	waiting int
+}
+
+func (w *watchers) add(file uint64) (changed <-chan struct{}, remove func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.byFile == nil {
-		w.byFile = map[uint64][]task.Signal{}
+		w.byFile = map[uint64]*nextChange{}
 	}
-	w.byFile[file] = append(w.byFile[file], changed)
-	return changed, func() {
+	next := w.byFile[file]
+	if next == nil {
+		next = &nextChange{came: make(chan struct{})}
+		w.byFile[file] = next
+	}
+	next.waiting++
+	return next.came, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.byFile[file] = slices.DeleteFunc(w.byFile[file], func(s task.Signal) bool { return s == changed })
-		if len(w.byFile[file]) == 0 {
+		if next.waiting--; next.waiting == 0 && w.byFile[file] == next {
 			delete(w.byFile, file)
 		}
 	}
@@ -43,13 +51,19 @@ func (w *watchers) wake(files []uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, file := range files {
-		for _, changed := range w.byFile[file] {
-			changed.Notify()
+		if next := w.byFile[file]; next != nil {
+			close(next.came)
+			delete(w.byFile, file)
 		}
 	}
 }
 
 func (s *Server) watch(ctx context.Context, request *WatchRequest) (*Response, error) {
+	place, admitted := s.limits.watches.TryAcquire(flow.NoKey, 1)
+	if !admitted {
+		return nil, flow.ErrOverloaded
+	}
+	defer place.Release()
 	file := request.GetLook().GetTarget().GetPointer().GetFile()
 	shard := entry.ShardOf(file)
 	changed, remove := s.watchers.add(file)
@@ -63,7 +77,7 @@ func (s *Server) watch(ctx context.Context, request *WatchRequest) (*Response, e
 	if version == request.Version {
 		s.rt.Wait(ctx, changed, watchPatience)
 	}
-	view, answers, err := s.look(ctx, shard, request.Look)
+	view, answers, err := s.answer(ctx, shard, s.limits.forWatches(), request.Look.Query())
 	if err != nil {
 		return nil, err
 	}
@@ -75,9 +89,12 @@ func (s *Server) watch(ctx context.Context, request *WatchRequest) (*Response, e
 // a little time has passed.
 func (c *Client) Watch(ctx context.Context, look *catalog.Look, version uint64) (*catalog.Answer, error) {
 	shard := entry.ShardOf(look.Target.Pointer.File)
-	response, _, err := c.call(ctx, shard, watchRoute, &WatchRequest{Look: look, Version: version}, watchPatience+attemptTimeout)
+	response, _, err := c.call(ctx, shard, watchRoute, &WatchRequest{Look: look, Version: version, Call: c.newCall()}, watchPatience+attemptTimeout)
 	if err != nil {
 		return nil, err
+	}
+	if response.Answers[0].Deferred {
+		return c.askLong(ctx, shard, look.Query())
 	}
 	return response.Answers[0], nil
 }

@@ -44,6 +44,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 			report.Groups = append(report.Groups, &inspect.GroupReport{
 				Group: g.Group, Term: g.Term, Waiting: g.Waiting, Timeless: g.Timeless, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
 				SurveyedEpoch: health.Epoch, EndangeredSlabs: health.Endangered, UnreadableSlabs: health.Unreadable,
+				NoQuorum: g.NoQuorum, BacklogSeconds: g.Backlog.Seconds(),
 				Remainders: remainders(health), RebalancedRound: health.RebalancedRound,
 			})
 		}

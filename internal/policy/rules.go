@@ -29,6 +29,7 @@ var routes = map[string]route{
 	"meta.ask":          allow(&meta.AskRequest{}, everyone, isShard("shard"), each("queries", shardQueries)),
 	"meta.scan":         allow(&meta.ScanRequest{}, gateways, isShard("shard"), within("look", ownLease("reader"))),
 	"meta.watch":        allow(&meta.WatchRequest{}, gateways, watchesAFile, within("look", ownLease("reader"))),
+	"meta.probe":        allow(&meta.ProbeRequest{}, everyone),
 	"meta.claim":        allow(&meta.ClaimRequest{}, repackers, isShard("shard")),
 	"meta.refresh_bars": allow(&meta.RefreshBarsRequest{}, writers, isShard("shard")),
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -16,6 +17,7 @@ const maxProposals = 8192
 // proposal is an entry that somebody waits for.
 type proposal struct {
 	index, term uint64
+	sinceTick   int
 	deadline    int // in ticks; set once the term is over
 	done        chan struct{}
 	result      any
@@ -75,10 +77,27 @@ func (g *group) propose(offer func() error) (*proposal, error) {
 		return nil, ErrOverloaded
 	}
 	g.drain()
-	p := &proposal{index: g.known.lastIndex, term: g.known.term, deadline: math.MaxInt, done: make(chan struct{})}
+	p := &proposal{index: g.known.lastIndex, term: g.known.term, sinceTick: g.ticks, deadline: math.MaxInt, done: make(chan struct{})}
 	g.abandonProposals(p.index)
 	g.proposals = append(g.proposals, p)
 	return p, nil
+}
+
+// Backlog is how long the oldest proposal has been waiting in a group that this node leads.
+func (h *Host) Backlog(group uint32) (waited time.Duration) {
+	if g := h.group(group); g != nil {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		waited = g.backlog()
+	}
+	return waited
+}
+
+func (g *group) backlog() time.Duration {
+	if g.lead == nil || len(g.proposals) == 0 {
+		return 0
+	}
+	return time.Duration(g.ticks-g.proposals[0].sinceTick) * tickInterval
 }
 
 // answerProposals ends the proposals at or before an applied entry.

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -19,6 +20,10 @@ type GroupStatus struct {
 	// Waiting tells an operator why the group cannot elect or commit. It is
 	// empty while it can.
 	Waiting string
+	// NoQuorum is set if the reason is that too few members answer.
+	NoQuorum bool
+	// Backlog is how long the leader's oldest proposal has been waiting.
+	Backlog time.Duration
 	// Timeless is set on a leader that cannot tell the time.
 	Timeless bool
 }
@@ -37,11 +42,12 @@ func (h *Host) Status() []GroupStatus {
 }
 
 func (g *group) status() GroupStatus {
-	k := g.known
+	k, waiting := g.known, g.waiting()
 	return GroupStatus{
 		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, Standing: g.standing,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
-		CaughtUp: g.caughtUp(), Waiting: g.waiting(), Timeless: g.established() && g.lead.timeless,
+		CaughtUp: g.caughtUp(), Timeless: g.established() && g.lead.timeless, Backlog: g.backlog(),
+		Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
 }
 

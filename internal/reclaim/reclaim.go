@@ -61,6 +61,8 @@ type shardChores struct {
 	timers leaseTimers
 	// after pages through the slabs, so that those which are stuck starve no others.
 	after uint64
+	// afterDeadHold does the same for the holds that wait to be released.
+	afterDeadHold uint64
 	// afterHold pages through the holds while the cluster is full.
 	afterHold uint64
 	// sweepsBehind counts the passes in a row whose sweeps left work undone.
@@ -75,7 +77,7 @@ func (s *shardChores) pass(ctx context.Context) time.Duration {
 	}
 	ctx, cancel := s.Runtime.WithTimeout(ctx, passTimeout)
 	defer cancel()
-	answer, err := s.Meta.Ask(ctx, s.shard, &catalog.Query{Kind: &catalog.Query_Chores{Chores: &catalog.Page{After: s.after}}})
+	answer, err := s.Meta.Ask(ctx, s.shard, &catalog.Query{Kind: &catalog.Query_Chores{Chores: &catalog.Page{After: s.after, AfterHold: s.afterDeadHold}}})
 	if err != nil {
 		s.timers = leaseTimers{} // Holders cannot renew while the shard is down.
 		return passPause
@@ -83,6 +85,7 @@ func (s *shardChores) pass(ctx context.Context) time.Duration {
 	if s.after = 0; answer.More {
 		s.after = answer.LastId
 	}
+	s.afterDeadHold = answer.Chores.LastHold
 	chores, byState := answer.Chores, map[catalog.SlabState][]*catalog.Slab{}
 	for _, slab := range answer.Slabs {
 		byState[slab.State] = append(byState[slab.State], slab)

@@ -33,6 +33,10 @@ type Cluster struct {
 	Overhear func(from string, request, response rpc.Message)
 	// CommitDelay holds back the answer to each proposal. Unlike a slow disk, it makes none queue behind another.
 	CommitDelay time.Duration
+	// WriteCost is how long a state machine takes for each record that it writes, as on a starved meta node.
+	WriteCost time.Duration
+	// BeforeListing, if set, runs in a meta node as it begins to scan names for a listing. It may take time.
+	BeforeListing func(task.Runtime)
 
 	world    *sim.World
 	network  *sim.Network

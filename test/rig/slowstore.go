@@ -1,0 +1,52 @@
+package rig
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/task"
+)
+
+// slowStore charges the cluster's WriteCost when a batch is committed, and calls its BeforeListing.
+type slowStore struct {
+	kv.Store
+	cluster *Cluster
+	rt      task.Runtime
+}
+
+func (s slowStore) NewBatch() kv.Batch { return &slowBatch{Batch: s.Store.NewBatch(), store: s} }
+
+func (s slowStore) NewSnapshot() kv.Snapshot { return slowSnapshot{s.Store.NewSnapshot(), s} }
+
+type slowSnapshot struct {
+	kv.Snapshot
+	store slowStore
+}
+
+func (s slowSnapshot) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
+	if s.store.cluster.BeforeListing != nil {
+		s.store.cluster.BeforeListing(s.store.rt)
+	}
+	s.Snapshot.SkipScan(from, to, visit)
+}
+
+type slowBatch struct {
+	kv.Batch
+	store  slowStore
+	writes int
+}
+
+func (b *slowBatch) Set(key, value []byte) {
+	b.writes++
+	b.Batch.Set(key, value)
+}
+
+// Commit pays for one write at a time, so that a change of the cost takes effect at once.
+func (b *slowBatch) Commit() {
+	for ; b.writes > 0; b.writes-- {
+		if cost := b.store.cluster.WriteCost; cost > 0 {
+			task.Sleep(context.Background(), b.store.rt, cost)
+		}
+	}
+	b.Batch.Commit()
+}
