@@ -13,7 +13,8 @@ import (
 const ClusterFormat = 1
 
 // Cluster says where a cluster is and how to be let in. It is the content of
-// the cluster.json that "quarry up" and "quarry init" write.
+// the cluster.json that "quarry up" and "quarry init" write, or of the clients.json
+// beside it, which has no AdminToken, S3 key or Nodes.
 type Cluster struct {
 	// Format is [ClusterFormat], or zero in a file that was written by hand.
 	Format int `json:"format,omitempty"`
@@ -33,8 +34,8 @@ type Cluster struct {
 // Endpoint is that of the first.
 type S3 struct {
 	Endpoint  string `json:"endpoint"`
-	AccessKey string `json:"access_key"`
-	SecretKey string `json:"secret_key"`
+	AccessKey string `json:"access_key,omitempty"`
+	SecretKey string `json:"secret_key,omitempty"`
 }
 
 // Node is one process of a cluster. PID, Dir and Argv are known only of those
@@ -50,7 +51,7 @@ type Node struct {
 	Argv []string `json:"argv,omitempty"`
 }
 
-// LoadCluster reads a cluster.json.
+// LoadCluster reads a cluster.json or a clients.json.
 func LoadCluster(path string) (Cluster, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {

@@ -70,3 +70,32 @@ func (c *Client) Keys(ctx context.Context) ([]Key, error) {
 func (c *Client) RevokeKey(ctx context.Context, id string) error {
 	return c.confirm(ctx, c.adminChange(http.MethodDelete, "/v1/keys/"+id))
 }
+
+// BeginRotation gives a key of cluster.json ("token", "admin_token" or "s3") a new
+// version, and returns it as a bearer token. For S3 that is the access key, a dot, and
+// the secret key. The other versions stay valid until [Client.FinishRotation].
+func (c *Client) BeginRotation(ctx context.Context, name string) (token string, err error) {
+	r := c.adminRequest(http.MethodPost, "/v1/rotations/"+name)
+	r.query = "begin"
+	key, err := decode[NewKey](ctx, c, r)
+	return key.Token, err
+}
+
+// FinishRotation ends every version of a key of cluster.json but the one with this token.
+func (c *Client) FinishRotation(ctx context.Context, name, keep string) error {
+	body, err := json.Marshal(map[string]string{"keep": keep})
+	if err != nil {
+		return err
+	}
+	r := c.adminRequest(http.MethodPost, "/v1/rotations/"+name)
+	r.query, r.body = "finish", bytesPayload(body)
+	return c.confirm(ctx, r)
+}
+
+// SyncRotations returns once the gateway that answers knows of all rotations so far,
+// also after a restart. Gateways learn of them by themselves within about two seconds.
+func (c *Client) SyncRotations(ctx context.Context) error {
+	r := c.adminRequest(http.MethodPost, "/v1/rotations")
+	r.query = "sync"
+	return c.confirm(ctx, r)
+}

@@ -36,7 +36,7 @@ func (a *app) cluster() (client.Cluster, error) {
 func (a *app) clusterFile() (string, error) {
 	if path := cmp.Or(a.clusterPath, os.Getenv(clusterVariable)); path != "" {
 		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			path = filepath.Join(path, launch.ClusterFile)
+			return fileIn(path), nil
 		}
 		return path, nil
 	}
@@ -46,6 +46,17 @@ func (a *app) clusterFile() (string, error) {
 		}
 	}
 	return "", errors.New(`found no cluster: start one with "quarry up", or name its cluster.json with --cluster`)
+}
+
+// fileIn returns a folder's cluster.json, or its clients.json if it has only that.
+func fileIn(dir string) string {
+	operators, clients := filepath.Join(dir, launch.ClusterFile), filepath.Join(dir, launch.ClientsFile)
+	if _, err := os.Stat(operators); errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(clients); err == nil {
+			return clients
+		}
+	}
+	return operators
 }
 
 // pointer is the file in which "quarry up" leaves the path of its cluster.json.
@@ -88,11 +99,14 @@ func (a *app) withClient(work func(*client.Client) error) error {
 	if err != nil {
 		return err
 	}
-	// The client takes zero to mean its default, and a user means no retries.
-	c, err := client.New(cluster, client.Options{RetryFor: cmp.Or(a.retryFor, -1)})
+	c, err := client.New(cluster, a.clientOptions())
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	return work(c)
+}
+
+func (a *app) clientOptions() client.Options {
+	return client.Options{RetryFor: cmp.Or(a.retryFor, -1)} // The client takes zero to mean its default, and a user means no retries.
 }

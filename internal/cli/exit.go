@@ -64,7 +64,7 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 	case is(client.ErrRefused, client.ErrExists, client.ErrPreconditionFailed, client.ErrIdempotencyConflict):
 		return exitConflict, ""
 	case is(client.ErrUnauthorized):
-		return exitDenied, "Check $" + tokenVariable + ", or name the running cluster's own cluster.json with --cluster."
+		return exitDenied, "Check $" + tokenVariable + ", or name the running cluster's own cluster.json with --cluster. Its keys may have been rotated."
 	case is(client.ErrForbidden):
 		return exitDenied, `"quarry key list", with the admin token, says what each key may do.`
 	case is(client.ErrNoSpace):

@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -22,8 +20,9 @@ func (a *app) initCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init PLAN --out DIR",
 		Short: "Prepare a cluster on many hosts, from one file",
-		Long: `Write an identity directory for each node of a plan, and a cluster.json for
-clients. Run it again with a larger plan to add nodes; no existing one changes.
+		Long: `Write an identity directory for each node of a plan, a clients.json to hand out,
+and a cluster.json and an authority.json to keep. Run it again with a larger plan
+to add nodes; no existing one changes. That also writes a lost cluster.json anew.
 
 A plan is YAML or JSON. Only "host" and "roles" are required:
 
@@ -44,37 +43,48 @@ A plan is YAML or JSON. Only "host" and "roles" are required:
 				return err
 			}
 			plan.InsecureHTTP = insecureHTTP
-			clusterPath := filepath.Join(out, launch.ClusterFile)
-			if sameFile(args[0], clusterPath) {
+			if sameFile(args[0], filepath.Join(out, launch.ClusterFile)) || sameFile(args[0], filepath.Join(out, launch.ClientsFile)) {
 				return usagef("the plan %s would be overwritten: choose another --out", args[0])
 			}
-			authority, err := authorityFor(plan, out)
-			if err != nil {
-				return err
+			prepare := foundCluster
+			if launch.HoldsAuthority(out) {
+				prepare = growCluster
 			}
-			added, err := authority.Save(out)
+			added, err := prepare(cmd, plan, out)
 			if err != nil {
-				return err
-			}
-			if err := config.WriteJSON(clusterPath, launch.Describe(authority)); err != nil {
 				return err
 			}
 			return a.print(cmd, added, func(w io.Writer) { describeDeployment(w, out, added) })
 		},
 	}
-	cmd.Flags().StringVar(&out, "out", "quarry-cluster", "`folder` for the identities, the authority and cluster.json")
+	cmd.Flags().StringVar(&out, "out", "quarry-cluster", "`folder` for the identities, the authority, cluster.json and clients.json")
 	cmd.Flags().BoolVar(&insecureHTTP, "insecure-http", false, insecureHTTPHelp)
 	return cmd
 }
 
-func authorityFor(plan config.Plan, dir string) (*config.Authority, error) {
-	authority, err := config.LoadAuthority(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return config.NewAuthority(plan)
-	} else if err != nil {
+func foundCluster(_ *cobra.Command, plan config.Plan, dir string) ([]config.Member, error) {
+	authority, err := config.NewAuthority(plan)
+	if err != nil {
 		return nil, err
 	}
-	return authority, authority.Grow(plan)
+	added, err := authority.Save(dir)
+	if err != nil {
+		return nil, err
+	}
+	return added, launch.WriteDescription(dir, launch.Describe(authority))
+}
+
+// growCluster works without the cluster too, which may not have been started yet.
+func growCluster(cmd *cobra.Command, plan config.Plan, dir string) ([]config.Member, error) {
+	folder, err := launch.ChangeFolder(cmd.Context(), dir, func(f *launch.Folder) error { return f.Grow(plan) })
+	if err != nil {
+		return nil, err
+	}
+	if tellLearned(cmd, folder); folder.Unchecked != nil {
+		cmd.PrintErrf("The files in %s could not be compared with the running cluster (%v).\n"+
+			"If they are old copies, the cluster will refuse a node whose name it knows, and keys that were rotated.\n", dir, folder.Unchecked)
+	}
+	return folder.Added, nil
 }
 
 func sameFile(path, other string) bool {
@@ -93,7 +103,8 @@ func describeDeployment(w io.Writer, out string, added []config.Member) {
 	for _, m := range added {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", m.Host, formatPorts(m), startCommand(m))
 	}
-	fmt.Fprintf(w, "\nGive clients %s.\n", filepath.Join(out, launch.ClusterFile))
+	fmt.Fprintf(w, "\nGive clients %s. It has no admin token.\n", filepath.Join(out, launch.ClientsFile))
+	fmt.Fprintf(w, "Keep %s to the operators: it has the admin token.\n", filepath.Join(out, launch.ClusterFile))
 	fmt.Fprintf(w, "Keep %s safe and off the hosts: it admits new nodes.\n", filepath.Join(out, config.AuthorityFile))
 }
 

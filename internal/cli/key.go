@@ -14,13 +14,13 @@ import (
 func (a *app) keyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "key",
-		Short: "Create, list and revoke access keys",
+		Short: "Create, list, revoke and rotate access keys",
 		Long: `Create, list and revoke access keys. Each works as a bearer token and as an S3 key.
 To use one with this program, put its token in $` + tokenVariable + `.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(a.keyCreateCommand(), a.keyListCommand(), a.keyRevokeCommand())
+	cmd.AddCommand(a.keyCreateCommand(), a.keyListCommand(), a.keyRevokeCommand(), a.keyRotateCommand())
 	return cmd
 }
 

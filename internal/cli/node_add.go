@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +44,10 @@ This needs the ` + config.AuthorityFile + ` that lies beside the cluster's own c
 			if err != nil {
 				return err
 			}
-			return a.print(cmd, added, func(w io.Writer) { fmt.Fprintf(w, "Added %s, in rack %s.\n", added.Name, added.Rack) })
+			return a.print(cmd, added, func(w io.Writer) {
+				fmt.Fprintf(w, "Added %s, in rack %s.\n", added.Name, added.Rack)
+				describeNewGateway(w, added)
+			})
 		})
 	}
 	return cmd
@@ -70,12 +74,21 @@ until it has joined; then drain and remove the old one.`,
 				if err := a.remove(cmd, c, args[0]); err != nil {
 					return err
 				}
-				return a.print(cmd, added, func(w io.Writer) { fmt.Fprintf(w, "Replaced %s with %s.\n", args[0], added.Name) })
+				return a.print(cmd, added, func(w io.Writer) {
+					fmt.Fprintf(w, "Replaced %s with %s.\n", args[0], added.Name)
+					describeNewGateway(w, added)
+				})
 			})
 		},
 	}
 	placeFlags(cmd, &newcomer)
 	return cmd
+}
+
+func describeNewGateway(w io.Writer, added config.Member) {
+	if added.Role == config.Gateway {
+		fmt.Fprintf(w, "Give clients the new %s, which lists it.\n", launch.ClientsFile)
+	}
 }
 
 func placeFlags(cmd *cobra.Command, newcomer *config.Newcomer) {
@@ -90,6 +103,9 @@ func (a *app) admit(cmd *cobra.Command, c *client.Client, newcomer config.Newcom
 		return added, err
 	}
 	err = a.changeFolder(cmd, &added, func(f *launch.Folder) (err error) {
+		if f.Unchecked != nil {
+			return fmt.Errorf("%s may be an old copy, and the cluster is %w: %w", config.AuthorityFile, client.ErrUnavailable, f.Unchecked)
+		}
 		if newcomer.Replaces != "" {
 			old := f.Member(newcomer.Replaces)
 			if old == nil {
@@ -122,14 +138,23 @@ func (a *app) changeFolder(cmd *cobra.Command, made *config.Member, change func(
 		return fmt.Errorf(`%s has no %s: run this where "quarry init" or "quarry up" wrote it`, dir, config.AuthorityFile)
 	}
 	folder, err := launch.ChangeFolder(cmd.Context(), dir, change)
-	if err != nil || folder.Local() {
+	if err != nil {
 		return err
+	}
+	if tellLearned(cmd, folder); folder.Local() {
+		return nil
 	}
 	if _, err := os.Stat(folder.IdentityDir(made.Name)); err == nil { // Or it has been moved since an earlier run.
 		cmd.PrintErrf("Move %s to /etc/quarry/%s on %s, open its ports (%s), and run there:\n\n    %s\n\n",
 			folder.IdentityDir(made.Name), made.Name, made.Host, formatPorts(*made), startCommand(*made))
 	}
 	return nil
+}
+
+func tellLearned(cmd *cobra.Command, folder *launch.Folder) {
+	if len(folder.Learned) > 0 {
+		cmd.PrintErrf("%s was an old copy, and has learned of %s from the cluster.\n", config.AuthorityFile, strings.Join(folder.Learned, ", "))
+	}
 }
 
 func joined(name string) func(client.Membership) (string, bool) {

@@ -69,7 +69,7 @@ there is one of that name, and otherwise a key in the bucket "default".
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.clusterPath, "cluster", "",
-		"`path` of cluster.json (default $"+clusterVariable+", then ./quarry-data, then the last \"quarry up\")")
+		"`path` of cluster.json or clients.json (default $"+clusterVariable+", then ./quarry-data, then the last \"quarry up\")")
 	flags.BoolVar(&a.json, "json", false, "print results as JSON, one value a line")
 	flags.DurationVar(&a.retryFor, "retry-for", defaultRetryFor, "how long to repeat a request that fails")
 

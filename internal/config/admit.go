@@ -23,9 +23,8 @@ func (a *Authority) Admit(n Newcomer) (Member, error) {
 		return Member{}, err
 	}
 	// The plan lists the host's present nodes of this role, and one more.
-	plan := Plan{Port: a.lowestPort(host.Host)}
+	plan := Plan{Port: a.lowestPort(host.Host), InsecureHTTP: a.insecureHTTP()}
 	for _, m := range a.Members {
-		plan.InsecureHTTP = plan.InsecureHTTP || m.Role == Gateway && !m.PublicTLS && !IsLoopback(m.Bind)
 		if m.Host == host.Host && m.Role == n.Role {
 			host.Roles = append(host.Roles, n.Role)
 		}
@@ -42,6 +41,11 @@ func (a *Authority) Admit(n Newcomer) (Member, error) {
 	added.Rack, added.Replaces = cmp.Or(n.Rack, a.rackFor(*added)), n.Replaces
 	a.Members = members
 	return *added, nil
+}
+
+// insecureHTTP reports whether the operator chose plain HTTP off loopback.
+func (a *Authority) insecureHTTP() bool {
+	return slices.ContainsFunc(a.Members, func(m Member) bool { return m.Role == Gateway && !m.PublicTLS && !IsLoopback(m.Bind) })
 }
 
 func (a *Authority) hostFor(n Newcomer) (Host, error) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // AuthorityFile, in a cluster's directory, holds the key that admits new nodes.
@@ -17,12 +18,17 @@ const AuthorityFile = "authority.json"
 // Authority records every node that was ever given an identity, with the secrets
 // that it takes to add more.
 type Authority struct {
-	Cluster    Cluster  `json:"cluster"`
-	Token      string   `json:"token"`
-	AdminToken string   `json:"admin_token"`
-	CA         string   `json:"ca"`
-	CAKey      string   `json:"ca_key"`
-	Members    []Member `json:"members"`
+	Cluster Cluster `json:"cluster"`
+	Secrets
+	// AuthorityToken may do all that the admin token may, and is never rotated. It
+	// lets whoever has this file back in, who could make themselves a node anyway.
+	AuthorityToken string   `json:"authority_token"`
+	CA             string   `json:"ca"`
+	CAKey          string   `json:"ca_key"`
+	Members        []Member `json:"members"`
+
+	// learned names the members that another copy of the authority gave their identities.
+	learned []string
 	// PublicNames are given to each gateway that is admitted.
 	PublicNames
 }
@@ -65,9 +71,10 @@ func NewAuthority(plan Plan) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
+	token := rand.Text()
 	return &Authority{
 		Cluster: cluster, Members: members, PublicNames: plan.PublicNames,
-		Token: rand.Text(), AdminToken: rand.Text(),
+		Secrets: newSecrets(token), AuthorityToken: token,
 		CA: string(ca.certificate), CAKey: string(ca.key),
 	}, nil
 }
@@ -105,7 +112,7 @@ func (a *Authority) Save(dir string) ([]Member, error) {
 		if saved.Cluster.ID != a.Cluster.ID || len(saved.Members) > len(a.Members) {
 			return nil, fmt.Errorf("%s holds another authority", dir)
 		}
-		added = added[len(saved.Members):]
+		added = slices.DeleteFunc(slices.Clone(added[len(saved.Members):]), func(m Member) bool { return slices.Contains(a.learned, m.Name) })
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -139,7 +146,7 @@ func (a *Authority) node(m Member) Node {
 	node.Listen, node.HTTPListen = m.ListenAddresses()
 	node.S3Listen = m.S3Listen()
 	if m.Role == Gateway {
-		node.Token, node.AdminToken = a.Token, a.AdminToken
+		node.Secrets = a.Secrets
 		node.PublicNames = a.PublicNames
 	}
 	return node

@@ -41,9 +41,7 @@ type Node struct {
 	PublicTLS bool `json:"public_tls,omitempty"`
 	// PublicNames are a gateway's.
 	PublicNames
-	// Token and AdminToken are given to gateways only.
-	Token      string `json:"token,omitempty"`
-	AdminToken string `json:"admin_token,omitempty"`
+	Secrets
 
 	// Contacts are meta nodes, each an rpc.Target, to ask for the cluster, should its founders be gone.
 	Contacts []string `json:"contacts,omitempty"`

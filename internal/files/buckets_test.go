@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
@@ -117,7 +118,7 @@ func TestOverlappingAttemptsMakeOneKeyAndDoNotBringItBack(t *testing.T) {
 	var id string
 	overtake(t,
 		func(c *rig.Cluster) error {
-			ring, id = keyring.New(c.Runtime, c.Meta, "token", "admin"), ""
+			ring, id = keyring.New(c.Runtime, c.Meta, config.Secrets{KeySeed: "seed"}), ""
 			return nil
 		},
 		func(c *rig.Cluster) error {

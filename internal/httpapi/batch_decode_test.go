@@ -8,13 +8,14 @@ import (
 	"strings"
 	"testing"
 
+	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/task"
 )
 
 func writeKey(t testing.TB) *keyring.Key {
-	key, err := keyring.New(task.System(), nil, "token", "admin").ByToken(t.Context(), "token")
+	key, err := keyring.New(task.System(), nil, config.Secrets{AuthorityTokenHash: config.HashToken("token")}).ByToken(t.Context(), "token")
 	if err != nil {
 		t.Fatal(err)
 	}

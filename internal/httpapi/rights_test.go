@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"fernhill.example/quarry/internal/httpapi"
-	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -59,6 +58,10 @@ var attempts = []attempt{
 	{"create_key", "POST /v1/keys", `{"name": "n", "right": "read", "buckets": ["{A}"]}`, "", "cluster", ""},
 	{"list_keys", "GET /v1/keys", "", "", "cluster", ""},
 	{"revoke_key", "DELETE /v1/keys/QKNONE", "", "", "cluster", ""},
+	{"begin_rotation", "POST /v1/rotations/none?begin", "", "", "cluster", ""},
+	{"finish_rotation", "POST /v1/rotations/none?finish", `{"keep": ""}`, "", "cluster", ""},
+	{"sync_rotations", "POST /v1/rotations?sync", "", "", "cluster", ""},
+	{"records", "GET /v1/records", "", "", "authority", ""},
 	{"list_nodes", "GET /v1/nodes", "", "", "cluster", ""},
 	{"change_node", "POST /v1/nodes/store-1?undrain", "", "", "cluster", ""},
 	{"remove_node", "DELETE /v1/nodes/store-99", "", "", "cluster", ""},
@@ -99,7 +102,7 @@ func (s site) suspects() (all []suspect) {
 			all = append(all, one)
 		}
 	}
-	accessKey, secretKey := keyring.DefaultS3(s.cluster.AdminToken)
+	accessKey, secretKey := s.cluster.S3.AccessKey, s.cluster.S3.SecretKey
 	return append(all,
 		suspect{s.holderOf(s.cluster.Token), "the token", rights["write"], nil},
 		suspect{s.holderOf(s.cluster.AdminToken), "the admin token", everything, nil},

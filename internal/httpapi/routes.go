@@ -54,8 +54,14 @@ var routes = map[string][]route{
 		{"create_key", "POST", "", nil, runsTheCluster, (*exchange).createKey},
 		{"list_keys", "GET", "", nil, runsTheCluster, (*exchange).listKeys},
 	},
-	"/v1/keys/": {{"revoke_key", "DELETE", "", nil, runsTheCluster, (*exchange).revokeKey}},
-	"/v1/nodes": {{"list_nodes", "GET", "", nil, runsTheCluster, (*exchange).listNodes}},
+	"/v1/keys/":     {{"revoke_key", "DELETE", "", nil, runsTheCluster, (*exchange).revokeKey}},
+	"/v1/rotations": {{"sync_rotations", "POST", "sync", nil, runsTheCluster, (*exchange).syncRotations}},
+	"/v1/rotations/": {
+		{"begin_rotation", "POST", "begin", nil, runsTheCluster, (*exchange).beginRotation},
+		{"finish_rotation", "POST", "finish", nil, runsTheCluster, (*exchange).finishRotation},
+	},
+	"/v1/records": {{"records", "GET", "", nil, isTheAuthority, (*exchange).records}},
+	"/v1/nodes":   {{"list_nodes", "GET", "", nil, runsTheCluster, (*exchange).listNodes}},
 	"/v1/nodes/": {
 		{"change_node", "POST", "drain", nil, runsTheCluster, (*exchange).drainNode},
 		{"change_node", "POST", "undrain", nil, runsTheCluster, (*exchange).undrainNode},
@@ -89,6 +95,7 @@ func usesTheBucket(caller *keyring.Key, name string) error {
 }
 
 func runsTheBucket(caller *keyring.Key, name string) error { return caller.Allow(keyring.Admin, name) }
+func isTheAuthority(caller *keyring.Key, _ string) error   { return caller.AllowAuthority() }
 func runsTheCluster(caller *keyring.Key, _ string) error   { return caller.AllowCluster() }
 
 // findRoute ignores no parameter: a misspelt ?append must not become something else,

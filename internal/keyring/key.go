@@ -1,8 +1,8 @@
 // Package keyring says who sent a request and what they may do, for every door.
 //
 // The keys that an administrator makes are in the roster, of which each gateway has
-// a copy, so a request waits for no other node. The keys of cluster.json are part
-// of a gateway's identity.
+// a copy, so a request waits for no other node. So are the versions of the keys of
+// cluster.json, for which a gateway goes by its copy however old that is.
 package keyring
 
 import (
@@ -30,7 +30,11 @@ type Key struct {
 	buckets []string
 	// cluster is the right to the cluster itself: its status, its nodes and its keys.
 	cluster bool
-	// ring is nil for a key of cluster.json, which cannot be revoked.
+	// name is that of a key of cluster.json, and empty for one that Create made.
+	name string
+	// bare says that the token is the secret alone, as in the tokens that a cluster is founded with.
+	bare bool
+	// ring is nil for the authority's key, which never ends.
 	ring *Ring
 }
 
@@ -41,7 +45,12 @@ func (k *Key) ID() string { return k.id }
 func (k *Key) Secret() string { return *k.secret }
 
 // Token is the key as a bearer token.
-func (k *Key) Token() string { return k.id + tokenSeparator + *k.secret }
+func (k *Key) Token() string {
+	if k.bare {
+		return *k.secret
+	}
+	return k.id + tokenSeparator + *k.secret
+}
 
 // Covers reports whether the key has any right in a bucket.
 func (k *Key) Covers(bucket string) bool {
@@ -73,6 +82,14 @@ func (k *Key) AllowCluster() error {
 	return nil
 }
 
+// AllowAuthority returns ErrForbidden unless this is the key of authority.json.
+func (k *Key) AllowAuthority() error {
+	if k.name != authorityName {
+		return fmt.Errorf("%w: this needs the authority_token of authority.json", ErrForbidden)
+	}
+	return nil
+}
+
 // The methods below take a nil Key as the cluster acting for itself.
 
 // Scoped reports whether the key is for some buckets only.
@@ -83,18 +100,23 @@ func (k *Key) MayRead() bool { return k == nil || k.right.includes(Read) }
 
 // Namespace keeps this key's idempotency keys apart from those of others, who
 // could otherwise fetch its answers, or use a key up before it does. The keys of
-// cluster.json share the empty one.
+// cluster.json share the empty one, so a request can be repeated across a rotation.
 func (k *Key) Namespace() string {
-	if k == nil || k.ring == nil {
+	if k == nil || k.ring == nil || k.name != "" {
 		return ""
 	}
 	return k.id
 }
 
-// Check returns ErrUnknown once the key is revoked. It is cheap, and for work
+// Check returns ErrUnknown once the key is revoked or rotated. It is cheap, and for work
 // that may last much longer than a revocation may take.
 func (k *Key) Check(ctx context.Context) error {
 	if k == nil || k.ring == nil {
+		return nil
+	}
+	if k.name != "" && k.ring.current().byID[k.id] == nil {
+		return ErrUnknown
+	} else if k.name != "" {
 		return nil
 	}
 	_, err := k.ring.find(ctx, k.id)
@@ -123,7 +145,7 @@ func From(ctx context.Context) *Key {
 func (r *Ring) keyOf(record *roster.Key) *Key {
 	right := Right(record.Right)
 	return &Key{
-		id: record.Id, secret: new(deriveSecret(r.adminToken, record.Id)), right: right, buckets: record.Buckets,
+		id: record.Id, secret: new(deriveSecret(r.secrets.KeySeed, record.Id)), right: right, buckets: record.Buckets,
 		cluster: right == Admin && len(record.Buckets) == 0, ring: r,
 	}
 }

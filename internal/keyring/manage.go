@@ -2,7 +2,6 @@ package keyring
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,7 +16,7 @@ import (
 const (
 	maxNameBytes = 64
 	maxBuckets   = 16
-	// addAttempts bounds how often revocations may get in the way of one new key.
+	// addAttempts bounds how often other changes of the keys may get in the way of one.
 	addAttempts = 32
 )
 
@@ -35,7 +34,7 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, right Ri
 		return nil, nil, err
 	}
 	receipt := NewReceipt(ctx, r.rt, "create a key", idempotencyKey, rpc.Marshal(record))
-	record.Id, record.CreatedAt = idPrefix+rand.Text()[:idLength-len(idPrefix)], r.rt.Now().Unix()
+	record.Id, record.CreatedAt = newID(), r.rt.Now().Unix()
 	receipt.Note = rpc.Marshal(record)
 	revocations := r.root.Roster().Revocations
 	for range addAttempts {

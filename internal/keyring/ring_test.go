@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/sim"
 	"fernhill.example/quarry/internal/task"
@@ -23,9 +24,13 @@ type link struct {
 	calls int
 }
 
+var secrets = config.Secrets{Token: "token", AdminToken: "admin", KeySeed: "seed", AuthorityTokenHash: config.HashToken("authority")}
+
 var errCut = errors.New("no answer")
 
 func (l *link) Roster() *roster.Roster { return l.copy }
+
+func (l *link) KeptRoster() *roster.Roster { return l.copy }
 
 func (l *link) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
 	current, _, err := l.ChangeRosterOnce(ctx, nil)
@@ -45,7 +50,7 @@ func (l *link) ChangeRosterOnce(_ context.Context, command *roster.Command) (_ *
 
 func (g *group) gateway(rt task.Runtime) (*Ring, *link) {
 	l := &link{group: g, copy: g.roster}
-	return New(rt, l, "token", "admin"), l
+	return New(rt, l, secrets), l
 }
 
 // play runs a story about a key that one gateway made and another is shown.

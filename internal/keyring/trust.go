@@ -20,6 +20,8 @@ const (
 	// renewalPace bounds what requests with made-up keys can cost the root group.
 	renewalPace = 50 * time.Millisecond
 	maxWaiting  = 16 << 10
+	// answerWithin is how long a key of cluster.json waits for the root group, once in an outage.
+	answerWithin = time.Second
 )
 
 var errCrowded = errors.New("too many requests wait for their keys to be looked up")
@@ -31,7 +33,9 @@ type trust struct {
 	root     Root
 	until    atomic.Int64
 	renewing atomic.Bool
-	renewals *task.Batcher[*renewal]
+	// overdueAt is when the oldest question that the root group has not answered becomes overdue, or zero.
+	overdueAt atomic.Int64
+	renewals  *task.Batcher[*renewal]
 }
 
 type renewal struct {
@@ -49,10 +53,30 @@ func newTrust(rt task.Runtime, root Root) *trust {
 // holds never blocks. It renews in the background, well before it has to say no.
 func (t *trust) holds() bool {
 	left := time.Duration(t.until.Load()) - t.rt.Elapsed()
-	if left > 0 && left < TrustFor-renewAfter && !t.renewing.Load() && t.renewing.CompareAndSwap(false, true) {
-		t.renewals.Add(&renewal{done: make(chan struct{})}, 1) // If there is no room, others are asking.
+	if left > 0 && left < TrustFor-renewAfter {
+		t.renewInBackground()
 	}
 	return left > 0
+}
+
+func (t *trust) renewInBackground() {
+	if !t.renewing.Load() && t.renewing.CompareAndSwap(false, true) {
+		t.renewals.Add(&renewal{done: make(chan struct{})}, 1) // If there is no room, others are asking.
+	}
+}
+
+// tryToRenew waits briefly for a renewal if one is needed, unless the root group is known to be silent.
+func (t *trust) tryToRenew(ctx context.Context) {
+	if t.holds() {
+		return
+	}
+	if overdueAt := time.Duration(t.overdueAt.Load()); overdueAt != 0 && t.rt.Elapsed() >= overdueAt {
+		t.renewInBackground()
+		return
+	}
+	ctx, cancel := t.rt.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	_ = t.renew(ctx) // The caller goes on either way.
 }
 
 // renew returns once the gateway's roster has every change made before the call.
@@ -72,8 +96,10 @@ func (t *trust) renew(ctx context.Context) error {
 
 func (t *trust) ask(_ int, waiting []*renewal) {
 	asked := t.rt.Elapsed()
+	t.overdueAt.CompareAndSwap(0, int64(asked+answerWithin))
 	_, err := t.root.RefreshRoster(context.Background())
 	if err == nil {
+		t.overdueAt.Store(0)
 		t.until.Store(int64(asked + TrustFor))
 	}
 	t.renewing.Store(false)

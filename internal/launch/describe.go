@@ -1,29 +1,92 @@
 package launch
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/keyring"
 )
 
-// ClusterFile, in a cluster's directory, is what clients load.
-const ClusterFile = "cluster.json"
+// These two files lie in a cluster's directory, and the client package loads either.
+const (
+	// ClusterFile is the operator's. It has the admin token.
+	ClusterFile = "cluster.json"
+	// ClientsFile is for handing out. Its only secret is the token that reads and writes files.
+	ClientsFile = "clients.json"
+)
 
-// Describe returns what a client needs to know of a cluster, and no key of a node.
+// Describe returns the cluster.json of a cluster whose keys were never rotated. It has no key of a node.
 func Describe(authority *config.Authority) client.Cluster {
-	cluster := client.Cluster{Format: client.ClusterFormat, Token: authority.Token, AdminToken: authority.AdminToken}
+	cluster := client.Cluster{Format: client.ClusterFormat}
+	for name, token := range keyring.FoundingTokens(authority.Secrets) {
+		setToken(&cluster, name, token)
+	}
 	for _, member := range authority.Present() {
 		cluster.Nodes = append(cluster.Nodes, client.Node{Name: member.Name, Role: string(member.Role), HTTP: member.URL()})
 		if member.Role == config.Gateway {
 			cluster.Gateways = append(cluster.Gateways, member.URL())
 		}
-		if cluster.S3.Endpoint == "" && member.S3Port != 0 {
+		if cluster.S3.Endpoint == "" {
 			cluster.S3.Endpoint = member.S3URL()
-			cluster.S3.AccessKey, cluster.S3.SecretKey = keyring.DefaultS3(authority.AdminToken)
 		}
 		if member.PublicTLS {
 			cluster.CA = authority.CA
 		}
 	}
 	return cluster
+}
+
+// loadDescription reads dir's cluster.json, or if that is lost makes do with the authority.
+func loadDescription(dir string, authority *config.Authority) (client.Cluster, error) {
+	cluster, err := client.LoadCluster(filepath.Join(dir, ClusterFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Describe(authority), nil
+	}
+	return cluster, err
+}
+
+// WriteDescription writes cluster.json and clients.json.
+func WriteDescription(dir string, cluster client.Cluster) error {
+	return writeDescription(filepath.Join(dir, ClusterFile), cluster)
+}
+
+func writeDescription(path string, cluster client.Cluster) error {
+	if filepath.Base(path) == ClientsFile {
+		return fmt.Errorf("%s is for clients, and must not get the admin token: name the operator's %s", path, ClusterFile)
+	}
+	if err := config.WriteJSON(path, cluster); err != nil {
+		return err
+	}
+	return config.WriteJSON(filepath.Join(filepath.Dir(path), ClientsFile), client.Cluster{
+		Format: cluster.Format, Gateways: cluster.Gateways, Token: cluster.Token, CA: cluster.CA, S3: client.S3{Endpoint: cluster.S3.Endpoint},
+	})
+}
+
+// tokenOf returns one of config.ClusterKeys as a bearer token.
+func tokenOf(cluster client.Cluster, name string) string {
+	return map[string]string{
+		config.UserKey: cluster.Token, config.AdminKey: cluster.AdminToken, config.S3Key: cluster.S3.AccessKey + "." + cluster.S3.SecretKey,
+	}[name]
+}
+
+func setToken(cluster *client.Cluster, name, token string) {
+	switch name {
+	case config.UserKey:
+		cluster.Token = token
+	case config.AdminKey:
+		cluster.AdminToken = token
+	case config.S3Key:
+		cluster.S3.AccessKey, cluster.S3.SecretKey, _ = strings.Cut(token, ".")
+	}
+}
+
+func copyTokens(to *client.Cluster, from client.Cluster) {
+	for _, name := range config.ClusterKeys {
+		setToken(to, name, tokenOf(from, name))
+	}
 }

@@ -20,6 +20,9 @@ const lockFile = "lock"
 // lockTimeout lets a killed predecessor finish dying.
 const lockTimeout = 5 * time.Second
 
+// filesLockTimeout lets another command finish, which may have to wait for a gateway.
+const filesLockTimeout = 30 * time.Second
+
 // Lock makes this process the only one to use dir, until the lock is closed
 // or the process ends. A node locks its identity directory, which is how Up
 // finds it whoever started it.
@@ -41,6 +44,25 @@ func Lock(ctx context.Context, dir string) (io.Closer, error) {
 		err = fmt.Errorf("%s is in use by process %d", dir, pid)
 	}
 	return nil, errors.Join(err, file.Close())
+}
+
+// lockFiles keeps other commands from changing the authority and the descriptions in dir.
+// It is not Lock, which Up holds on the same directory for as long as it runs.
+func lockFiles(ctx context.Context, dir string) (io.Closer, error) {
+	file, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, filesLockTimeout)
+	defer cancel()
+	poll(ctx, func() bool {
+		err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		return !errors.Is(err, syscall.EWOULDBLOCK)
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("another command is changing %s: %w", dir, err), file.Close())
+	}
+	return file, nil
 }
 
 // lockOwner returns the other process that has locked dir, or 0.

@@ -18,24 +18,31 @@ import (
 // Folder is a cluster's directory, open for a change of members.
 type Folder struct {
 	*config.Authority
+	// Learned names the members that the cluster knew and the authority did not.
+	Learned []string
+	// Unchecked is why the authority could not be compared with the running cluster, or nil.
+	Unchecked error
+	// Added are the members that the change gave an identity.
+	Added []config.Member
+
 	dir         string
 	description client.Cluster
 	revived     string
 }
 
 // ChangeFolder lets change alter the members of the cluster in dir, while no other
-// process does, and then writes the new identities, the authority and cluster.json.
+// process does, and then writes the new identities, the authority and the descriptions.
+// The files may be old copies, so it first brings them up to date if the cluster answers.
 // If the cluster is one of Up, it also starts the new nodes and stops the removed ones.
 func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (*Folder, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
-	identities := config.IdentityDir(dir, "")
-	if err := os.MkdirAll(identities, 0o700); err != nil {
+	if err := os.MkdirAll(config.IdentityDir(dir, ""), 0o700); err != nil {
 		return nil, err
 	}
-	lock, err := Lock(ctx, identities)
+	lock, err := lockFiles(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -44,9 +51,10 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 	if f.Authority, err = config.LoadAuthority(dir); err != nil {
 		return nil, err
 	}
-	if f.description, err = client.LoadCluster(filepath.Join(dir, ClusterFile)); err != nil {
+	if f.description, err = loadDescription(dir, f.Authority); err != nil {
 		return nil, err
 	}
+	f.catchUp(ctx)
 	known := len(f.Members)
 	if err := change(f); err != nil {
 		return nil, err
@@ -59,10 +67,23 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 	if err != nil {
 		return nil, err
 	}
-	if _, err := f.Save(dir); err != nil {
+	if f.Added, err = f.Save(dir); err != nil {
 		return nil, err
 	}
 	return f, f.describe(ctx)
+}
+
+func (f *Folder) catchUp(ctx context.Context) {
+	gateways := slices.Concat(f.description.Gateways, Describe(f.Authority).Gateways)
+	var answers []config.Records
+	answers, f.Unchecked = askRecords(ctx, f.Authority, slices.Compact(slices.Sorted(slices.Values(gateways))))
+	for _, records := range answers {
+		f.Learned = append(f.Learned, f.Learn(records.Nodes)...)
+	}
+	if f.Unchecked == nil && !slices.ContainsFunc(answers, func(r config.Records) bool { return r.Current }) {
+		f.Unchecked = errors.New("the root group does not answer")
+	}
+	renewTokens(&f.description, answers)
 }
 
 // Revive makes a lost meta node anew. It destroys no data: a node that has some should just be started.
@@ -108,11 +129,12 @@ func (f *Folder) process(member config.Member) *process {
 
 func (f *Folder) describe(ctx context.Context) (err error) {
 	next := Describe(f.Authority)
+	copyTokens(&next, f.description)
 	for i := range next.Nodes {
 		node := &next.Nodes[i]
 		if at := slices.IndexFunc(f.description.Nodes, func(n client.Node) bool { return n.Name == node.Name }); at >= 0 && node.Name != f.revived {
 			*node = f.description.Nodes[at]
-		} else if f.Local() {
+		} else if f.Local() && config.IsIdentity(f.IdentityDir(node.Name)) {
 			p := f.process(*f.Member(node.Name))
 			p.detached, node.Dir, node.Argv = true, p.dir, p.argv
 			if node.PID, err = p.start(); err != nil {
@@ -120,7 +142,7 @@ func (f *Folder) describe(ctx context.Context) (err error) {
 			}
 		}
 	}
-	if err := config.WriteJSON(filepath.Join(f.dir, ClusterFile), next); err != nil || !f.Local() {
+	if err := WriteDescription(f.dir, next); err != nil || !f.Local() {
 		return err
 	}
 	var removed []*process

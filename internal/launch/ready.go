@@ -54,8 +54,7 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 
 func (c *Cluster) probe(ctx context.Context) error {
 	for index, gateway := range c.Description.Gateways {
-		alone := c.Description
-		alone.Gateways = []string{gateway}
+		alone := client.Cluster{Gateways: []string{gateway}, CA: c.Description.CA, Token: c.authority.AuthorityToken}
 		prober, err := client.New(alone, client.Options{RetryFor: readyTimeout})
 		if err != nil {
 			return err

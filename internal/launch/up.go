@@ -22,6 +22,7 @@ type Cluster struct {
 	Founded bool
 
 	program   string
+	authority *config.Authority
 	lock      io.Closer
 	processes []*process
 }
@@ -67,7 +68,7 @@ func (c *Cluster) start(ctx context.Context, dir string, options Options) error 
 	if _, err := authority.Save(dir); err != nil {
 		return err
 	}
-	c.Description = Describe(authority)
+	c.authority, c.Description = authority, Describe(authority)
 	for index, p := range c.processes {
 		node := &c.Description.Nodes[index]
 		node.Dir, node.Argv = p.dir, p.argv
@@ -78,7 +79,26 @@ func (c *Cluster) start(ctx context.Context, dir string, options Options) error 
 	if err := c.awaitReady(ctx); err != nil {
 		return err
 	}
-	return config.WriteJSON(c.Path, c.Description)
+	return c.describe(ctx)
+}
+
+// describe writes cluster.json, with the keys as the last rotation left them.
+func (c *Cluster) describe(ctx context.Context) error {
+	dir := filepath.Dir(c.Path)
+	lock, err := lockFiles(ctx, dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if !c.Founded {
+		// If either fails, the keys are those of the other, or of the founding.
+		if last, err := client.LoadCluster(c.Path); err == nil {
+			copyTokens(&c.Description, last)
+		}
+		answers, _ := askRecords(ctx, c.authority, c.Description.Gateways)
+		renewTokens(&c.Description, answers)
+	}
+	return WriteDescription(dir, c.Description)
 }
 
 func found(options Options) (*config.Authority, error) {

@@ -45,10 +45,12 @@ func (m *Memory) Recall() error {
 	return nil
 }
 
-// Keep writes the client's roster if a group has moved, or a node has left or been revived, since the last time.
+// Keep writes the client's roster if a key of cluster.json has been rotated,
+// a group has moved, or a node has left or been revived, since the last time.
 func (m *Memory) Keep() error {
 	current, kept := m.Client.Roster(), m.Client.kept.Load()
-	if len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) && slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
+	if current.Rotations == kept.Rotations && len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) &&
+		slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
 		return nil
 	}
 	encoded := rpc.Marshal(current)
@@ -66,3 +68,6 @@ func revivals(r *roster.Roster) (sum int64) {
 	}
 	return sum
 }
+
+// KeptRoster is the roster that the node would have after a restart.
+func (c *Client) KeptRoster() *roster.Roster { return c.kept.Load() }

@@ -88,7 +88,7 @@ func (n *Node) describe() *roster.Node {
 	c := n.Config
 	return &roster.Node{
 		Id: c.ID, Name: c.Name, Serial: c.Serial, RevivedAt: c.RevivedAt, Role: string(c.Role), Rack: c.Rack, Address: c.Address,
-		Boot: n.boot, Disk: n.disk(), Sluggish: n.sluggish(),
+		HttpListen: c.HTTPListen, Boot: n.boot, Disk: n.disk(), Sluggish: n.sluggish(),
 	}
 }
 

@@ -43,7 +43,7 @@ type Gateway struct {
 func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	n, session, data := newWriter(w)
 	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
-	keys := keyring.New(w.Runtime, n.Meta, w.Config.Token, w.Config.AdminToken)
+	keys := keyring.New(w.Runtime, n.Meta, w.Config.Secrets)
 	inspector := inspect.Inspector{Taker: n.census(), NoteGone: data.NoteGone, Harmless: &inspect.Harmless{}}
 	return &Gateway{n, keys, service, repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspector}, err
 }

@@ -48,6 +48,8 @@ func (r *Roster) change(command *Command) bool {
 		return r.deleteBucket(c.DeleteBucket)
 	case *Command_AddKey:
 		return r.addKey(c.AddKey)
+	case *Command_SetClusterKey:
+		return r.setClusterKey(c.SetClusterKey)
 	case *Command_RevokeKey:
 		return r.revokeKey(c.RevokeKey)
 	default:

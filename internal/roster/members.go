@@ -67,7 +67,9 @@ func (r *Roster) remove(c *Remove) bool {
 		return false
 	}
 	gone := r.Nodes[i]
-	r.Removed = append(slices.Clone(r.Removed), &Node{Id: gone.Id, Name: gone.Name, Role: gone.Role, Address: gone.Address})
+	r.Removed = append(slices.Clone(r.Removed), &Node{
+		Id: gone.Id, Name: gone.Name, Serial: gone.Serial, Role: gone.Role, Address: gone.Address, HttpListen: gone.HttpListen,
+	})
 	r.Nodes = slices.Delete(slices.Clone(r.Nodes), i, i+1)
 	return true
 }

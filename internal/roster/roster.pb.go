@@ -200,8 +200,11 @@ type Roster struct {
 	// How many keys were ever revoked.
 	Revocations uint64 `protobuf:"varint,10,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// The buckets that someone is trying to delete.
-	Dooms         []*Doom         `protobuf:"bytes,11,rep,name=dooms,proto3" json:"dooms,omitempty"`
-	Rulebook      *entry.Rulebook `protobuf:"bytes,12,opt,name=rulebook,proto3" json:"rulebook,omitempty"`
+	Dooms    []*Doom         `protobuf:"bytes,11,rep,name=dooms,proto3" json:"dooms,omitempty"`
+	Rulebook *entry.Rulebook `protobuf:"bytes,12,opt,name=rulebook,proto3" json:"rulebook,omitempty"`
+	// The keys of cluster.json that have been rotated, and how often any of them has changed.
+	ClusterKeys   []*ClusterKey `protobuf:"bytes,20,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
+	Rotations     uint64        `protobuf:"varint,21,opt,name=rotations,proto3" json:"rotations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +321,20 @@ func (x *Roster) GetRulebook() *entry.Rulebook {
 		return x.Rulebook
 	}
 	return nil
+}
+
+func (x *Roster) GetClusterKeys() []*ClusterKey {
+	if x != nil {
+		return x.ClusterKeys
+	}
+	return nil
+}
+
+func (x *Roster) GetRotations() uint64 {
+	if x != nil {
+		return x.Rotations
+	}
+	return 0
 }
 
 // Doom is the intent to delete a bucket, and the roster's version that first had it.
@@ -588,8 +605,10 @@ type Node struct {
 	// The roster's version when the operator had it drained; zero while it is in service.
 	DrainedAt uint64 `protobuf:"varint,10,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
 	// From its identity; see config.Member.
-	Serial        uint64 `protobuf:"varint,20,opt,name=serial,proto3" json:"serial,omitempty"`
-	RevivedAt     int64  `protobuf:"varint,21,opt,name=revived_at,json=revivedAt,proto3" json:"revived_at,omitempty"`
+	Serial    uint64 `protobuf:"varint,20,opt,name=serial,proto3" json:"serial,omitempty"`
+	RevivedAt int64  `protobuf:"varint,21,opt,name=revived_at,json=revivedAt,proto3" json:"revived_at,omitempty"`
+	// Only an old copy of the authority needs this, to learn where the node serves.
+	HttpListen    string `protobuf:"bytes,22,opt,name=http_listen,json=httpListen,proto3" json:"http_listen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +725,13 @@ func (x *Node) GetRevivedAt() int64 {
 		return x.RevivedAt
 	}
 	return 0
+}
+
+func (x *Node) GetHttpListen() string {
+	if x != nil {
+		return x.HttpListen
+	}
+	return ""
 }
 
 // Key holds no secret. Gateways derive that from the id.
@@ -841,6 +867,113 @@ func (x *AddKey) GetRevocations() uint64 {
 	return 0
 }
 
+// ClusterKey lists the valid versions of a key of cluster.json, the oldest first. Like a Key, it holds no secret.
+type ClusterKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Ids           []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterKey) Reset() {
+	*x = ClusterKey{}
+	mi := &file_internal_roster_roster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterKey) ProtoMessage() {}
+
+func (x *ClusterKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterKey.ProtoReflect.Descriptor instead.
+func (*ClusterKey) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ClusterKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ClusterKey) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+// SetClusterKey counts only while the roster has this many rotations, so that a
+// late copy of it cannot bring an ended version back.
+type SetClusterKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *ClusterKey            `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Rotations     uint64                 `protobuf:"varint,2,opt,name=rotations,proto3" json:"rotations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetClusterKey) Reset() {
+	*x = SetClusterKey{}
+	mi := &file_internal_roster_roster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetClusterKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetClusterKey) ProtoMessage() {}
+
+func (x *SetClusterKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_roster_roster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetClusterKey.ProtoReflect.Descriptor instead.
+func (*SetClusterKey) Descriptor() ([]byte, []int) {
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetClusterKey) GetKey() *ClusterKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SetClusterKey) GetRotations() uint64 {
+	if x != nil {
+		return x.Rotations
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -859,6 +992,7 @@ type Command struct {
 	//	*Command_Progress
 	//	*Command_AddKey
 	//	*Command_RevokeKey
+	//	*Command_SetClusterKey
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If it is set, the command takes effect only if none with this key has lately.
 	Receipt       *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -868,7 +1002,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_roster_roster_proto_msgTypes[8]
+	mi := &file_internal_roster_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1014,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[8]
+	mi := &file_internal_roster_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1027,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{8}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1029,6 +1163,15 @@ func (x *Command) GetRevokeKey() string {
 	return ""
 }
 
+func (x *Command) GetSetClusterKey() *SetClusterKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetClusterKey); ok {
+			return x.SetClusterKey
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
@@ -1101,6 +1244,10 @@ type Command_RevokeKey struct {
 	RevokeKey string `protobuf:"bytes,14,opt,name=revoke_key,json=revokeKey,proto3,oneof"`
 }
 
+type Command_SetClusterKey struct {
+	SetClusterKey *SetClusterKey `protobuf:"bytes,20,opt,name=set_cluster_key,json=setClusterKey,proto3,oneof"`
+}
+
 func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_PutBucket) isCommand_Kind() {}
@@ -1129,6 +1276,8 @@ func (*Command_AddKey) isCommand_Kind() {}
 
 func (*Command_RevokeKey) isCommand_Kind() {}
 
+func (*Command_SetClusterKey) isCommand_Kind() {}
+
 // Receipt is what the root group remembers of a request that took effect.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1143,7 +1292,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_roster_roster_proto_msgTypes[9]
+	mi := &file_internal_roster_roster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1304,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[9]
+	mi := &file_internal_roster_roster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1317,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{9}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipt) GetKey() []byte {
@@ -1205,7 +1354,7 @@ type PutBucket struct {
 
 func (x *PutBucket) Reset() {
 	*x = PutBucket{}
-	mi := &file_internal_roster_roster_proto_msgTypes[10]
+	mi := &file_internal_roster_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1366,7 @@ func (x *PutBucket) String() string {
 func (*PutBucket) ProtoMessage() {}
 
 func (x *PutBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[10]
+	mi := &file_internal_roster_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1379,7 @@ func (x *PutBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucket.ProtoReflect.Descriptor instead.
 func (*PutBucket) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{10}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PutBucket) GetBucket() string {
@@ -1265,7 +1414,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_roster_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1426,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_roster_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1439,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{11}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Remove) GetName() string {
@@ -1316,7 +1465,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_internal_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_roster_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1477,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_roster_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1490,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{12}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Moves) GetMoves() []*Move {
@@ -1364,7 +1513,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_roster_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1525,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_roster_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1538,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{13}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Move) GetGroup() uint32 {
@@ -1425,7 +1574,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_roster_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1586,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_roster_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1599,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_roster_roster_proto_rawDescGZIP(), []int{14}
+	return file_internal_roster_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetGroup() uint32 {
@@ -1478,7 +1627,7 @@ var File_internal_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\x1a\x1ainternal/entry/entry.proto\"\xed\x03\n" +
+	"\x1cinternal/roster/roster.proto\x12\rquarry.roster\x1a\x1ainternal/entry/entry.proto\"\xc9\x04\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -1492,7 +1641,9 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\vrevocations\x18\n" +
 	" \x01(\x04R\vrevocations\x12)\n" +
 	"\x05dooms\x18\v \x03(\v2\x13.quarry.roster.DoomR\x05dooms\x122\n" +
-	"\brulebook\x18\f \x01(\v2\x16.quarry.entry.RulebookR\brulebook\"8\n" +
+	"\brulebook\x18\f \x01(\v2\x16.quarry.entry.RulebookR\brulebook\x12<\n" +
+	"\fcluster_keys\x18\x14 \x03(\v2\x19.quarry.roster.ClusterKeyR\vclusterKeys\x12\x1c\n" +
+	"\trotations\x18\x15 \x01(\x04R\trotations\"8\n" +
 	"\x04Doom\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8f\x01\n" +
@@ -1510,7 +1661,7 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\x04Tilt\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xaf\x02\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xd0\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1526,7 +1677,9 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	" \x01(\x04R\tdrainedAt\x12\x16\n" +
 	"\x06serial\x18\x14 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
-	"revived_at\x18\x15 \x01(\x03R\trevivedAt\"\x8e\x01\n" +
+	"revived_at\x18\x15 \x01(\x03R\trevivedAt\x12\x1f\n" +
+	"\vhttp_listen\x18\x16 \x01(\tR\n" +
+	"httpListen\"\x8e\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
@@ -1536,7 +1689,14 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"created_at\x18\x05 \x01(\x03R\tcreatedAt\"P\n" +
 	"\x06AddKey\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.quarry.roster.KeyR\x03key\x12 \n" +
-	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"\xa2\x05\n" +
+	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"2\n" +
+	"\n" +
+	"ClusterKey\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\"Z\n" +
+	"\rSetClusterKey\x12+\n" +
+	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
+	"\trotations\x18\x02 \x01(\x04R\trotations\"\xea\x05\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -1555,7 +1715,8 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\bprogress\x18\f \x01(\v2\x17.quarry.roster.ProgressH\x00R\bprogress\x120\n" +
 	"\aadd_key\x18\r \x01(\v2\x15.quarry.roster.AddKeyH\x00R\x06addKey\x12\x1f\n" +
 	"\n" +
-	"revoke_key\x18\x0e \x01(\tH\x00R\trevokeKey\x120\n" +
+	"revoke_key\x18\x0e \x01(\tH\x00R\trevokeKey\x12F\n" +
+	"\x0fset_cluster_key\x18\x14 \x01(\v2\x1c.quarry.roster.SetClusterKeyH\x00R\rsetClusterKey\x120\n" +
 	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceiptB\x06\n" +
 	"\x04kind\"Q\n" +
 	"\aReceipt\x12\x10\n" +
@@ -1614,7 +1775,7 @@ func file_internal_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_roster_roster_proto_goTypes = []any{
 	(Disk)(0),              // 0: quarry.roster.Disk
 	(Right)(0),             // 1: quarry.roster.Right
@@ -1627,14 +1788,16 @@ var file_internal_roster_roster_proto_goTypes = []any{
 	(*Node)(nil),           // 8: quarry.roster.Node
 	(*Key)(nil),            // 9: quarry.roster.Key
 	(*AddKey)(nil),         // 10: quarry.roster.AddKey
-	(*Command)(nil),        // 11: quarry.roster.Command
-	(*Receipt)(nil),        // 12: quarry.roster.Receipt
-	(*PutBucket)(nil),      // 13: quarry.roster.PutBucket
-	(*Remove)(nil),         // 14: quarry.roster.Remove
-	(*Moves)(nil),          // 15: quarry.roster.Moves
-	(*Move)(nil),           // 16: quarry.roster.Move
-	(*Progress)(nil),       // 17: quarry.roster.Progress
-	(*entry.Rulebook)(nil), // 18: quarry.entry.Rulebook
+	(*ClusterKey)(nil),     // 11: quarry.roster.ClusterKey
+	(*SetClusterKey)(nil),  // 12: quarry.roster.SetClusterKey
+	(*Command)(nil),        // 13: quarry.roster.Command
+	(*Receipt)(nil),        // 14: quarry.roster.Receipt
+	(*PutBucket)(nil),      // 15: quarry.roster.PutBucket
+	(*Remove)(nil),         // 16: quarry.roster.Remove
+	(*Moves)(nil),          // 17: quarry.roster.Moves
+	(*Move)(nil),           // 18: quarry.roster.Move
+	(*Progress)(nil),       // 19: quarry.roster.Progress
+	(*entry.Rulebook)(nil), // 20: quarry.entry.Rulebook
 }
 var file_internal_roster_roster_proto_depIdxs = []int32{
 	8,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
@@ -1643,28 +1806,31 @@ var file_internal_roster_roster_proto_depIdxs = []int32{
 	6,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
 	9,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
 	4,  // 5: quarry.roster.Roster.dooms:type_name -> quarry.roster.Doom
-	18, // 6: quarry.roster.Roster.rulebook:type_name -> quarry.entry.Rulebook
-	7,  // 7: quarry.roster.Rebalance.tilts:type_name -> quarry.roster.Tilt
-	0,  // 8: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
-	1,  // 9: quarry.roster.Key.right:type_name -> quarry.roster.Right
-	9,  // 10: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
-	8,  // 11: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	13, // 12: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
-	4,  // 13: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.Doom
-	14, // 14: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	15, // 15: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
-	6,  // 16: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	17, // 17: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
-	10, // 18: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	12, // 19: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	2,  // 20: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	18, // 21: quarry.roster.PutBucket.rules:type_name -> quarry.entry.Rulebook
-	16, // 22: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 6: quarry.roster.Roster.rulebook:type_name -> quarry.entry.Rulebook
+	11, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
+	7,  // 8: quarry.roster.Rebalance.tilts:type_name -> quarry.roster.Tilt
+	0,  // 9: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
+	1,  // 10: quarry.roster.Key.right:type_name -> quarry.roster.Right
+	9,  // 11: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	11, // 12: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
+	8,  // 13: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	15, // 14: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
+	4,  // 15: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.Doom
+	16, // 16: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	17, // 17: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	6,  // 18: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
+	19, // 19: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	10, // 20: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	12, // 21: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
+	14, // 22: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	2,  // 23: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	20, // 24: quarry.roster.PutBucket.rules:type_name -> quarry.entry.Rulebook
+	18, // 25: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_roster_roster_proto_init() }
@@ -1672,7 +1838,7 @@ func file_internal_roster_roster_proto_init() {
 	if File_internal_roster_roster_proto != nil {
 		return
 	}
-	file_internal_roster_roster_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_roster_roster_proto_msgTypes[10].OneofWrappers = []any{
 		(*Command_Node)(nil),
 		(*Command_PutBucket)(nil),
 		(*Command_DoomBucket)(nil),
@@ -1687,6 +1853,7 @@ func file_internal_roster_roster_proto_init() {
 		(*Command_Progress)(nil),
 		(*Command_AddKey)(nil),
 		(*Command_RevokeKey)(nil),
+		(*Command_SetClusterKey)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1694,7 +1861,7 @@ func file_internal_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_roster_roster_proto_rawDesc), len(file_internal_roster_roster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

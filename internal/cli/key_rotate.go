@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/launch"
+)
+
+// rotated is how --json tells of a rotation. The new keys are only in the file.
+type rotated struct {
+	Keys            []string `json:"keys"`
+	File            string   `json:"file"`
+	OldKeysEnded    bool     `json:"old_keys_ended"`
+	LaggingGateways []string `json:"lagging_gateways,omitempty"`
+}
+
+func (a *app) keyRotateCommand() *cobra.Command {
+	var keepOld, finish bool
+	cmd := &cobra.Command{
+		Use:   "rotate token|admin_token|s3...",
+		Short: "Replace keys of cluster.json, on the running cluster",
+		Long: `Give keys of cluster.json new secrets, write them to cluster.json and clients.json,
+and end the old ones on every gateway. Keys from "quarry key create" are not affected.
+
+The old secret ends only after the new one is saved, so an interrupted rotation
+locks nobody out: run it again. To hand the new secret out before the old one
+ends, rotate with --keep-old, and later with --finish.`,
+		Example:   "  quarry key rotate admin_token\n  quarry key rotate token --keep-old",
+		Args:      cobra.MatchAll(cobra.MinimumNArgs(1), cobra.OnlyValidArgs),
+		ValidArgs: config.ClusterKeys,
+		RunE: func(cmd *cobra.Command, names []string) error {
+			path, err := a.clusterFile()
+			if err != nil {
+				return err
+			}
+			rotation, err := launch.OpenRotation(cmd.Context(), path, os.Getenv(tokenVariable), a.clientOptions())
+			if err != nil {
+				return err
+			}
+			defer rotation.Close()
+			if !finish {
+				if err := rotation.Begin(cmd.Context(), names); err != nil {
+					return err
+				}
+			}
+			if !keepOld {
+				if err := rotation.Finish(cmd.Context(), names); err != nil {
+					return fmt.Errorf("the old secrets may still be valid, so run this again with --finish: %w", err)
+				}
+			}
+			result := rotated{names, path, !keepOld, slices.Sorted(maps.Keys(rotation.Lagging))}
+			for _, gateway := range result.LaggingGateways {
+				cmd.PrintErrf("%s goes by the old secrets until it reaches the root group: %v\n", gateway, rotation.Lagging[gateway])
+			}
+			return a.print(cmd, result, result.describe)
+		},
+	}
+	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "leave the old secrets valid beside the new ones")
+	cmd.Flags().BoolVar(&finish, "finish", false, "make no new secrets, and end all but those in cluster.json")
+	cmd.MarkFlagsMutuallyExclusive("keep-old", "finish")
+	return cmd
+}
+
+func (r rotated) describe(w io.Writer) {
+	fmt.Fprintf(w, "%s has the new %s.\n", r.File, strings.Join(r.Keys, " and "))
+	if slices.Contains(r.Keys, config.UserKey) {
+		fmt.Fprintf(w, "Give clients %s.\n", filepath.Join(filepath.Dir(r.File), launch.ClientsFile))
+	}
+	if r.OldKeysEnded {
+		fmt.Fprintln(w, "The old secrets have ended.")
+	} else {
+		fmt.Fprintf(w, "The old secrets stay valid until you run \"quarry key rotate %s --finish\".\n", strings.Join(r.Keys, " "))
+	}
+}

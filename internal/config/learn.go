@@ -1,0 +1,74 @@
+package config
+
+import (
+	"net"
+	"strconv"
+)
+
+// Records are what a gateway tells the authority of the running cluster, so that an
+// old copy of authority.json or cluster.json can catch up.
+type Records struct {
+	// Current says that the root group has confirmed them. Otherwise they are the last that the gateway heard.
+	Current bool `json:"current"`
+	// Nodes are sorted by id.
+	Nodes []NodeRecord `json:"nodes"`
+	// Keys has the valid versions of each key of cluster.json as bearer tokens, the oldest first.
+	Keys map[string][]string `json:"keys"`
+}
+
+// NodeRecord is a node that has joined the cluster at some time.
+type NodeRecord struct {
+	ID         uint64 `json:"id"`
+	Name       string `json:"name"`
+	Role       Role   `json:"role"`
+	Rack       string `json:"rack"`
+	Address    string `json:"address"`
+	HTTPListen string `json:"http_listen"`
+	Serial     uint64 `json:"serial,string"`
+	RevivedAt  int64  `json:"revived_at"`
+	Removed    bool   `json:"removed"`
+}
+
+// Learn takes in what has become of the members since this copy of the authority was made,
+// and returns the names of those that it did not know. Save writes no identity for them.
+// Old records teach it nothing wrong, as a node only ever joins, is revived, and leaves.
+func (a *Authority) Learn(records []NodeRecord) (unknown []string) {
+	for _, record := range records {
+		m := a.Member(record.Name)
+		if m == nil {
+			a.Members = append(a.Members, Member{})
+			m = &a.Members[len(a.Members)-1]
+		}
+		switch {
+		case m.ID != record.ID || m.Serial != record.Serial:
+			*m = a.memberFrom(record)
+			a.learned, unknown = append(a.learned, m.Name), append(unknown, m.Name)
+		case m.RevivedAt < record.RevivedAt:
+			*m = a.memberFrom(record)
+		}
+		m.Removed = m.Removed || record.Removed
+		for i := range a.Members {
+			if other := &a.Members[i]; other.ID == m.ID && other != m {
+				other.Removed = true // This copy gave the id to a node that can never join.
+			}
+		}
+	}
+	return unknown
+}
+
+func (a *Authority) memberFrom(record NodeRecord) Member {
+	m := Member{ID: record.ID, Name: record.Name, Role: record.Role, Rack: record.Rack, Serial: record.Serial, RevivedAt: record.RevivedAt}
+	m.Host, m.PeerPort = splitPort(record.Address)
+	m.Bind, m.HTTPPort = splitPort(record.HTTPListen)
+	if m.Role == Gateway {
+		m.S3Port, m.PublicTLS = m.HTTPPort+1, !a.insecureHTTP() && !IsLoopback(m.Bind)
+	}
+	return m
+}
+
+// splitPort is the reverse of joinPort, which made every address in a record.
+func splitPort(address string) (host string, port int) {
+	host, text, _ := net.SplitHostPort(address)
+	port, _ = strconv.Atoi(text)
+	return host, port
+}

@@ -1,0 +1,36 @@
+package httpapi
+
+import "net/http"
+
+func (x *exchange) beginRotation() error {
+	key, err := x.Keys.BeginRotation(x.r.Context(), x.name)
+	if err != nil {
+		return err
+	}
+	x.Logger.Info("a key of cluster.json has a new version", "name", x.name, "id", key.ID())
+	x.w.Header().Set("Cache-Control", "no-store")
+	return x.answerJSON(http.StatusOK, map[string]string{"id": key.ID(), "token": key.Token(), "secret": key.Secret()})
+}
+
+func (x *exchange) finishRotation() error {
+	var request struct {
+		Keep string `json:"keep"`
+	}
+	if err := x.readJSON(&request, maxKeyRequestBytes); err != nil {
+		return err
+	}
+	if err := x.Keys.FinishRotation(x.r.Context(), x.name, request.Keep); err != nil {
+		return err
+	}
+	x.Logger.Info("the other versions of a key of cluster.json were ended", "name", x.name)
+	return nil
+}
+
+func (x *exchange) syncRotations() error { return x.Keys.Sync(x.r.Context()) }
+
+func (x *exchange) records() error {
+	records, current := x.Members.Records(x.r.Context())
+	records.Keys = x.Keys.ClusterTokens(current)
+	x.w.Header().Set("Cache-Control", "no-store")
+	return x.answerJSON(http.StatusOK, records)
+}

@@ -1,0 +1,82 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/config"
+)
+
+const askTimeout = 5 * time.Second
+
+// askRecords asks all gateways at once, in the authority's name. It returns as soon as
+// one has current records, and otherwise those of every gateway that answers.
+func askRecords(ctx context.Context, authority *config.Authority, gateways []string) (answers []config.Records, err error) {
+	tlsConfig, err := client.Cluster{CA: authority.CA}.TLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	asker := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	all, errs := make([]config.Records, len(gateways)), make([]error, len(gateways))
+	var asking sync.WaitGroup
+	for i, gateway := range gateways {
+		asking.Go(func() {
+			if all[i], errs[i] = askGateway(ctx, asker, gateway, authority.AuthorityToken); all[i].Current {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	for i, records := range all {
+		if errs[i] == nil {
+			answers = append(answers, records)
+		}
+	}
+	if len(answers) == 0 {
+		return nil, cmp.Or(errs...)
+	}
+	return answers, nil
+}
+
+func askGateway(ctx context.Context, asker *http.Client, gateway, token string) (records config.Records, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway+"/v1/records", http.NoBody)
+	if err != nil {
+		return records, err
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := asker.Do(request)
+	if err != nil {
+		return records, err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		return records, json.NewDecoder(response.Body).Decode(&records)
+	case http.StatusUnauthorized:
+		return records, fmt.Errorf("%s belongs to another cluster than this %s", gateway, config.AuthorityFile)
+	default:
+		return records, errors.New(gateway + " answered " + response.Status)
+	}
+}
+
+// renewTokens replaces the keys of a cluster.json that were rotated without it. It goes
+// only by current records, as a gateway that is behind would bring an ended key back.
+func renewTokens(cluster *client.Cluster, answers []config.Records) {
+	for _, records := range answers {
+		for name, valid := range records.Keys {
+			if records.Current && len(valid) > 0 && !slices.Contains(valid, tokenOf(*cluster, name)) {
+				setToken(cluster, name, valid[0])
+			}
+		}
+	}
+}

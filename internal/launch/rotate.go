@@ -1,0 +1,133 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/config"
+)
+
+// Rotation changes keys of a cluster.json, in the file and in its cluster. Wherever
+// it is interrupted, the keys in the file are valid.
+type Rotation struct {
+	// Lagging has the gateways that did not confirm the last step, each with the reason.
+	Lagging map[string]error
+
+	path    string
+	cluster client.Cluster
+	// token is what the requests carry.
+	token   string
+	options client.Options
+	lock    io.Closer
+}
+
+// OpenRotation locks the cluster.json at path until Close. Requests carry token if it
+// is given, or else the authority's if that lies beside the file, or else the file's admin token.
+func OpenRotation(ctx context.Context, path, token string, options client.Options) (_ *Rotation, err error) {
+	r := &Rotation{token: token, options: options}
+	if r.path, err = filepath.EvalSymlinks(path); err != nil {
+		return nil, err
+	}
+	if r.lock, err = lockFiles(ctx, filepath.Dir(r.path)); err != nil {
+		return nil, err
+	}
+	if err := r.load(); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func (r *Rotation) load() (err error) {
+	if r.cluster, err = client.LoadCluster(r.path); err != nil {
+		return err
+	}
+	if r.cluster.AdminToken == "" {
+		return fmt.Errorf("%s has no admin_token, so it is for clients: name the operator's %s", r.path, ClusterFile)
+	}
+	if dir := filepath.Dir(r.path); r.token == "" && HoldsAuthority(dir) {
+		authority, err := config.LoadAuthority(dir)
+		if err != nil {
+			return err
+		}
+		r.token = authority.AuthorityToken
+	}
+	return nil
+}
+
+// Close lets others change the file.
+func (r *Rotation) Close() error { return r.lock.Close() }
+
+// Begin gives the keys new versions, and saves them once the gateways know them. The old versions stay valid.
+func (r *Rotation) Begin(ctx context.Context, names []string) error {
+	next := r.cluster
+	for _, name := range names {
+		err := r.call(r.cluster.Gateways, func(c *client.Client) error {
+			token, err := c.BeginRotation(ctx, name)
+			setToken(&next, name, token)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := r.sync(ctx); err != nil {
+		return err
+	}
+	if r.token == r.cluster.AdminToken {
+		r.token = next.AdminToken
+	}
+	r.cluster = next
+	return writeDescription(r.path, next)
+}
+
+// Finish ends every version of the keys but the one in the file.
+func (r *Rotation) Finish(ctx context.Context, names []string) error {
+	// An interrupted Begin may have written cluster.json and not clients.json.
+	if err := writeDescription(r.path, r.cluster); err != nil {
+		return err
+	}
+	for _, name := range names {
+		err := r.call(r.cluster.Gateways, func(c *client.Client) error { return c.FinishRotation(ctx, name, tokenOf(r.cluster, name)) })
+		if err != nil {
+			return err
+		}
+	}
+	return r.sync(ctx)
+}
+
+// sync has every gateway learn of the rotations. It fails only if none does, since
+// the others learn of them as soon as they reach the root group.
+func (r *Rotation) sync(ctx context.Context) error {
+	errs := make([]error, len(r.cluster.Gateways))
+	var calls sync.WaitGroup
+	for i, gateway := range r.cluster.Gateways {
+		calls.Go(func() {
+			errs[i] = r.call([]string{gateway}, func(c *client.Client) error { return c.SyncRotations(ctx) })
+		})
+	}
+	calls.Wait()
+	r.Lagging = map[string]error{}
+	for i, err := range errs {
+		if err != nil {
+			r.Lagging[r.cluster.Gateways[i]] = err
+		}
+	}
+	if len(r.Lagging) == len(errs) {
+		return errs[0]
+	}
+	return nil
+}
+
+func (r *Rotation) call(gateways []string, request func(*client.Client) error) error {
+	c, err := client.New(client.Cluster{Gateways: gateways, CA: r.cluster.CA, Token: r.cluster.AdminToken, AdminToken: r.token}, r.options)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return request(c)
+}
