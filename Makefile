@@ -6,8 +6,8 @@ BUF           = github.com/bufbuild/buf/cmd/buf@v1.75.0
 TOOLS         = $(CURDIR)/bin/tools
 
 # The tests with the build tag "tools", and the Debian packages that they need.
-TOOL_TESTS    = ./test/console ./test/monitoring ./test/s3tools
-TOOL_PACKAGES = chromium prometheus awscli rclone
+TOOL_TESTS    = ./test/console ./test/ffmpeg ./test/monitoring ./test/s3tools
+TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone
 
 # On a small machine the packages take turns: side by side, their clusters starve each other.
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)

@@ -34,7 +34,7 @@ func (a *Authority) Admit(n Newcomer) (Member, error) {
 	if err != nil {
 		return Member{}, err
 	}
-	if err := a.PublicNames.validate(members); err != nil {
+	if err := a.checkNames(members); err != nil {
 		return Member{}, err
 	}
 	added := &members[len(members)-1]

@@ -54,7 +54,7 @@ func NewAuthority(plan Plan) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := plan.PublicNames.validate(members); err != nil {
+	if err := plan.checkNames(members); err != nil {
 		return nil, err
 	}
 	cluster := Cluster{
@@ -96,7 +96,7 @@ func (a *Authority) Grow(plan Plan) error {
 	if err != nil {
 		return err
 	}
-	if err := plan.PublicNames.validate(members); err != nil {
+	if err := plan.checkNames(members); err != nil {
 		return err
 	}
 	a.Members, a.PublicNames = members, plan.PublicNames

@@ -18,8 +18,8 @@ type PublicNames struct {
 
 var dnsName = regexp.MustCompile(`^[a-z0-9_-]+(\.[a-z0-9_-]+)*$`)
 
-// validate checks the names for a cluster with these members.
-func (n PublicNames) validate(members []Member) error {
+// checkNames validates the names for a cluster with these members.
+func (n PublicNames) checkNames(members []Member) error {
 	if n.S3Domain != "" && (!dnsName.MatchString(n.S3Domain) || net.ParseIP(n.S3Domain) != nil) {
 		return fmt.Errorf("the S3 domain %q must be a host name in lower case, without a port or a wildcard", n.S3Domain)
 	}

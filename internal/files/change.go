@@ -41,8 +41,6 @@ type Request struct {
 	Fields []*entry.Field
 	// Decoded says that the Body comes from Decode, and so cannot go into an encoded file.
 	Decoded bool
-	// InOrder has a put wait for the others of its kind whose bodies reached this gateway earlier.
-	InOrder bool
 
 	// assembly makes a rename the completion of an upload.
 	assembly *catalog.Assembly
@@ -73,13 +71,6 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		}
 		if request.Verify != nil {
 			if w.label, err = request.Verify(); err != nil {
-				return nil, err
-			}
-		}
-		if request.InOrder {
-			done, err := s.putOrder.await(ctx, s.rt, request.Name)
-			defer done()
-			if err != nil {
 				return nil, err
 			}
 		}

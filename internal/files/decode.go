@@ -82,7 +82,7 @@ type decodedBody struct {
 }
 
 func (d *decodedBody) begin(ctx context.Context) error {
-	if _, err := d.encoded.Peek(prefetchBytes); err != nil && err != io.EOF {
+	if _, err := d.encoded.Peek(prefetchBytes); err != nil && !errors.Is(err, io.EOF) {
 		return brokenBody(err)
 	}
 	if d.memory.Grow(ctx, d.encoding.memoryBytes) != nil {
@@ -130,8 +130,8 @@ type encodedBody struct{ io.Reader }
 
 func (b encodedBody) Read(buffer []byte) (int, error) {
 	count, err := b.Reader.Read(buffer)
-	if err != nil && err != io.EOF {
-		err = errors.New(err.Error())
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.New("the request broke off")
 	}
 	return count, err
 }

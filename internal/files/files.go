@@ -42,7 +42,6 @@ type Service struct {
 	readAheadMemory, streamDisk budget
 	draining                    *flow.Limit
 	decodingMemory              *flow.Limit
-	putOrder                    putOrder
 	buffers                     rpc.BufferPool
 }
 

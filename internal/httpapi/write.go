@@ -71,9 +71,8 @@ func (x *exchange) put() error {
 	if _, partial := x.header("Content-Range"); partial {
 		return invalid("PUT replaces a whole file; PATCH ?offset=N overwrites a range")
 	}
-	request := x.withBody(catalog.Verb_VERB_PUT)
-	request.InOrder = x.r.Close // Its next put comes on another connection, perhaps before this one is answered.
-	return x.create(request)
+	patient.AwaitTurn(x.r)
+	return x.create(x.withBody(catalog.Verb_VERB_PUT))
 }
 
 func (x *exchange) overwrite() (err error) {

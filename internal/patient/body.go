@@ -11,11 +11,15 @@ import (
 
 type connKey struct{}
 
-func withConn(ctx context.Context, c net.Conn) context.Context {
+func belowTLS(c net.Conn) *conn {
 	if secured, ok := c.(*tls.Conn); ok {
 		c = secured.NetConn()
 	}
-	return context.WithValue(ctx, connKey{}, c)
+	return c.(*conn)
+}
+
+func withConn(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, belowTLS(c))
 }
 
 // connWithBody returns nil for a request that has no body.

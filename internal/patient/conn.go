@@ -39,12 +39,14 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 	// Should this fail, so does the first read.
 	_ = accepted.SetDeadline(time.Now().Add(l.check))
-	return &conn{socket: accepted.(socket), check: l.check, writerStall: l.writerStall}, nil
+	holding := &holdingSocket{socket: accepted.(socket)}
+	return &conn{socket: holding, holding: holding, check: l.check, writerStall: l.writerStall}, nil
 }
 
 // socket is a TCP connection without ReadFrom and WriteTo, which would go around a conn's rules.
 type socket interface {
 	net.Conn
+	syscall.Conn
 	CloseWrite() error
 }
 
@@ -53,6 +55,9 @@ type socket interface {
 // The socket's own deadlines just ring now and then.
 type conn struct {
 	socket
+	// holding is the socket again, with its own type.
+	holding            *holdingSocket
+	arrival            *arrival
 	check, writerStall time.Duration
 	watch              hangUpWatch
 	// answerOptional is set while a write is answered. If its client has closed the socket,

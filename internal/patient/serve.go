@@ -1,12 +1,16 @@
 package patient
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
+
+	"fernhill.example/quarry/internal/flow"
+	"fernhill.example/quarry/internal/task"
 )
 
 const (
@@ -48,10 +52,25 @@ func newServer(handler http.Handler) *http.Server {
 	timed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(connKey{}).(*conn)
 		c.answerOptional.Store(!onlyReads(r))
+		c.holding.wanted.Store(mayBePipelined(r))
+		c.arrival.begin(r)
+		defer c.arrival.leave()
 		if r.ContentLength != 0 {
 			c.awaitBody() // net/http itself reads what a handler leaves, such as the body of a refused request.
 		}
 		handler.ServeHTTP(w, detach(r))
 	})
-	return &http.Server{Handler: timed, ConnContext: withConn, IdleTimeout: readerStall, ReadHeaderTimeout: time.Minute}
+	accepted := &arrivals{byAddress: map[flow.Key]*list.List{}}
+	heldAnswers := flow.NewLimit(task.System(), flow.Config{Capacity: allHeldBytes})
+	noteState := func(c net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew: // This is called in the order of acceptance.
+			address := flow.AddressKey(c.RemoteAddr())
+			belowTLS(c).arrival = accepted.add(address)
+			belowTLS(c).holding.memory = heldAnswers.Claim(address)
+		case http.StateClosed:
+			belowTLS(c).arrival.leave()
+		}
+	}
+	return &http.Server{Handler: timed, ConnContext: withConn, ConnState: noteState, IdleTimeout: readerStall, ReadHeaderTimeout: time.Minute}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"fmt"
+	"net"
 	"slices"
 	"testing"
 
@@ -154,4 +155,51 @@ func TestTypeAndItsFellowsAreKept(t *testing.T) {
 	base.Do("PUT", "", nil, "Content-Type: \xff").WantError(t, 400, "bad_request")
 	base.Do("PUT", "", nil, "Content-Type: "+string(bytes.Repeat([]byte("x"), 9*kib))).WantError(t, 400, "bad_request")
 	base.WantMissing()
+}
+
+func TestDecodedAppendsNeverLandInAnEncodedFile(t *testing.T) {
+	file, other := begin(t)
+	encoded := gzipped(tenBytes)
+	testcluster.Concurrently(t, 32, 2000, func(i int) (err error) {
+		var answer testcluster.Answer
+		switch via := []testcluster.File{file, other}[i%2]; i % 7 {
+		case 0:
+			answer, err = via.Once(t.Context(), "PUT", "", encoded, "Content-Encoding: gzip")
+		case 1:
+			answer, err = via.Once(t.Context(), "PUT", "", nil)
+		case 2, 3:
+			answer, err = via.Gateway.Persist(t.Context(), "GET", file.Path(), nil)
+			if answer.Header.Get("Content-Encoding") != "" && !bytes.Equal(answer.Body, encoded) {
+				return fmt.Errorf("plain and encoded bytes are mixed: %v", answer)
+			}
+		default:
+			answer, err = via.Once(t.Context(), "POST", "?append", encoded, "Content-Encoding: gzip")
+		}
+		if code := answer.Header.Get("Quarry-Error"); code != "" && code != "not_found" && code != "encoding_conflict" {
+			return fmt.Errorf("%v", answer)
+		}
+		return err
+	})
+}
+
+// Each of these would keep a window of 8 MiB, and all of them 3 GiB.
+func TestHundredsOfStalledDecodersLeaveRoomForOthers(t *testing.T) {
+	const uploads = 400
+	cluster := startForMeasuring(t)
+	var key struct{ Token string }
+	cluster.Admin(0).Do(t, "POST", "/v1/keys", []byte(`{"name": "slow", "right": "append"}`)).Want(t, 200).Decode(t, &key)
+	slow := cluster.File(t, "slow").Via(testcluster.Endpoint{URL: cluster.Gateways[0], Token: key.Token})
+	encoded := zstdWithWindow(8*mib, bytes.Repeat(testcluster.Content("slow", 70*kib), 130))
+	request := wireCutShort(slow, encoded, "Content-Encoding: zstd")
+	for range uploads {
+		conn, err := net.Dial("tcp", addressOf(slow))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		_, _ = conn.Write(request) // It may have been turned away.
+	}
+	other := cluster.File(t, "encoded")
+	other.Gateway.Do(t, "POST", other.Path()+"?append", encoded, "Content-Encoding: zstd").Want(t, 200)
+	wantRoomForOthers(t, cluster, uploads*4*mib)
 }

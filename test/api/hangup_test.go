@@ -1,9 +1,12 @@
 package api_test
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -85,4 +88,64 @@ func TestPipelinedWritesAreAllMadeAlthoughNoAnswerCanBeSent(t *testing.T) {
 	testcluster.SendAndClose(t, addressOf(file), append(requests, broken[:len(broken)-len("0\r\n\r\n")]...))
 	awaitContent(file, want)
 	file.Append(tenBytes, fmt.Sprint("Quarry-If-Size: ", len(want)))
+}
+
+// A connection that is slow to send its request stands for a goroutine that is late.
+func TestOneOffUploadsTakeEffectInTheOrderOfTheirConnections(t *testing.T) {
+	const versions = 50
+	file, _ := begin(t)
+	var conns [versions]net.Conn
+	for i := range conns {
+		conn, err := net.Dial("tcp", addressOf(file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		conns[i] = conn
+	}
+	for i, conn := range slices.Backward(conns[:]) {
+		if _, err := conn.Write(wire(file, "PUT", "", fmt.Append(nil, i), -1, "Connection: close")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i, conn := range conns {
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil || response.Header.Get("Quarry-Version") != fmt.Sprint(i+1) {
+			t.Fatalf("upload %d got %+v, %v", i+1, response, err)
+		}
+	}
+}
+
+func pipelinedPuts(file testcluster.File, count int, content []byte) (requests []byte) {
+	for i := range count {
+		requests = append(requests, wire(file.Beside(i), "PUT", "", content, -1)...)
+	}
+	return requests
+}
+
+// When this client closes its socket, its kernel still has megabytes to send.
+func TestPipelinedUploadsAllArriveAlthoughTheirSenderHasLeft(t *testing.T) {
+	const uploads = 12
+	file, _ := begin(t)
+	content := testcluster.Content("pipelined", 2*mib)
+	testcluster.SendAndClose(t, addressOf(file), pipelinedPuts(file, uploads, content))
+	for i := range uploads {
+		awaitContent(file.Beside(i), content)
+	}
+}
+
+func TestAnswersThatWereHeldBackAllCome(t *testing.T) {
+	const uploads = 12
+	file, _ := begin(t)
+	requests := pipelinedPuts(file, uploads, testcluster.Content("held", 100*kib))
+	if answers := testcluster.SendAndHalfClose(t, addressOf(file), requests); len(answers) != uploads {
+		t.Fatalf("after a half-close, %d answers came", len(answers))
+	}
+	waiting := beginSlowly(t, file, "PUT", "Content-Length: 0\r\n")
+	if _, err := waiting.Write(requests); err != nil {
+		t.Fatal(err)
+	}
+	for range uploads + 1 {
+		waiting.want(t, 200)
+	}
 }
