@@ -25,9 +25,13 @@ type page struct {
 	ctx context.Context
 }
 
-func visit(t *testing.T, cluster *testcluster.Cluster) page {
+func startBrowser() (context.Context, context.CancelFunc) {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.NoSandbox, chromedp.WSURLReadTimeout(testcluster.Patience))
-	browser, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	return chromedp.NewExecAllocator(context.Background(), options...)
+}
+
+func visit(t *testing.T, cluster *testcluster.Cluster) page {
+	browser, closeBrowser := startBrowser()
 	ctx, closeTab := chromedp.NewContext(browser)
 	messages, ended := chromedp.Console(ctx), make(chan struct{})
 	go func() {

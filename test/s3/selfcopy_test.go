@@ -68,6 +68,8 @@ func TestCopyOntoItselfKeepsTheExpiry(t *testing.T) {
 		}
 	}
 
+	equal(t, "the chunks that would expire before their files", plain.cluster.Fsck(t).ShortLivedChunks, 0)
+
 	// A copy of another object is a new one, which the rule covers.
 	ruled.copyInParts("class-permanent", *ruled.name+"/parts-permanent", "bytes=0-6291455")
 	ruled.native("HEAD", "class-permanent", nil).Expiry(t)

@@ -105,6 +105,16 @@ func TestAWSCLI(t *testing.T) {
 	s.run("aws s3 rb --force s3://cli")
 }
 
+// The command line copies an object of this size in parts.
+func TestAWSCLIChangesTheClassOfALargeObjectAndNotItsExpiry(t *testing.T) {
+	s := newShell(t)
+	file := s.cluster.File(t, "large")
+	before := file.Put(testcluster.Content("large", 20<<20), "Quarry-TTL: 3600")
+	s.run("aws s3 cp --only-show-errors --storage-class STANDARD_IA s3://default/large s3://default/large")
+	s.want("aws s3api head-object --bucket default --key large", "STANDARD_IA")
+	file.Head().WantSame(t, before, "Quarry-Expires-At")
+}
+
 func TestRclone(t *testing.T) {
 	s := newShell(t)
 	s.run("rclone mkdir q:rclone", "rclone sync tree q:rclone/tree")
