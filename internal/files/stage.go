@@ -108,11 +108,24 @@ func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*parcel] {
 			byShard[shard] = append(byShard[shard], w)
 		}
 		for shard, writes := range byShard {
-			if len(writes) > 0 {
-				s.commitTogether(uint32(shard), writes)
+			for len(writes) > 0 {
+				count := nextCommit(writes)
+				s.commitTogether(uint32(shard), writes[:count])
+				writes = writes[count:]
 			}
 		}
 	})
+}
+
+// nextCommit returns how many writes to commit together. It splits no parcel, and otherwise
+// stops at the size of the largest, so that no entry keeps its shard for long and
+// an overloaded one can take some of the writes and shed the others.
+func nextCommit(writes []stagedWrite) int {
+	count := min(len(writes), MaxBatchAppends)
+	for count < len(writes) && writes[count].parcel == writes[count-1].parcel {
+		count--
+	}
+	return count
 }
 
 // commitTogether keeps a batch whole. Were each request woken to commit for

@@ -73,6 +73,7 @@ func TestRevivingIsAdvisedOnlyForAMissingNodeThatAQuorumNeeds(t *testing.T) {
 		what, advice string
 	}{
 		"a backlog":       {func(o observation) { o.reports[0].Groups[1].BacklogSeconds = 2.5 }, "are overloaded", "of meta-1"},
+		"refusals":        {func(o observation) { o.reports[2].OverloadedShards = []uint32{1} }, "are overloaded", "of meta-1"},
 		"a late answer":   {func(o observation) { o.summaries[0] = nil }, "did not answer in time", "of meta-1"},
 		"a silent leader": {func(o observation) { o.reports[0], o.summaries[0] = nil, nil }, "take no requests", "an election"},
 		"a partition":     {loseQuorum, "take no requests", "the network"},

@@ -21,7 +21,7 @@ func (o observation) shardProblems() (problems []Problem) {
 		switch leader := leaders[group]; {
 		case leader == nil || leader.Waiting != "":
 			stopped = append(stopped, group)
-		case leader.BacklogSeconds >= overloadedAfter || o.leftOut(group):
+		case leader.BacklogSeconds >= overloadedAfter || o.sheds(group) || o.leftOut(group):
 			slow = append(slow, group)
 		}
 	}
@@ -32,6 +32,11 @@ func (o observation) shardProblems() (problems []Problem) {
 		problems = append(problems, o.slowGroups(slow, leaders))
 	}
 	return problems
+}
+
+// sheds reports whether a group has lately turned some node's requests away.
+func (o observation) sheds(group uint32) bool {
+	return slices.ContainsFunc(o.reports, func(r *Report) bool { return slices.Contains(r.GetOverloadedShards(), group) })
 }
 
 // leftOut reports whether a group is a shard that did not answer in time.
@@ -86,6 +91,8 @@ func (o observation) slowGroups(slow []uint32, leaders map[uint32]*GroupReport) 
 	state := "have a leader but did not answer in time, and may be overloaded"
 	if backlog >= overloadedAfter {
 		state = fmt.Sprintf("are overloaded, and commits wait for up to %.1f s", backlog)
+	} else if slices.ContainsFunc(slow, o.sheds) {
+		state = "are overloaded, and turn requests away"
 	}
 	what := fmt.Sprintf("Metadata groups %s (%d of %d).", state, len(slow), len(o.roster.Groups))
 	if slices.ContainsFunc(slow, o.leftOut) {

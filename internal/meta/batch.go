@@ -24,7 +24,7 @@ func (c *Client) sendCommands(shard uint32, commands []*catalog.Command) Reply[*
 	leader, began := &c.groups[shard].leader, c.rt.Elapsed()
 	request := &ProposeRequest{
 		Group: shard, Command: rpc.Marshal(&catalog.Batch{Commands: commands}), Commands: uint32(len(commands)),
-		Late: c.lateness.takeComplaints(leader.Load()), Call: c.newCall(), Renews: renews(commands),
+		Late: c.lateness.takeComplaints(leader.Load()), Call: c.newCall(), Essential: essential(commands),
 	}
 	response, repeated, err := c.call(context.Background(), shard, proposeRoute, request, attemptTimeout)
 	if now := c.rt.Elapsed(); err == nil {
@@ -33,10 +33,10 @@ func (c *Client) sendCommands(shard uint32, commands []*catalog.Command) Reply[*
 	return Reply[*catalog.Result]{response.GetResults(), repeated, err}
 }
 
-// renews reports whether commands renew a lease. Those have a queue of their own and are
-// not refused by an overloaded shard, or an overload would break all reads and uploads.
-func renews(commands []*catalog.Command) bool {
-	return len(commands) > 0 && commands[0].GetRenew() != nil
+// essential reports whether commands renew a lease or record a new slab. Those are few, and
+// all reads and writes rest on them. So they have a queue of their own, and are never shed.
+func essential(commands []*catalog.Command) bool {
+	return len(commands) > 0 && (commands[0].GetRenew() != nil || commands[0].GetCreateSlab() != nil)
 }
 
 // Submit applies commands in one log entry, at least once. It does not block, and
@@ -47,8 +47,8 @@ func (c *Client) Submit(ctx context.Context, shard uint32, commands []*catalog.C
 		weight += command.SizeVT()
 	}
 	q := c.groups[shard].commands
-	if renews(commands) {
-		q = c.groups[shard].renewals
+	if essential(commands) {
+		q = c.groups[shard].essentials
 	}
 	q.add(ctx, commands, weight, done)
 }

@@ -60,9 +60,11 @@ type groupClient struct {
 	missedAt atomic.Int64
 	// foundAt is when the group last answered after such a failure.
 	foundAt atomic.Int64
+	// refusedAt is when a request was last turned away for overload, or zero.
+	refusedAt atomic.Int64
 
-	commands, renewals *queue[*catalog.Command, *catalog.Result]
-	lookups, listings  *queue[*catalog.Query, *catalog.Answer]
+	commands, essentials *queue[*catalog.Command, *catalog.Result]
+	lookups, listings    *queue[*catalog.Query, *catalog.Answer]
 }
 
 // NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
@@ -72,8 +74,8 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
 		g := &c.groups[shard]
-		g.commands, g.renewals = newQueue(c, shard, commandBatches, c.sendCommands), newQueue(c, shard, commandBatches, c.sendCommands)
-		g.renewals.neverSheds = true
+		g.commands, g.essentials = newQueue(c, shard, commandBatches, c.sendCommands), newQueue(c, shard, commandBatches, c.sendCommands)
+		g.essentials.neverSheds = true
 		g.lookups, g.listings = newQueue(c, shard, lookupBatches, c.sendLookups), newQueue(c, shard, listingBatches, c.sendLongQueries)
 	}
 	return c
@@ -112,7 +114,8 @@ func (c *Client) name(node uint64) string    { return c.Roster().NodeByID(node).
 // call finds a group's leader and gets its answer. It also reports whether the
 // request was repeated after an attempt of unknown outcome.
 func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, request rpc.Message, timeout time.Duration) (response *Response, repeated bool, err error) {
-	leader, deadline := &c.groups[group].leader, c.rt.Elapsed()+patience
+	leader, began := &c.groups[group].leader, c.rt.Elapsed()
+	deadline := began + patience
 	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
 	for vouchedFor := uint64(0); ctx.Err() == nil && c.rt.Elapsed() < deadline; vouchedFor = response.Leader {
 		replicas, believed := c.Roster().Groups[group].Holders(), leader.Load()
@@ -121,14 +124,18 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 			node = c.silent.avoid(node, replicas, c.rt.Elapsed())
 		}
 		response = &Response{}
+		sent := c.rt.Elapsed()
 		err := c.attempt(ctx, node, route, request, response, timeout)
+		if extended := c.rt.Elapsed() - sent - timeout; extended > 0 {
+			deadline = min(deadline+extended, began+longestCall) // The node was working on it for so much longer.
+		}
 		switch {
 		case err == nil && response.Status == Status_STATUS_ANSWERED:
 			c.found(group, believed, node)
 			return response, repeated, nil
 		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
 			c.found(group, believed, node)
-			return nil, false, ErrOverloaded
+			return nil, false, c.refuse(group)
 		case rpc.ReasonOf(err) == rpc.Forbidden:
 			return nil, repeated, fmt.Errorf("%w: %w", unavailable(group), err)
 		case err == nil && response.Status == Status_STATUS_UNKNOWN, err != nil && !errors.Is(err, rpc.ErrNotSent):

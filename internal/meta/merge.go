@@ -49,7 +49,7 @@ func (s *Server) countGateways() { s.gateways.Store(int64(s.client.Roster().Coun
 func (s *Server) propose(ctx context.Context, request *ProposeRequest) (*Response, error) {
 	s.sluggishness.note(int(request.Late))
 	s.load.Add(int64(request.Commands))
-	if request.Group != roster.RootGroup && !request.Renews && s.host.Backlog(request.Group) >= longestWait {
+	if request.Group != roster.RootGroup && !request.Essential && s.host.Backlog(request.Group) >= longestWait {
 		return nil, raftgroup.ErrOverloaded
 	}
 	if request.Group == roster.RootGroup || s.gateways.Load() <= 1 {

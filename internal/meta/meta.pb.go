@@ -201,8 +201,8 @@ type ProposeRequest struct {
 	Late uint32 `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
 	// See ProbeRequest.
 	Call uint64 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
-	// The batch renews leases, and so is taken even by a shard that is overloaded.
-	Renews        bool `protobuf:"varint,11,opt,name=renews,proto3" json:"renews,omitempty"`
+	// The batch is taken even by a shard that is overloaded.
+	Essential     bool `protobuf:"varint,11,opt,name=essential,proto3" json:"essential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,9 +272,9 @@ func (x *ProposeRequest) GetCall() uint64 {
 	return 0
 }
 
-func (x *ProposeRequest) GetRenews() bool {
+func (x *ProposeRequest) GetEssential() bool {
 	if x != nil {
-		return x.Renews
+		return x.Essential
 	}
 	return false
 }
@@ -783,15 +783,15 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"\x04scan\x18\x06 \x01(\x04R\x04scan\x12\x14\n" +
 	"\x05files\x18\a \x03(\x04R\x05files\x12'\n" +
 	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\x120\n" +
-	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\"\x9c\x01\n" +
+	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\"\xa2\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
 	"\bcommands\x18\x03 \x01(\rR\bcommands\x12\x12\n" +
 	"\x04late\x18\x04 \x01(\rR\x04late\x12\x12\n" +
 	"\x04call\x18\n" +
-	" \x01(\x06R\x04call\x12\x16\n" +
-	"\x06renews\x18\v \x01(\bR\x06renews\"{\n" +
+	" \x01(\x06R\x04call\x12\x1c\n" +
+	"\tessential\x18\v \x01(\bR\tessential\"{\n" +
 	"\n" +
 	"AskRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +

@@ -93,7 +93,7 @@ func (m *ProposeRequest) CloneVT() *ProposeRequest {
 	r.Commands = m.Commands
 	r.Late = m.Late
 	r.Call = m.Call
-	r.Renews = m.Renews
+	r.Essential = m.Essential
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -423,7 +423,7 @@ func (this *ProposeRequest) EqualVT(that *ProposeRequest) bool {
 	if this.Call != that.Call {
 		return false
 	}
-	if this.Renews != that.Renews {
+	if this.Essential != that.Essential {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -876,9 +876,9 @@ func (m *ProposeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Renews {
+	if m.Essential {
 		i--
-		if m.Renews {
+		if m.Essential {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1502,7 +1502,7 @@ func (m *ProposeRequest) SizeVT() (n int) {
 	if m.Call != 0 {
 		n += 9
 	}
-	if m.Renews {
+	if m.Essential {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2200,7 +2200,7 @@ func (m *ProposeRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Renews", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Essential", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2217,7 +2217,7 @@ func (m *ProposeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Renews = bool(v != 0)
+			m.Essential = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3697,7 +3697,7 @@ func (m *ProposeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Renews", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Essential", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3714,7 +3714,7 @@ func (m *ProposeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Renews = bool(v != 0)
+			m.Essential = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,6 +13,7 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 	"fernhill.example/quarry/test/rig"
 )
@@ -29,8 +30,7 @@ func starve(c *rig.Cluster) (perFile time.Duration) {
 	return (c.Runtime.Elapsed() - began) / sample
 }
 
-// makeFiles makes empty files in one log entry.
-func makeFiles(c *rig.Cluster, client *meta.Client, prefix string, count int) error {
+func puts(c *rig.Cluster, prefix string, count int) []*catalog.Command {
 	commands := make([]*catalog.Command, count)
 	for i := range commands {
 		target := &catalog.Target{Name: fmt.Sprint(prefix, "/", i), Roster: c.Meta.Roster().Version}
@@ -38,7 +38,12 @@ func makeFiles(c *rig.Cluster, client *meta.Client, prefix string, count int) er
 		change := &catalog.Change{Verb: catalog.Verb_VERB_PUT, Target: target, Key: key[:catalog.KeyBytes]}
 		commands[i] = &catalog.Command{Kind: &catalog.Command_Change{Change: change}}
 	}
-	reply := client.Commit(context.Background(), 1, commands...)
+	return commands
+}
+
+// makeFiles makes empty files in one log entry.
+func makeFiles(c *rig.Cluster, client *meta.Client, prefix string, count int) error {
+	reply := client.Commit(context.Background(), 1, puts(c, prefix, count)...)
 	if reply.Uncertain {
 		return errors.New("the entry was proposed again")
 	}
@@ -91,6 +96,9 @@ func TestAStarvedShardWorksAtItsOwnSpeedAndShedsTheRest(t *testing.T) {
 		c.Check(countFiles(c)-before == int64(made), "some refused files were made")
 		c.Must(c.Append("default/after", []byte{1}))
 		c.Check(c.Runtime.Elapsed()-began < time.Second, "the shard is still slow")
+		problems := c.Inspector.Status(context.Background()).Problems
+		c.Check(len(problems) == 1 && strings.Contains(problems[0].What, "are overloaded"), "%q", problems)
+		c.Until("health", 10*time.Second, c.Healthy)
 	})
 }
 
@@ -159,5 +167,48 @@ func TestListingsTakeTurnsAndDelayNothingElse(t *testing.T) {
 			c.Check(scanning > 0 && c.Runtime.Elapsed()-began < scanTime/2, "an append and a read took %v", c.Runtime.Elapsed()-began)
 		})
 		c.Check(most < shards/2, "%d listings were answered at once", most)
+	})
+}
+
+// The pause makes the leader miss a probe. It is the only replica, and so stays the leader.
+func TestARequestThatComesAgainIsNotDoneAgain(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const takes, count = 12 * time.Second, 1000
+		c.Must(c.Append("default/first", []byte{1}))
+		c.WriteCost = takes / count / 2 // A file has two records.
+		c.Runtime.Go(func() {
+			c.Sleep(5 * time.Second)
+			c.Processes["meta-1"].Pause()
+			c.Sleep(2 * time.Second)
+			c.Processes["meta-1"].Resume()
+		})
+		c.Overhear = func(_ string, request, response rpc.Message) {
+			if r, ok := request.(*meta.ProposeRequest); ok && r.Commands >= count {
+				status := response.(*meta.Response).Status
+				c.Check(status == meta.Status_STATUS_ANSWERED, "it was taken for a new request, and got %v", status)
+			}
+		}
+		reply := c.Meta.Commit(context.Background(), 1, puts(c, "default/long", count)...)
+		c.Check(reply.Err == nil && reply.Uncertain, "uncertain: %v, error: %v", reply.Uncertain, reply.Err)
+	})
+}
+
+func TestBatchesThatArriveTogetherMakeEntriesOfBoundedLength(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		var longest uint32
+		c.Overhear = func(_ string, request, _ rpc.Message) {
+			if r, ok := request.(*meta.ProposeRequest); ok {
+				longest = max(longest, r.Commands)
+			}
+		}
+		appends := slices.Repeat([]files.Append{{Name: "default/log", Data: []byte{1}}}, 1000)
+		task.Each(c.Runtime, 20, 20, func(int) {
+			results, err := c.Files.AppendBatch(context.Background(), strings.NewReader(""), 0, func([]byte) ([]files.Append, error) { return appends, nil })
+			c.Must(err)
+			for i, result := range results {
+				c.Check(result.Err == nil && result.Info.Offset == results[0].Info.Offset+int64(i), "append %d: %v", i, result)
+			}
+		})
+		c.Check(longest <= 4000, "an entry had %d commands", longest)
 	})
 }

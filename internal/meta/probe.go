@@ -13,12 +13,13 @@ import (
 // leader the same request again makes it slower. So a client whose answer is late probes:
 // it asks the node whether it is still working on the request. Each yes restarts the
 // timeout. A node that is dead, cut off or has lost the request says no yes, and is
-// given up as soon as it would be without probes.
+// given up as soon as it would be without probes. One that is too starved even to answer a
+// probe in time gets the request again, but recognizes it by its number and does not redo it.
 const (
 	// The first probe leaves probeTime before the attempt would time out.
 	probeTime  = time.Second
 	probePause = 200 * time.Millisecond
-	// longestCall bounds a call on both sides, however often the node says yes.
+	// longestCall bounds an attempt on both sides, however often the node says yes.
 	longestCall = 30 * time.Second
 
 	_ = uint(attemptTimeout - probeTime - probePause) // Asserts that a later probe has as long as the first.
@@ -68,27 +69,54 @@ func (c *Client) probe(ctx context.Context, node, call uint64, timeout time.Dura
 	return response.Status == Status_STATUS_ANSWERED
 }
 
-// callsInProgress counts the requests that a node is working on, by their numbers.
+// callsInProgress are the requests that a node is working on, by their numbers.
 type callsInProgress struct {
 	mu    sync.Mutex
-	count map[uint64]int
+	calls map[uint64]*callInProgress
 }
 
-func (p *callsInProgress) add(call uint64, change int) {
+type callInProgress struct {
+	// done is made when the request comes a second time.
+	done     chan struct{}
+	response *Response
+}
+
+// once serves a request, unless it is being served already. Then both get the same response.
+func (p *callsInProgress) once(ctx context.Context, rt task.Runtime, call uint64, serve func() *Response) *Response {
+	if call == 0 {
+		return serve()
+	}
+	p.mu.Lock()
+	if first := p.calls[call]; first != nil {
+		if first.done == nil {
+			first.done = make(chan struct{})
+		}
+		p.mu.Unlock()
+		if !rt.Wait(ctx, first.done, task.Forever) {
+			return &Response{Status: Status_STATUS_UNKNOWN}
+		}
+		return first.response
+	}
+	if p.calls == nil {
+		p.calls = map[uint64]*callInProgress{}
+	}
+	first := &callInProgress{}
+	p.calls[call] = first
+	p.mu.Unlock()
+
+	first.response = serve()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.count == nil {
-		p.count = map[uint64]int{}
+	if delete(p.calls, call); first.done != nil {
+		close(first.done)
 	}
-	if p.count[call] += change; p.count[call] == 0 {
-		delete(p.count, call)
-	}
+	return first.response
 }
 
 func (p *callsInProgress) answerProbe(_ context.Context, request *ProbeRequest) (*Response, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.count[request.Call] == 0 {
+	if p.calls[request.Call] == nil {
 		return &Response{Status: Status_STATUS_UNKNOWN}, nil
 	}
 	return &Response{}, nil

@@ -18,7 +18,25 @@ const (
 	// longestWait is more than a change of leader takes.
 	longestWait = 3 * time.Second
 	shortWait   = 100 * time.Millisecond
+	// overloadShownFor bridges the gaps between refusals, in which an overloaded shard has caught up for a moment.
+	overloadShownFor = 2 * longestWait
 )
+
+// refuse notes that a group is overloaded, and returns the error that says so.
+func (c *Client) refuse(group uint32) error {
+	c.groups[group].refusedAt.Store(int64(c.rt.Elapsed()))
+	return ErrOverloaded
+}
+
+// Overloaded returns the groups for which this client has lately had requests turned away.
+func (c *Client) Overloaded() (groups []uint32) {
+	for group := range c.groups {
+		if at := c.groups[group].refusedAt.Load(); at != 0 && c.rt.Elapsed()-time.Duration(at) < overloadShownFor {
+			groups = append(groups, uint32(group))
+		}
+	}
+	return groups
+}
 
 // waiter is a caller's share of a batch.
 type waiter[Request, T any] struct {
@@ -55,10 +73,10 @@ func (q *queue[Request, T]) add(ctx context.Context, requests []Request, weight 
 		}
 		return q.overdue(w, now, longestWait)
 	}) {
-		w.done(Reply[T]{Err: ErrOverloaded})
+		w.done(Reply[T]{Err: q.client.refuse(q.shard)})
 	}
 	if !q.batcher.Add(&waiter[Request, T]{ctx, now, requests, done}, weight) {
-		done(Reply[T]{Err: ErrOverloaded})
+		done(Reply[T]{Err: q.client.refuse(q.shard)})
 	}
 }
 
@@ -79,7 +97,7 @@ func (q *queue[Request, T]) exchange(all []*waiter[Request, T]) {
 	for _, w := range all {
 		switch {
 		case q.overdue(w, now, longestWait):
-			w.done(Reply[T]{Err: ErrOverloaded})
+			w.done(Reply[T]{Err: q.client.refuse(q.shard)})
 		case w.ctx.Err() != nil || now-w.queuedAt > patience:
 			w.done(Reply[T]{Err: unavailable(q.shard)})
 		default:

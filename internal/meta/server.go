@@ -109,23 +109,23 @@ func handle[R any, Request interface {
 	rpc.Handle(mux, route, func(ctx context.Context, request Request) (*Response, error) {
 		ctx, cancel := s.rt.WithTimeout(ctx, longestCall)
 		defer cancel()
-		if call := callOf(request); call != 0 {
-			s.inProgress.add(call, +1)
-			defer s.inProgress.add(call, -1)
-		}
-		response, err := serve(ctx, request)
-		var elsewhere *raftgroup.NotLeaderError
-		switch {
-		case err == nil:
-			return response, nil
-		case errors.As(err, &elsewhere):
-			return &Response{Status: Status_STATUS_NOT_LEADER, Leader: elsewhere.Leader}, nil
-		case errors.Is(err, raftgroup.ErrOverloaded), errors.Is(err, flow.ErrOverloaded):
-			return &Response{Status: Status_STATUS_OVERLOADED}, nil
-		default:
-			return &Response{Status: Status_STATUS_UNKNOWN}, nil
-		}
+		return s.inProgress.once(ctx, s.rt, callOf(request), func() *Response { return respond(serve(ctx, request)) }), nil
 	})
+}
+
+// respond turns an error into the status that tells a client what to do next.
+func respond(response *Response, err error) *Response {
+	var elsewhere *raftgroup.NotLeaderError
+	switch {
+	case err == nil:
+		return response
+	case errors.As(err, &elsewhere):
+		return &Response{Status: Status_STATUS_NOT_LEADER, Leader: elsewhere.Leader}
+	case errors.Is(err, raftgroup.ErrOverloaded), errors.Is(err, flow.ErrOverloaded):
+		return &Response{Status: Status_STATUS_OVERLOADED}
+	default:
+		return &Response{Status: Status_STATUS_UNKNOWN}
+	}
 }
 
 // Run serves until ctx ends or the disk fails.

@@ -93,7 +93,7 @@ func (n *Node) describe() *roster.Node {
 }
 
 func (n *Node) report() *inspect.Report {
-	report := &inspect.Report{Boot: n.boot, Mismatches: n.guard.Mismatches()}
+	report := &inspect.Report{Boot: n.boot, Mismatches: n.guard.Mismatches(), OverloadedShards: n.Meta.Overloaded()}
 	for _, add := range n.reporters {
 		add(report)
 	}
