@@ -17,8 +17,8 @@ its expiry. It reads that while the source is frozen.
 
 **An idempotency key** covered the URL and the body, but no header. The first fix hashed all conditions and the expiry too. Two existing tests
 then failed, because they repeat an append without the condition or the TTL of its first attempt. They were right: such a repeat asks for nothing that was
-not done, and the contract gives it its first answer. So a receipt has a second fingerprint, without the conditions, if its request had
-any. The type of an append is in neither, since HTTP libraries add one that the same append in a batch would lack.
+not done, and the contract gives it its first answer. A second fingerprint, without both, was still too little: the fault test's
+workload repeats an append with its condition but without its expiry. So a receipt lists the up to three fingerprints that leave something out. The type of an append is in none, since HTTP libraries add one that the same append in a batch would lack.
 
 **`x-amz-rename-source: logs/a`** in the bucket `logs` is now the key `logs/a` if that exists, and `a` otherwise. Always taking the key would be
 simpler, but the other spelling is documented and in use. Looking first has a trap: a retry finds `logs/a` gone, and moves `a` over it. So the choice is

@@ -1070,10 +1070,10 @@ type Change struct {
 	Fields []*entry.Field `protobuf:"bytes,16,rep,name=fields,proto3" json:"fields,omitempty"`
 	// The gateway has decoded the bytes, so they must not go into a file that is stored encoded.
 	Decoded bool `protobuf:"varint,17,opt,name=decoded,proto3" json:"decoded,omitempty"`
-	// The fingerprint of a repeat that leaves the conditions out, if that is another.
-	BareFingerprint uint64 `protobuf:"fixed64,18,opt,name=bare_fingerprint,json=bareFingerprint,proto3" json:"bare_fingerprint,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of the repeats that leave out the conditions, an append's expiry, or both.
+	OtherFingerprints []uint64 `protobuf:"fixed64,18,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -1225,11 +1225,11 @@ func (x *Change) GetDecoded() bool {
 	return false
 }
 
-func (x *Change) GetBareFingerprint() uint64 {
+func (x *Change) GetOtherFingerprints() []uint64 {
 	if x != nil {
-		return x.BareFingerprint
+		return x.OtherFingerprints
 	}
-	return 0
+	return nil
 }
 
 // Replay returns the answer that a change got in this shard, or NOT_FOUND. It changes nothing.
@@ -3140,7 +3140,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x10checked_revision\x18\x04 \x01(\x04R\x0fcheckedRevision\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
-	"\x05rules\x18\a \x01(\x04R\x05rules\"\xa5\x05\n" +
+	"\x05rules\x18\a \x01(\x04R\x05rules\"\xa9\x05\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -3161,8 +3161,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\bconfined\x18\x0e \x01(\bR\bconfined\x12$\n" +
 	"\x0emay_be_missing\x18\x0f \x01(\bR\fmayBeMissing\x12+\n" +
 	"\x06fields\x18\x10 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x18\n" +
-	"\adecoded\x18\x11 \x01(\bR\adecoded\x12)\n" +
-	"\x10bare_fingerprint\x18\x12 \x01(\x06R\x0fbareFingerprint\"<\n" +
+	"\adecoded\x18\x11 \x01(\bR\adecoded\x12-\n" +
+	"\x12other_fingerprints\x18\x12 \x03(\x06R\x11otherFingerprints\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"R\n" +

@@ -443,7 +443,6 @@ func (m *Change) CloneVT() *Change {
 	r.Confined = m.Confined
 	r.MayBeMissing = m.MayBeMissing
 	r.Decoded = m.Decoded
-	r.BareFingerprint = m.BareFingerprint
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -480,6 +479,11 @@ func (m *Change) CloneVT() *Change {
 			}
 		}
 		r.Fields = tmpContainer
+	}
+	if rhs := m.OtherFingerprints; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OtherFingerprints = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2119,8 +2123,14 @@ func (this *Change) EqualVT(that *Change) bool {
 	if this.Decoded != that.Decoded {
 		return false
 	}
-	if this.BareFingerprint != that.BareFingerprint {
+	if len(this.OtherFingerprints) != len(that.OtherFingerprints) {
 		return false
+	}
+	for i, vx := range this.OtherFingerprints {
+		vy := that.OtherFingerprints[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3933,13 +3943,16 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BareFingerprint != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BareFingerprint))
+	if len(m.OtherFingerprints) > 0 {
+		for iNdEx := len(m.OtherFingerprints) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OtherFingerprints[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherFingerprints)*8))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x91
+		dAtA[i] = 0x92
 	}
 	if m.Decoded {
 		i--
@@ -6378,8 +6391,8 @@ func (m *Change) SizeVT() (n int) {
 	if m.Decoded {
 		n += 3
 	}
-	if m.BareFingerprint != 0 {
-		n += 10
+	if len(m.OtherFingerprints) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OtherFingerprints)*8)) + len(m.OtherFingerprints)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9154,15 +9167,57 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Decoded = bool(v != 0)
 		case 18:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BareFingerprint", wireType)
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OtherFingerprints = append(m.OtherFingerprints, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OtherFingerprints) == 0 {
+					m.OtherFingerprints = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OtherFingerprints = append(m.OtherFingerprints, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherFingerprints", wireType)
 			}
-			m.BareFingerprint = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BareFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15214,15 +15269,57 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Decoded = bool(v != 0)
 		case 18:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BareFingerprint", wireType)
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OtherFingerprints = append(m.OtherFingerprints, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OtherFingerprints) == 0 {
+					m.OtherFingerprints = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OtherFingerprints = append(m.OtherFingerprints, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherFingerprints", wireType)
 			}
-			m.BareFingerprint = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BareFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -94,7 +95,7 @@ func (s *Shard) replay(key []byte, fingerprint uint64) *Result {
 	switch receipt := s.findReceipt(key); {
 	case receipt == nil:
 		return nil
-	case receipt.Fingerprint != fingerprint && (receipt.BareFingerprint == 0 || receipt.BareFingerprint != fingerprint):
+	case receipt.Fingerprint != fingerprint && !slices.Contains(receipt.OtherFingerprints, fingerprint):
 		return ended(Outcome_OUTCOME_KEY_REUSED)
 	default:
 		return &Result{Outcome: Outcome(receipt.Refusal), Info: receipt.Info}
@@ -105,11 +106,11 @@ func (s *Shard) replay(key []byte, fingerprint uint64) *Result {
 type keyed interface {
 	GetKey() []byte
 	GetFingerprint() uint64
-	GetBareFingerprint() uint64
+	GetOtherFingerprints() []uint64
 }
 
 func (s *Shard) issueReceipt(request keyed, info *Info) *Result {
-	s.saveReceipt(request.GetKey(), &Receipt{Fingerprint: request.GetFingerprint(), BareFingerprint: request.GetBareFingerprint(), Info: info})
+	s.saveReceipt(request.GetKey(), &Receipt{Fingerprint: request.GetFingerprint(), OtherFingerprints: request.GetOtherFingerprints(), Info: info})
 	return &Result{Info: info}
 }
 

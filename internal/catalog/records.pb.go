@@ -792,10 +792,10 @@ type Receipt struct {
 	Info        *Info                  `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
 	// The Outcome, if this is the receipt of one attempt's refusal.
 	Refusal int32 `protobuf:"varint,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// A second fingerprint that a repeat may have, or zero.
-	BareFingerprint uint64 `protobuf:"fixed64,4,opt,name=bare_fingerprint,json=bareFingerprint,proto3" json:"bare_fingerprint,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Further fingerprints that a repeat may have.
+	OtherFingerprints []uint64 `protobuf:"fixed64,4,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -849,11 +849,11 @@ func (x *Receipt) GetRefusal() int32 {
 	return 0
 }
 
-func (x *Receipt) GetBareFingerprint() uint64 {
+func (x *Receipt) GetOtherFingerprints() []uint64 {
 	if x != nil {
-		return x.BareFingerprint
+		return x.OtherFingerprints
 	}
-	return 0
+	return nil
 }
 
 // Conditions must all hold for a change to be made.
@@ -939,12 +939,12 @@ type Transaction struct {
 	BeganAt     int64                  `protobuf:"varint,7,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	Committed   bool                   `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
 	// The link that the destination led to before.
-	Replaced        *Pointer `protobuf:"bytes,9,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	Fingerprint     uint64   `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Displaced       uint64   `protobuf:"varint,11,opt,name=displaced,proto3" json:"displaced,omitempty"`
-	BareFingerprint uint64   `protobuf:"fixed64,12,opt,name=bare_fingerprint,json=bareFingerprint,proto3" json:"bare_fingerprint,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Replaced          *Pointer `protobuf:"bytes,9,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Fingerprint       uint64   `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Displaced         uint64   `protobuf:"varint,11,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	OtherFingerprints []uint64 `protobuf:"fixed64,12,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -1054,11 +1054,11 @@ func (x *Transaction) GetDisplaced() uint64 {
 	return 0
 }
 
-func (x *Transaction) GetBareFingerprint() uint64 {
+func (x *Transaction) GetOtherFingerprints() []uint64 {
 	if x != nil {
-		return x.BareFingerprint
+		return x.OtherFingerprints
 	}
-	return 0
+	return nil
 }
 
 // Lease covers one process's writes and reads in one shard.
@@ -1928,12 +1928,12 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x05label\x18\x05 \x01(\v2\x13.quarry.entry.LabelR\x05label\"<\n" +
 	"\n" +
 	"ExtentPage\x12.\n" +
-	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\x9a\x01\n" +
+	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\x9e\x01\n" +
 	"\aReceipt\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\x05R\arefusal\x12)\n" +
-	"\x10bare_fingerprint\x18\x04 \x01(\x06R\x0fbareFingerprint\"\x85\x01\n" +
+	"\arefusal\x18\x03 \x01(\x05R\arefusal\x12-\n" +
+	"\x12other_fingerprints\x18\x04 \x03(\x06R\x11otherFingerprints\"\x85\x01\n" +
 	"\n" +
 	"Conditions\x12\x14\n" +
 	"\x05match\x18\x01 \x03(\tR\x05match\x12\x1d\n" +
@@ -1942,7 +1942,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x03H\x00R\x04size\x88\x01\x01\x12\x17\n" +
 	"\x04file\x18\x04 \x01(\x04H\x01R\x04file\x88\x01\x01B\a\n" +
 	"\x05_sizeB\a\n" +
-	"\x05_file\"\xba\x03\n" +
+	"\x05_file\"\xbe\x03\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06source\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\x06source\x12 \n" +
@@ -1957,8 +1957,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\breplaced\x18\t \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12 \n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\x06R\vfingerprint\x12\x1c\n" +
-	"\tdisplaced\x18\v \x01(\x04R\tdisplaced\x12)\n" +
-	"\x10bare_fingerprint\x18\f \x01(\x06R\x0fbareFingerprint\"\xd0\x01\n" +
+	"\tdisplaced\x18\v \x01(\x04R\tdisplaced\x12-\n" +
+	"\x12other_fingerprints\x18\f \x03(\x06R\x11otherFingerprints\"\xd0\x01\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +

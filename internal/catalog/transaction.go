@@ -23,7 +23,7 @@ func (s *Shard) begin(c *Change, e *entry.Entry, link *entry.Link) *Result {
 	t := &Transaction{
 		Id: s.newID(), Source: &Pointer{File: e.Id, Generation: link.Generation}, Destination: c.Destination,
 		KeepsSource: c.Verb == Verb_VERB_LINK, Conditions: c.Conditions, BeganAt: s.summary.Now,
-		Key: c.Key, Fingerprint: c.Fingerprint, BareFingerprint: c.BareFingerprint,
+		Key: c.Key, Fingerprint: c.Fingerprint, OtherFingerprints: c.OtherFingerprints,
 	}
 	save(s.w, transactionSpace.key(t.Id), t)
 	return &Result{Transaction: t}

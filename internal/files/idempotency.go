@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -25,16 +26,20 @@ func (s *Service) identify(w *write) {
 	if r.IdempotencyKey == "" || r.assembly != nil { // An upload is completed once, whoever asks and how.
 		return
 	}
-	effect := &catalog.Change{Verb: r.Verb, Tier: r.Tier, Label: w.label}
+	effect, expiry := &catalog.Change{Verb: r.Verb, Tier: r.Tier, Label: w.label}, r.Expiry
 	// An append's expiry and fields would mean nothing the second time, as its file exists by
 	// then. The fields never count, because HTTP libraries add a type unbidden.
 	if r.Verb != catalog.Verb_VERB_APPEND {
-		effect.Expiry, effect.Fields = r.Expiry, r.Fields
+		effect.Expiry, effect.Fields, expiry = expiry, r.Fields, nil
 	}
-	// A repeat that only leaves out conditions asks for nothing that has not been done.
 	bare := hashWith(w.body.hash, effect)
-	if w.fingerprint = hashWith(bare, r.Conditions, r.DestinationConditions, r.Expiry); w.fingerprint != bare {
-		w.bareFingerprint = bare
+	conditioned := hashWith(bare, r.Conditions, r.DestinationConditions)
+	w.fingerprint = hashWith(conditioned, expiry)
+	// A repeat that only leaves some of these out asks for nothing that has not been done.
+	for _, other := range [...]uint64{bare, conditioned, hashWith(bare, expiry)} {
+		if other != w.fingerprint && !slices.Contains(w.otherFingerprints, other) {
+			w.otherFingerprints = append(w.otherFingerprints, other)
+		}
 	}
 }
 

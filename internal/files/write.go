@@ -15,11 +15,12 @@ import (
 type write struct {
 	request *Request
 	// key and the fingerprints are those of its receipt.
-	key                          []byte
-	fingerprint, bareFingerprint uint64
-	body                         body
-	label                        *entry.Label
-	route                        route
+	key               []byte
+	fingerprint       uint64
+	otherFingerprints []uint64
+	body              body
+	label             *entry.Label
+	route             route
 	// reply is to the last attempt that was made along with other writes.
 	reply commitReply
 	// uncertain is set once a command that could make the change got no answer.
@@ -34,7 +35,7 @@ func (w *write) command(writer uint64) *catalog.Command {
 		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.fingerprint, Conditions: r.Conditions,
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
 		Attempt: w.attempt, Confined: r.sender.Scoped(), Label: w.label, MayBeMissing: r.MayBeMissing, Fields: r.Fields, Decoded: r.Decoded,
-		BareFingerprint: w.bareFingerprint,
+		OtherFingerprints: w.otherFingerprints,
 	}}}
 }
 

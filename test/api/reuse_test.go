@@ -45,6 +45,8 @@ func TestKeyWithOtherHeadersConflictsInABatch(t *testing.T) {
 	}
 	// A repeat may be spelt differently, and HTTP libraries add a type unbidden.
 	results[0].wantAs(t, file.Append([]byte("line"), keyHeader, "Quarry-If-Size: 0", "Quarry-TTL: 3600.0", "Quarry-TTL-Anchor: created", "Content-Type: text/plain"))
-	results[0].wantAs(t, file.Append([]byte("line"), keyHeader))
+	for _, fewer := range [][]string{{keyHeader}, {keyHeader, "Quarry-If-Size: 0"}, {keyHeader, "Quarry-TTL: 3600"}} {
+		results[0].wantAs(t, file.Append([]byte("line"), fewer...))
+	}
 	file.WantContent([]byte("line"))
 }
