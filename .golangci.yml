@@ -69,10 +69,11 @@ linters:
           files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,httpapi,s3api,console,members,policy,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/entry
+            - pkg: fernhill.example/quarry/internal/timeline
             - pkg: fernhill.example/quarry/internal/config
             - pkg: fernhill.example/quarry/internal/metrics
         ground:
-          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,bench/wire,httpapi,s3api,console,members,policy,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec,entry,config,metrics,sim}/*"]
+          files: ["**/internal/**", "!$test", "!**/internal/{cli,node,launch,bench,bench/wire,httpapi,s3api,console,members,policy,files,repack,reclaim,repair,inspect,chunks,census,lease,keyring,meta,store,placement,catalog,roster,raftgroup,slab,codec,entry,timeline,config,metrics,sim}/*"]
           deny:
             - pkg: fernhill.example/quarry/internal/disk
             - pkg: fernhill.example/quarry/internal/kv

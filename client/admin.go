@@ -23,10 +23,13 @@ type Status struct {
 	// GarbageBytes are needed by no file, and lie in slabs that are still held.
 	GarbageBytes int64 `json:"garbage_bytes"`
 	// SilentShards did not answer, and are missing from the totals.
-	SilentShards int          `json:"silent_shards"`
-	Buckets      []string     `json:"buckets"`
-	Repack       RepackStatus `json:"repack"`
-	Cold         ColdStatus   `json:"cold"`
+	SilentShards int `json:"silent_shards"`
+	// OutdatedGroups counts the metadata groups that do not start, because the meta nodes'
+	// folders are older than the stores', or another founding's. See [Client.AcceptLoss].
+	OutdatedGroups int          `json:"outdated_groups"`
+	Buckets        []string     `json:"buckets"`
+	Repack         RepackStatus `json:"repack"`
+	Cold           ColdStatus   `json:"cold"`
 }
 
 // ColdStatus is the state of the cold tier.
@@ -60,7 +63,7 @@ type NodeStatus struct {
 	MemoryBytes int64   `json:"memory_bytes"`
 	StoredBytes int64   `json:"stored_bytes"`
 	FreeBytes   int64   `json:"free_bytes"`
-	// Disk is "full", "failed" or empty.
+	// Disk is "full", "failed", "foreign" or empty.
 	Disk     string        `json:"disk,omitempty"`
 	Draining bool          `json:"draining,omitempty"`
 	Appends  *AppendCounts `json:"appends,omitempty"`
@@ -113,6 +116,14 @@ func (c *Client) Fsck(ctx context.Context) (FsckReport, error) {
 	r := c.adminRequest(http.MethodPost, "/v1/fsck")
 	r.slowAnswer = true
 	return decode[FsckReport](ctx, c, r)
+}
+
+// AcceptLoss has a cluster go on from outdated metadata, and gives up all that was written
+// since. It returns once the meta nodes have been told; [Client.Status] shows when they are back.
+func (c *Client) AcceptLoss(ctx context.Context) error {
+	r := c.adminRequest(http.MethodPost, "/v1/recover")
+	r.query = "accept-loss"
+	return c.confirm(ctx, r)
 }
 
 // PauseRepacking stops background repacking. [File.Repack] still works.

@@ -806,6 +806,8 @@ type Answer struct {
 	// Of the slabs asked for, those that a long read pins, and those whose deletion is final.
 	Pinned  []uint64 `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Deleted []uint64 `protobuf:"varint,10,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
+	// To a query for slabs: the timeline that the shard is in. A store deletes only on the word of its own.
+	Timeline uint64 `protobuf:"fixed64,40,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The answer was cut short. One of the next three says where to go on.
 	More      bool      `protobuf:"varint,11,opt,name=more,proto3" json:"more,omitempty"`
 	LastName  []byte    `protobuf:"bytes,12,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
@@ -929,6 +931,13 @@ func (x *Answer) GetDeleted() []uint64 {
 		return x.Deleted
 	}
 	return nil
+}
+
+func (x *Answer) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
 }
 
 func (x *Answer) GetMore() bool {
@@ -1321,7 +1330,7 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"after_hold\x18\x02 \x01(\x04R\tafterHold\"3\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xef\x06\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\x8b\a\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1333,7 +1342,8 @@ const file_internal_catalog_queries_proto_rawDesc = "" +
 	"\x05slabs\x18\b \x03(\v2\x14.quarry.catalog.SlabR\x05slabs\x12\x16\n" +
 	"\x06pinned\x18\t \x03(\x04R\x06pinned\x12\x18\n" +
 	"\adeleted\x18\n" +
-	" \x03(\x04R\adeleted\x12\x12\n" +
+	" \x03(\x04R\adeleted\x12\x1a\n" +
+	"\btimeline\x18( \x01(\x06R\btimeline\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x12\x1b\n" +
 	"\tlast_name\x18\f \x01(\fR\blastName\x12\x17\n" +
 	"\alast_id\x18\r \x01(\x04R\x06lastId\x124\n" +

@@ -5,6 +5,7 @@
 package catalog
 
 import (
+	binary "encoding/binary"
 	entry "fernhill.example/quarry/internal/entry"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -337,6 +338,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Origin = m.Origin
 	r.From = m.From
 	r.To = m.To
+	r.Timeline = m.Timeline
 	r.More = m.More
 	r.LastId = m.LastId
 	r.NextAudit = m.NextAudit.CloneVT()
@@ -1304,6 +1306,9 @@ func (this *Answer) EqualVT(that *Answer) bool {
 		return false
 	}
 	if !this.Tally.EqualVT(that.Tally) {
+		return false
+	}
+	if this.Timeline != that.Timeline {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2276,6 +2281,14 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Timeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Tally != nil {
 		size, err := m.Tally.MarshalToSizedBufferVT(dAtA[:i])
@@ -3303,6 +3316,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Tally != nil {
 		l = m.Tally.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Timeline != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5977,6 +5993,16 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			m.Timeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9197,6 +9223,16 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			m.Timeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

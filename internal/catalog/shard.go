@@ -94,6 +94,17 @@ func (c *Command) needsTime() bool {
 	}
 }
 
+// Recover goes on from old metadata. Ids skip those that the lost part of the log may have
+// given out. All leases end, as their holders may have slabs whose records were lost with it.
+func (s *Shard) Recover(w kv.Writer, floor uint64) {
+	s.r, s.w = w, w
+	s.summary.Ids = max(s.summary.Ids, floor)
+	s.summary.Ticket = max(s.summary.Ticket, floor)
+	for _, lease := range s.allLeases() {
+		s.leases.put(lease.Holder, nil)
+	}
+}
+
 // Flush writes back what the entries applied since the last Flush have changed,
 // and tells changed about each file among that.
 func (s *Shard) Flush(w kv.Writer, changed func(file uint64)) {

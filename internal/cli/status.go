@@ -46,6 +46,9 @@ func describeHealth(w io.Writer, status client.Status) {
 	}
 	fmt.Fprintf(w, "%s: %s of %s, %s on disks\n",
 		health, formatCount(status.Files, "file"), formatBytes(status.LogicalBytes), formatBytes(status.StoredBytes))
+	if status.SilentShards > 0 {
+		fmt.Fprintf(w, "The files in %s that did not answer are not counted.\n", formatCount(int64(status.SilentShards), "shard"))
+	}
 	describeCompression(w, status.LogicalBytes, status.CompressionSavedBytes)
 	for _, problem := range status.Problems {
 		fmt.Fprintf(w, "\nproblem:\t%s\n", problem.What)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -43,6 +45,11 @@ On a folder that was used before, the same cluster comes back.`,
 			if err := rememberCluster(cluster.Path); err != nil {
 				cmd.PrintErrf("other verbs will need --cluster %s: %v\n", cluster.Path, err)
 			}
+			if err := awaitDecision(ctx, cmd, cluster); ctx.Err() != nil {
+				return cluster.Stop(ctx)
+			} else if err != nil {
+				return errors.Join(err, cluster.Stop(ctx))
+			}
 			fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes at %s, described in %s\nconsole: %s (sign in with its admin_token)\ns3: %s\n",
 				len(cluster.Description.Nodes), cluster.Description.Gateways[0], cluster.Path, cluster.Description.Gateways[0]+console.Path, cluster.Description.S3.Endpoint)
 			<-ctx.Done()
@@ -65,6 +72,17 @@ On a folder that was used before, the same cluster comes back.`,
 	cmd.Flags().StringVar(&options.Dir, "dir", defaultDir, "`folder` for data, identities, logs and cluster.json")
 	cmd.Flags().AddFlagSet(shape)
 	return cmd
+}
+
+// awaitDecision keeps a cluster with outdated metadata running until its operator has gone on from that, or stops it.
+func awaitDecision(ctx context.Context, cmd *cobra.Command, cluster *launch.Cluster) (err error) {
+	if problem := cluster.Outdated; problem != nil {
+		cmd.PrintErrf("not ready: %s\n%s\n%s\n", problem.What, problem.Doing, problem.Advice)
+	}
+	for err == nil && cluster.Outdated != nil {
+		err = cluster.AwaitReady(ctx)
+	}
+	return err
 }
 
 func changedFlags(flags *pflag.FlagSet) (names []string) {

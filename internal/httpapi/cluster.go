@@ -14,6 +14,8 @@ func (x *exchange) drainNode() error   { return x.Members.Drain(x.r.Context(), x
 func (x *exchange) undrainNode() error { return x.Members.Undrain(x.r.Context(), x.name) }
 func (x *exchange) removeNode() error  { return x.Members.Remove(x.r.Context(), x.name) }
 
+func (x *exchange) acceptLoss() error { return x.Members.AcceptLoss(x.r.Context()) }
+
 func (x *exchange) setReplicas() error {
 	count, err := x.number("count", 0)
 	if err != nil {

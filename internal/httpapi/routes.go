@@ -48,6 +48,7 @@ var routes = map[string][]route{
 	},
 	"/v1/status":        {{"status", "GET", "", nil, runsTheCluster, (*exchange).status}},
 	"/v1/fsck":          {{"fsck", "POST", "", nil, runsTheCluster, whileAwaited((*exchange).fsck)}},
+	"/v1/recover":       {{"recover", "POST", "accept-loss", nil, runsTheCluster, (*exchange).acceptLoss}},
 	"/v1/repack/pause":  {{"pause", "POST", "", nil, runsTheCluster, (*exchange).pauseRepacking}},
 	"/v1/repack/resume": {{"resume", "POST", "", nil, runsTheCluster, (*exchange).resumeRepacking}},
 	"/v1/keys": {

@@ -7,6 +7,7 @@
 package inspect
 
 import (
+	timeline "fernhill.example/quarry/internal/timeline"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -326,9 +327,12 @@ type GroupReport struct {
 	// How long its oldest commit has been waiting.
 	BacklogSeconds float64 `protobuf:"fixed64,30,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
 	// Set by any replica: it waits because too few members answer.
-	NoQuorum      bool `protobuf:"varint,31,opt,name=no_quorum,json=noQuorum,proto3" json:"no_quorum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NoQuorum bool `protobuf:"varint,31,opt,name=no_quorum,json=noQuorum,proto3" json:"no_quorum,omitempty"`
+	// Set on a replica that has the votes to lead, but not the stores' consent.
+	Objection      timeline.Objection `protobuf:"varint,32,opt,name=objection,proto3,enum=quarry.timeline.Objection" json:"objection,omitempty"`
+	ObjectingStore string             `protobuf:"bytes,33,opt,name=objecting_store,json=objectingStore,proto3" json:"objecting_store,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -459,6 +463,20 @@ func (x *GroupReport) GetNoQuorum() bool {
 	return false
 }
 
+func (x *GroupReport) GetObjection() timeline.Objection {
+	if x != nil {
+		return x.Objection
+	}
+	return timeline.Objection(0)
+}
+
+func (x *GroupReport) GetObjectingStore() string {
+	if x != nil {
+		return x.ObjectingStore
+	}
+	return ""
+}
+
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -524,7 +542,7 @@ var File_internal_inspect_inspect_proto protoreflect.FileDescriptor
 
 const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/inspect/inspect.proto\x12\x0equarry.inspect\"\x0f\n" +
+	"\x1einternal/inspect/inspect.proto\x12\x0equarry.inspect\x1a internal/timeline/timeline.proto\"\x0f\n" +
 	"\rReportRequest\"\x90\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x04R\x04boot\x12\x1f\n" +
@@ -549,7 +567,7 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xe1\x03\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xc4\x04\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -567,7 +585,9 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\x10rebalanced_round\x18\v \x01(\x04R\x0frebalancedRound\x12\x1a\n" +
 	"\btimeless\x18\x14 \x01(\bR\btimeless\x12'\n" +
 	"\x0fbacklog_seconds\x18\x1e \x01(\x01R\x0ebacklogSeconds\x12\x1b\n" +
-	"\tno_quorum\x18\x1f \x01(\bR\bnoQuorum\"X\n" +
+	"\tno_quorum\x18\x1f \x01(\bR\bnoQuorum\x128\n" +
+	"\tobjection\x18  \x01(\x0e2\x1a.quarry.timeline.ObjectionR\tobjection\x12'\n" +
+	"\x0fobjecting_store\x18! \x01(\tR\x0eobjectingStore\"X\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +
@@ -588,23 +608,25 @@ func file_internal_inspect_inspect_proto_rawDescGZIP() []byte {
 
 var file_internal_inspect_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_inspect_inspect_proto_goTypes = []any{
-	(*ReportRequest)(nil), // 0: quarry.inspect.ReportRequest
-	(*Report)(nil),        // 1: quarry.inspect.Report
-	(*Mismatch)(nil),      // 2: quarry.inspect.Mismatch
-	(*Appends)(nil),       // 3: quarry.inspect.Appends
-	(*GroupReport)(nil),   // 4: quarry.inspect.GroupReport
-	(*Remainder)(nil),     // 5: quarry.inspect.Remainder
+	(*ReportRequest)(nil),   // 0: quarry.inspect.ReportRequest
+	(*Report)(nil),          // 1: quarry.inspect.Report
+	(*Mismatch)(nil),        // 2: quarry.inspect.Mismatch
+	(*Appends)(nil),         // 3: quarry.inspect.Appends
+	(*GroupReport)(nil),     // 4: quarry.inspect.GroupReport
+	(*Remainder)(nil),       // 5: quarry.inspect.Remainder
+	(timeline.Objection)(0), // 6: quarry.timeline.Objection
 }
 var file_internal_inspect_inspect_proto_depIdxs = []int32{
 	4, // 0: quarry.inspect.Report.groups:type_name -> quarry.inspect.GroupReport
 	3, // 1: quarry.inspect.Report.appends:type_name -> quarry.inspect.Appends
 	2, // 2: quarry.inspect.Report.mismatches:type_name -> quarry.inspect.Mismatch
 	5, // 3: quarry.inspect.GroupReport.remainders:type_name -> quarry.inspect.Remainder
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: quarry.inspect.GroupReport.objection:type_name -> quarry.timeline.Objection
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_inspect_inspect_proto_init() }

@@ -21,6 +21,7 @@ const justWait = "Nothing, unless this lasts: then read the meta nodes' logs."
 func (o observation) problems() []Problem {
 	mismatches := o.mismatches()
 	problems := append([]Problem{}, mismatchProblems(mismatches)...)
+	problems = append(problems, o.objectionProblems()...)
 	problems = append(problems, o.shardProblems()...)
 	problems = append(problems, o.clockProblems()...)
 	problems = append(problems, o.slabProblems()...)
@@ -40,6 +41,10 @@ func (o observation) problems() []Problem {
 		case node.Disk == roster.Disk_DISK_FAILED:
 			problems = append(problems, Problem{node.Name + "'s disk failed a write and is out of service.",
 				"Its slabs are being copied to other stores.", "Replace the disk, and start the store on an empty directory."})
+		case node.Disk == roster.Disk_DISK_FOREIGN:
+			problems = append(problems, Problem{node.Name + "'s folder belongs to newer metadata than the cluster runs on, or to another founding's.",
+				"It serves nothing, and leaves its folder untouched. The cluster counts its copies as lost.",
+				"If the meta nodes run on the wrong folders, stop all nodes, put the right ones back, and start again. If not, start the store on an empty directory."})
 		case node.Disk == roster.Disk_DISK_FULL:
 			problems = append(problems, Problem{node.Name + " is full.",
 				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", "Delete files, or add stores."})

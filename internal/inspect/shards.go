@@ -16,9 +16,10 @@ const overloadedAfter = 1
 // shardProblems tells the groups that have stopped from those that are merely slow.
 func (o observation) shardProblems() (problems []Problem) {
 	var stopped, slow []uint32
-	leaders := Leaders(o.reports)
+	leaders, objections := Leaders(o.reports), Objections(o.reports)
 	for group := range uint32(len(o.roster.Groups)) {
 		switch leader := leaders[group]; {
+		case objections[group] != nil: // That is a problem of its own.
 		case leader == nil || leader.Waiting != "":
 			stopped = append(stopped, group)
 		case leader.BacklogSeconds >= overloadedAfter || o.sheds(group) || o.leftOut(group):

@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/timeline"
 )
 
 // Status is the cluster at a glance.
@@ -24,10 +25,12 @@ type Status struct {
 	CompressionSavedBytes int64 `json:"compression_saved_bytes"`
 	GarbageBytes          int64 `json:"garbage_bytes"`
 	// SilentShards did not answer, and are missing from the totals.
-	SilentShards int          `json:"silent_shards"`
-	Buckets      []string     `json:"buckets"`
-	Repack       RepackStatus `json:"repack"`
-	Cold         ColdStatus   `json:"cold"`
+	SilentShards int `json:"silent_shards"`
+	// OutdatedGroups do not start, because their folders are older than the stores', or another founding's.
+	OutdatedGroups int          `json:"outdated_groups"`
+	Buckets        []string     `json:"buckets"`
+	Repack         RepackStatus `json:"repack"`
+	Cold           ColdStatus   `json:"cold"`
 }
 
 // NodeStatus is one node.
@@ -46,7 +49,7 @@ type NodeStatus struct {
 	Appends     *Appends `json:"appends,omitempty"`
 }
 
-var diskTrouble = map[roster.Disk]string{roster.Disk_DISK_FULL: "full", roster.Disk_DISK_FAILED: "failed"}
+var diskTrouble = map[roster.Disk]string{roster.Disk_DISK_FULL: "full", roster.Disk_DISK_FAILED: "failed", roster.Disk_DISK_FOREIGN: "foreign"}
 
 // RepackStatus sums the shards' repack queues and counters.
 type RepackStatus struct {
@@ -69,6 +72,11 @@ func (in Inspector) Status(ctx context.Context) Status {
 	status := Status{Problems: seen.problems(), Repack: RepackStatus{RefusedByCause: map[string]int64{}}}
 	status.Healthy, status.Cold = len(status.Problems) == 0, newColdStatus(seen.roster)
 	status.Buckets = seen.roster.Buckets
+	for _, report := range Objections(seen.reports) {
+		if report.Objection != timeline.Objection_OBJECTION_TOO_FEW_STORES {
+			status.OutdatedGroups++
+		}
+	}
 	leaders := Leaders(seen.reports)
 	for i, node := range seen.roster.Nodes {
 		report := seen.reports[i]

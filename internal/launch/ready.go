@@ -26,7 +26,23 @@ const (
 // errDiskFull ends the wait at once, as the disk is shared and no wait would help.
 var errDiskFull = errors.New("the disk is full: a store needs 4 GiB free, or an eighth of a small disk; make room, or choose another --dir")
 
-// awaitReady waits until the cluster is healthy and each gateway has taken a write.
+// AwaitReady waits until the cluster is healthy and each gateway has taken a write, or
+// until Outdated is set. Then it writes cluster.json.
+func (c *Cluster) AwaitReady(ctx context.Context) error {
+	var outdated outdatedError
+	if err := c.awaitReady(ctx); errors.As(err, &outdated) {
+		c.Outdated = &outdated.Problem
+	} else if c.Outdated = nil; err != nil {
+		return err
+	}
+	return c.describe(ctx)
+}
+
+// outdatedError also ends the wait at once.
+type outdatedError struct{ client.Problem }
+
+func (e outdatedError) Error() string { return e.What }
+
 func (c *Cluster) awaitReady(ctx context.Context) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
@@ -79,8 +95,10 @@ func (c *Cluster) awaitHealth(ctx context.Context, prober *client.Client) error 
 	}
 	ctx, cancel := context.WithTimeout(ctx, usedHealthTimeout)
 	defer cancel()
-	_ = untilHealthy(ctx, prober) // The write that follows decides.
-	return nil
+	if err := untilHealthy(ctx, prober); errors.As(err, &outdatedError{}) {
+		return err
+	}
+	return nil // The write that follows decides.
 }
 
 func untilHealthy(ctx context.Context, prober *client.Client) error {
@@ -95,6 +113,10 @@ func untilHealthy(ctx context.Context, prober *client.Client) error {
 		}
 		if slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Disk == "full" }) {
 			why = errDiskFull
+			return true
+		}
+		if status.OutdatedGroups > 0 {
+			why = outdatedError{status.Problems[0]}
 			return true
 		}
 		healthy = status.Healthy

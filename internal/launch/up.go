@@ -20,6 +20,9 @@ type Cluster struct {
 	Path        string
 	// Founded says that the cluster is new, and so has the shape that was asked for.
 	Founded bool
+	// Outdated says why the cluster runs but takes no requests, if its metadata is older than
+	// its stores. The operator can then look at it, and decide.
+	Outdated *client.Problem
 
 	program   string
 	authority *config.Authority
@@ -28,7 +31,7 @@ type Cluster struct {
 }
 
 // Up starts the cluster in options.Dir, founding it if there is none, and
-// returns once it takes writes. If it fails, no node is left running.
+// returns once it takes writes, or has found its metadata outdated. If it fails, no node is left running.
 func Up(ctx context.Context, options Options) (*Cluster, error) {
 	dir, err := filepath.Abs(options.Dir)
 	if err != nil {
@@ -76,10 +79,7 @@ func (c *Cluster) start(ctx context.Context, dir string, options Options) error 
 			return err
 		}
 	}
-	if err := c.awaitReady(ctx); err != nil {
-		return err
-	}
-	return c.describe(ctx)
+	return c.AwaitReady(ctx)
 }
 
 // describe writes cluster.json, with the keys as the last rotation left them.

@@ -2,6 +2,8 @@ package meta
 
 import (
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -13,7 +15,7 @@ import (
 
 func (s *Server) newMachine(group uint32, stored kv.Reader) raftgroup.Machine {
 	if group != roster.RootGroup {
-		return &shardMachine{shard: catalog.NewShard(s.settings(group), stored), watchers: &s.watchers}
+		return &shardMachine{shard: catalog.NewShard(s.settings(group), stored), watchers: &s.watchers, changedAt: &s.changedAt[group]}
 	}
 	m := &rootMachine{server: s, roster: s.loadRoster(stored)}
 	m.Committed()
@@ -22,16 +24,23 @@ func (s *Server) newMachine(group uint32, stored kv.Reader) raftgroup.Machine {
 
 // shardMachine runs a catalog on a Raft group.
 type shardMachine struct {
-	shard    *catalog.Shard
-	watchers *watchers
-	changed  []uint64
+	shard     *catalog.Shard
+	watchers  *watchers
+	changed   []uint64
+	changedAt *atomic.Uint64
 }
 
 func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
 	var batch catalog.Batch
 	mustDecode(batch.UnmarshalVT(command))
+	// Leases are renewed even in an idle cluster, and nothing is lost with a renewal.
+	if len(batch.Commands) == 0 || slices.ContainsFunc(batch.Commands, func(c *catalog.Command) bool { return c.GetRenew() == nil }) {
+		m.changedAt.Store(index)
+	}
 	return &Response{Results: m.shard.Apply(w, index, now, &batch)}
 }
+
+func (m *shardMachine) Recover(w kv.Writer, floor uint64) { m.shard.Recover(w, floor) }
 
 func (m *shardMachine) Flush(w kv.Writer) {
 	m.shard.Flush(w, func(file uint64) { m.changed = append(m.changed, file) })
@@ -58,8 +67,11 @@ func (m *rootMachine) Apply(w kv.Writer, index uint64, now time.Time, encoded []
 	} else {
 		m.roster = m.roster.Apply(&command)
 	}
+	m.server.changedAt[roster.RootGroup].Store(index)
 	return &Response{Roster: m.roster, Receipt: receipt}
 }
+
+func (m *rootMachine) Recover(_ kv.Writer, floor uint64) { m.roster = m.roster.Recover(floor) }
 
 func (m *rootMachine) Flush(w kv.Writer) { w.Set(rosterKey, rpc.Marshal(m.roster)) }
 

@@ -46,10 +46,11 @@ func (m *Memory) Recall() error {
 }
 
 // Keep writes the client's roster if a key of cluster.json has been rotated,
-// a group has moved, or a node has left or been revived, since the last time.
+// a group has moved, or a node has joined, left or been revived, since the last time.
 func (m *Memory) Keep() error {
 	current, kept := m.Client.Roster(), m.Client.kept.Load()
-	if current.Rotations == kept.Rotations && len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) &&
+	if current.Rotations == kept.Rotations && len(current.Nodes) == len(kept.Nodes) &&
+		len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) &&
 		slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
 		return nil
 	}

@@ -9,6 +9,7 @@ package meta
 import (
 	catalog "fernhill.example/quarry/internal/catalog"
 	roster "fernhill.example/quarry/internal/roster"
+	timeline "fernhill.example/quarry/internal/timeline"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -769,11 +770,146 @@ func (x *RefreshBarsRequest) GetShard() uint32 {
 	return 0
 }
 
+// AcceptLossRequest has a meta node's groups go on from what they have, whatever the stores have seen.
+type AcceptLossRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossRequest) Reset() {
+	*x = AcceptLossRequest{}
+	mi := &file_internal_meta_meta_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossRequest) ProtoMessage() {}
+
+func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{11}
+}
+
+// CompareRequest asks how a meta node's replicas stand to the points that the stores have seen.
+type CompareRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Points        []*timeline.Point      `protobuf:"bytes,1,rep,name=points,proto3" json:"points,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareRequest) Reset() {
+	*x = CompareRequest{}
+	mi := &file_internal_meta_meta_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareRequest) ProtoMessage() {}
+
+func (x *CompareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
+func (*CompareRequest) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CompareRequest) GetPoints() []*timeline.Point {
+	if x != nil {
+		return x.Points
+	}
+	return nil
+}
+
+// Comparison lists the groups whose replicas hold all of those, and the groups whose replicas are older.
+type Comparison struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Current       []uint32               `protobuf:"varint,1,rep,packed,name=current,proto3" json:"current,omitempty"`
+	Outdated      []uint32               `protobuf:"varint,2,rep,packed,name=outdated,proto3" json:"outdated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Comparison) Reset() {
+	*x = Comparison{}
+	mi := &file_internal_meta_meta_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Comparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Comparison) ProtoMessage() {}
+
+func (x *Comparison) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
+func (*Comparison) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Comparison) GetCurrent() []uint32 {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *Comparison) GetOutdated() []uint32 {
+	if x != nil {
+		return x.Outdated
+	}
+	return nil
+}
+
 var File_internal_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/meta/meta.proto\x12\vquarry.meta\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/queries.proto\x1a\x1cinternal/roster/roster.proto\"\xe7\x02\n" +
+	"\x18internal/meta/meta.proto\x12\vquarry.meta\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/queries.proto\x1a\x1cinternal/roster/roster.proto\x1a internal/timeline/timeline.proto\"\xe7\x02\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x120\n" +
@@ -824,7 +960,14 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"Directions\x12\x18\n" +
 	"\atargets\x18\x01 \x03(\tR\atargets\"*\n" +
 	"\x12RefreshBarsRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard*_\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x13\n" +
+	"\x11AcceptLossRequest\"@\n" +
+	"\x0eCompareRequest\x12.\n" +
+	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\"B\n" +
+	"\n" +
+	"Comparison\x12\x18\n" +
+	"\acurrent\x18\x01 \x03(\rR\acurrent\x12\x1a\n" +
+	"\boutdated\x18\x02 \x03(\rR\boutdated*_\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_ANSWERED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
@@ -844,7 +987,7 @@ func file_internal_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_meta_meta_proto_goTypes = []any{
 	(Status)(0),                // 0: quarry.meta.Status
 	(*Response)(nil),           // 1: quarry.meta.Response
@@ -858,29 +1001,34 @@ var file_internal_meta_meta_proto_goTypes = []any{
 	(*DirectionsRequest)(nil),  // 9: quarry.meta.DirectionsRequest
 	(*Directions)(nil),         // 10: quarry.meta.Directions
 	(*RefreshBarsRequest)(nil), // 11: quarry.meta.RefreshBarsRequest
-	(*catalog.Result)(nil),     // 12: quarry.catalog.Result
-	(*catalog.Answer)(nil),     // 13: quarry.catalog.Answer
-	(*roster.Roster)(nil),      // 14: quarry.roster.Roster
-	(*roster.Receipt)(nil),     // 15: quarry.roster.Receipt
-	(*catalog.Query)(nil),      // 16: quarry.catalog.Query
-	(*catalog.Look)(nil),       // 17: quarry.catalog.Look
-	(*roster.Node)(nil),        // 18: quarry.roster.Node
+	(*AcceptLossRequest)(nil),  // 12: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),     // 13: quarry.meta.CompareRequest
+	(*Comparison)(nil),         // 14: quarry.meta.Comparison
+	(*catalog.Result)(nil),     // 15: quarry.catalog.Result
+	(*catalog.Answer)(nil),     // 16: quarry.catalog.Answer
+	(*roster.Roster)(nil),      // 17: quarry.roster.Roster
+	(*roster.Receipt)(nil),     // 18: quarry.roster.Receipt
+	(*catalog.Query)(nil),      // 19: quarry.catalog.Query
+	(*catalog.Look)(nil),       // 20: quarry.catalog.Look
+	(*roster.Node)(nil),        // 21: quarry.roster.Node
+	(*timeline.Point)(nil),     // 22: quarry.timeline.Point
 }
 var file_internal_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	12, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	13, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	14, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	15, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
-	16, // 5: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	17, // 6: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
-	17, // 7: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
-	18, // 8: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	16, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	17, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	18, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	19, // 5: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	20, // 6: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
+	20, // 7: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
+	21, // 8: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	22, // 9: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_meta_proto_init() }
@@ -894,7 +1042,7 @@ func file_internal_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_meta_proto_rawDesc), len(file_internal_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,4 +15,7 @@ var (
 	probeRoute   = rpc.Route{Name: "meta.probe"}
 	relayRoute   = rpc.Route{Name: "meta.relay"}
 	barsRoute    = rpc.Route{Name: "meta.refresh_bars"}
+
+	acceptLossRoute = rpc.Route{Name: "meta.accept_loss"}
+	compareRoute    = rpc.Route{Name: "meta.compare"}
 )

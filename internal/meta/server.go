@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/raftgroup"
@@ -24,13 +25,14 @@ type Config struct {
 	Node config.Node
 	// Founding is set at a cluster's first start only. At any other, an empty
 	// disk is one that lost its data.
-	Founding bool
-	Runtime  task.Runtime
-	Network  rpc.Network
-	Log      disk.Dir
-	Store    kv.Store
-	Client   *Client
-	Logger   *slog.Logger
+	Founding  bool
+	Runtime   task.Runtime
+	Network   rpc.Network
+	Log       disk.Dir
+	Store     kv.Store
+	Client    *Client
+	Witnesses Witnesses
+	Logger    *slog.Logger
 	// SegmentBytes and RetainBytes size the Raft log; zero is the default.
 	SegmentBytes, RetainBytes int64
 }
@@ -45,6 +47,10 @@ type Server struct {
 	host    *raftgroup.Host
 	// applied is the roster as this node's replica of the root group has it.
 	applied atomic.Pointer[news]
+
+	witnesses Witnesses
+	// changedAt holds, for each group, the log index of the last change that the stores should hear of.
+	changedAt []atomic.Uint64
 
 	sluggishness sluggishness
 	load         atomic.Int64 // commands and queries since the last check
@@ -65,6 +71,7 @@ type Server struct {
 func Open(c Config) (*Server, error) {
 	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, rt: c.Runtime, client: c.Client, logger: c.Logger}
 	s.limits = newQueryLimits(s.rt)
+	s.witnesses, s.changedAt = c.Witnesses, make([]atomic.Uint64, entry.MaxShards+1)
 	s.merger = s.newMerger()
 	s.relayed = task.NewBatcher(s.rt, relayLimits, s.passOn)
 	var founding map[uint32][]uint64
@@ -80,7 +87,7 @@ func Open(c Config) (*Server, error) {
 	s.host, err = raftgroup.Open(raftgroup.Config{
 		ID: s.id, Runtime: c.Runtime, Network: c.Network, Dir: c.Log, Store: c.Store, Logger: c.Logger,
 		Address: s.address, Name: s.client.name, NewMachine: s.newMachine, Founding: founding, MayVote: s.mayVote,
-		CheckCommand: checkCommand, CheckRecord: checkRecord,
+		CheckCommand: checkCommand, CheckRecord: checkRecord, AskWitnesses: s.askWitnesses,
 		SegmentBytes: c.SegmentBytes, RetainBytes: c.RetainBytes,
 	})
 	return s, err
@@ -99,6 +106,8 @@ func (s *Server) Register(mux rpc.Mux) {
 	handle(s, mux, barsRoute, s.refreshBars)
 	rpc.Handle(mux, hearsayRoute, s.knownRoster)
 	rpc.Handle(mux, probeRoute, s.inProgress.answerProbe)
+	handle(s, mux, acceptLossRoute, s.acceptLoss)
+	rpc.Handle(mux, compareRoute, s.compare)
 }
 
 // handle registers a handler whose errors come from the Raft host.
@@ -145,6 +154,10 @@ func (s *Server) Run(ctx context.Context) (err error) {
 		})
 	}, func() {
 		task.Every(ctx, s.rt, steerPause, func() { s.followRoster(ctx) })
+	}, func() {
+		s.informWitnesses(ctx)
+	}, func() {
+		task.Every(ctx, s.rt, idleCommitPause, func() { s.commitInIdleGroups(ctx) })
 	})
 	s.scans.closeAll()
 	return err

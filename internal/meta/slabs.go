@@ -19,6 +19,8 @@ type SlabRecords struct {
 	Found map[uint64]*catalog.Slab
 	// Deleted holds the slabs whose deletion is final.
 	Deleted map[uint64]bool
+	// Timelines holds the timeline from which each shard answered.
+	Timelines map[uint32]uint64
 }
 
 // Slabs looks slabs up. With an error it still returns what some shards answered.
@@ -41,7 +43,12 @@ func (c *Client) Slabs(ctx context.Context, ids []uint64) (SlabRecords, error) {
 			answers[i] = append(answers[i], answer)
 		}
 	})
-	records := SlabRecords{Found: map[uint64]*catalog.Slab{}, Deleted: map[uint64]bool{}}
+	records := SlabRecords{Found: map[uint64]*catalog.Slab{}, Deleted: map[uint64]bool{}, Timelines: map[uint32]uint64{}}
+	for i, home := range homes {
+		if len(answers[i]) > 0 {
+			records.Timelines[home] = answers[i][0].Timeline
+		}
+	}
 	for _, answer := range slices.Concat(answers...) {
 		for _, slab := range answer.Slabs {
 			records.Found[slab.Id] = slab

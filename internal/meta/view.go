@@ -40,6 +40,11 @@ func (s *Server) ask(ctx context.Context, request *AskRequest) (*Response, error
 		return nil, err
 	}
 	view.Close()
+	for i, query := range request.Queries {
+		if query.GetSlabs() != nil {
+			answers[i].Timeline = s.host.Timeline(request.Shard)
+		}
+	}
 	return &Response{Answers: answers}, nil
 }
 

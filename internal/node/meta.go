@@ -25,13 +25,13 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	n := newNode(w)
 	server, err := meta.Open(meta.Config{
 		Node: w.Config, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store,
-		Client: n.Meta, Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes,
+		Client: n.Meta, Witnesses: n.stores(), Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes,
 	})
 	if err != nil {
 		return nil, err
 	}
 	server.Register(n.Mux)
-	n.sluggish = server.Sluggish
+	n.sluggish, n.timeline = server.Sluggish, server.Timeline
 	repairer := repair.New(n.census(), server.Leading, w.Logger)
 	n.jobs = append(n.jobs, server.Run)
 	n.always(repairer.Run)
@@ -45,6 +45,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 				Group: g.Group, Term: g.Term, Waiting: g.Waiting, Timeless: g.Timeless, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
 				SurveyedEpoch: health.Epoch, EndangeredSlabs: health.Endangered, UnreadableSlabs: health.Unreadable,
 				NoQuorum: g.NoQuorum, BacklogSeconds: g.Backlog.Seconds(),
+				Objection: g.Objection.Kind, ObjectingStore: g.Objection.Witness,
 				Remainders: remainders(health), RebalancedRound: health.RebalancedRound,
 			})
 		}

@@ -47,6 +47,8 @@ type Node struct {
 	disk      func() roster.Disk
 	sluggish  func() bool
 	reporters []func(*inspect.Report)
+	// timeline is set on a meta node, which gives the stores its shards' orders.
+	timeline func(shard uint32) uint64
 	// collectors are a role's metrics, which only a real process registers.
 	collectors []prometheus.Collector
 }
@@ -100,7 +102,7 @@ func (n *Node) report() *inspect.Report {
 	return report
 }
 
-func (n *Node) stores() store.Client { return store.Client{Network: n.Network} }
+func (n *Node) stores() store.Client { return store.Client{Network: n.Network, Timeline: n.timeline} }
 
 func (n *Node) census() census.Taker {
 	return census.Taker{Runtime: n.Runtime, Meta: n.Meta, Stores: n.stores()}

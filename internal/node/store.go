@@ -25,6 +25,8 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 		switch usage := server.Usage(); {
 		case usage.Failed:
 			return roster.Disk_DISK_FAILED
+		case usage.Suspended:
+			return roster.Disk_DISK_FOREIGN
 		case usage.Full:
 			return roster.Disk_DISK_FULL
 		default:

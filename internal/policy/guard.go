@@ -58,7 +58,9 @@ func (g *Guard) Protect(mux rpc.Mux) rpc.Mux {
 		protected[name] = func(ctx context.Context, request []byte) (rpc.Message, error) {
 			caller := rpc.CallerOf(ctx)
 			c := &call{Guard: g, caller: caller, role: roleOf(caller)}
-			g.awaitRoster(ctx)
+			if !rule.immediate {
+				g.awaitRoster(ctx)
+			}
 			if refusal := c.judge(name, rule, request); refusal != nil {
 				g.refusals.note("refused a call from another node", caller.Name, refusal)
 				return nil, refusal

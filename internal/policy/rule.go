@@ -88,6 +88,8 @@ type route struct {
 	check   check
 	// open is set if even a node that is no member may make the call.
 	open bool
+	// immediate is set if the root group cannot start without the call, so that it must not wait for a roster.
+	immediate bool
 }
 
 func allow(request proto.Message, callers roles, conditions ...condition) route {
@@ -97,6 +99,11 @@ func allow(request proto.Message, callers roles, conditions ...condition) route 
 
 func (r route) evenIfDismissed() route {
 	r.open = true
+	return r
+}
+
+func (r route) withoutWaiting() route {
+	r.immediate = true
 	return r
 }
 

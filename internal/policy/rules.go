@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/raftgroup"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/timeline"
 )
 
 // routes has a rule for each call: its request, who may make it, and what else must hold.
@@ -32,6 +33,8 @@ var routes = map[string]route{
 	"meta.probe":        allow(&meta.ProbeRequest{}, everyone),
 	"meta.claim":        allow(&meta.ClaimRequest{}, repackers, isShard("shard")),
 	"meta.refresh_bars": allow(&meta.RefreshBarsRequest{}, writers, isShard("shard")),
+	"meta.compare":      allow(&meta.CompareRequest{}, metas),
+	"meta.accept_loss":  allow(&meta.AcceptLossRequest{}, gateways),
 
 	"store.Append": allow(&store.AppendRequest{}, writers),
 	"store.Read":   allow(&store.ReadRequest{}, writers|stores, grantedIfStore),
@@ -43,6 +46,9 @@ var routes = map[string]route{
 	"store.Grant":  allow(&store.GrantRequest{}, metas),
 	"store.Fetch":  allow(&store.FetchRequest{}, metas),
 	"store.Delete": allow(&store.CopyList{}, metas),
+
+	"store.Seen":    allow(&store.SeenRequest{}, metas).withoutWaiting(),
+	"store.Witness": allow(&timeline.Updates{}, metas),
 }
 
 // shardCommands has a rule for each field of a catalog.Command.

@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/protocol"
 	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/timeline"
 )
 
 // followerRest is about how long a follower lets commands gather. Nobody waits for its
@@ -44,6 +45,7 @@ type applier struct {
 	store   kv.Store
 	machine Machine
 	state   *State
+	history *timeline.History
 	wake    task.Signal
 	hurry   task.Signal // ends a rest
 
@@ -57,7 +59,8 @@ func newApplier(g *group, state *State) *applier {
 
 func (a *applier) startMachine() {
 	g := a.group
-	a.machine = g.host.config.NewMachine(g.id, kv.ReaderWithin(a.store, slotPrefix(g.id, a.state.Slot)))
+	keys := kv.ReaderWithin(a.store, slotPrefix(g.id, a.state.Slot))
+	a.history, a.machine = readHistory(keys), g.host.config.NewMachine(g.id, keys)
 }
 
 func (a *applier) submit(j job) {
@@ -144,6 +147,9 @@ func (a *applier) apply(jobs []job) {
 				o.change = a.changeMembers(entry.Data)
 			case kind == confirmationKind:
 				o.confirms = number == g.boot
+			case kind == timelineKind:
+				a.beginTimeline(keys, o.index, number, command)
+				commands++
 			case kind == commandKind:
 				o.result = a.machine.Apply(keys, o.index, a.advanceTime(int64(number)), command)
 				commands++
@@ -160,7 +166,7 @@ func (a *applier) apply(jobs []job) {
 	if commands > 0 {
 		a.machine.Committed()
 	}
-	g.do(func() { g.reportApplied(a.state, jobs, outcomes) })
+	g.do(func() { g.reportApplied(a.state, a.history, jobs, outcomes) })
 }
 
 // advanceTime returns the time of a command, which has none if it has no stamp.
@@ -172,8 +178,11 @@ func (a *applier) advanceTime(stamp int64) time.Time {
 	return time.Unix(0, a.state.NowUnixNanos)
 }
 
-func (g *group) reportApplied(state *State, jobs []job, outcomes []outcome) {
-	g.applied = state
+func (g *group) reportApplied(state *State, history *timeline.History, jobs []job, outcomes []outcome) {
+	if history != g.history && g.lead != nil {
+		g.host.newTimeline.Notify()
+	}
+	g.applied, g.history = state, history
 	for _, o := range outcomes {
 		if o.change != nil {
 			g.membersChanged(o.index, *o.change)

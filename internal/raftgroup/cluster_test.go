@@ -137,6 +137,7 @@ func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config
 		ID: n.id, Runtime: n.process, Network: tapped{c.network.From(n.process, address(n.id)), c, address(n.id)},
 		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Logger: slog.New(slog.DiscardHandler),
 		Address: address, Name: address, Founding: founding, MayVote: n.mayVote, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
+		AskWitnesses: noWitnessObjects,
 		NewMachine: func(group uint32, state kv.Reader) raftgroup.Machine {
 			if group == theGroup {
 				n.machines++
@@ -220,3 +221,6 @@ func (c *cluster) settle(nodes ...*node) (leader *node) {
 	})
 	return leader
 }
+
+// noWitnessObjects leaves these tests to the quorum rule alone.
+func noWitnessObjects(context.Context) raftgroup.Testimony { return raftgroup.Testimony{Enough: true} }

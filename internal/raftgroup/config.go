@@ -11,6 +11,7 @@
 package raftgroup
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
@@ -22,10 +23,13 @@ import (
 
 // Machine is one replica's state machine. One goroutine calls all its methods.
 type Machine interface {
-	// Apply carries out a command, deterministically, on the group's own keys.
+	// Apply carries out a command, deterministically, on the group's own keys, all but the key {0}.
 	// now is the leader's stamp, raised so that it never falls, or zero if the leader
 	// could not tell the time. The result goes to the proposer. The command may be kept, but not changed.
 	Apply(w kv.Writer, index uint64, now time.Time, command []byte) any
+	// Recover is called when the group goes on from old disks at the operator's word.
+	// Counters that must never repeat a value go on from floor.
+	Recover(w kv.Writer, floor uint64)
 	// Flush writes back cached state after a run of Apply calls, before their
 	// batch commits.
 	Flush(w kv.Writer)
@@ -63,6 +67,8 @@ type Config struct {
 	// its disk, has a vote in a group. It is asked only for a replica that is
 	// not confirmed, and must not block.
 	MayVote func(group uint32) bool
+	// AskWitnesses returns, in a bounded time, what others have seen of the groups' logs.
+	AskWitnesses func(context.Context) Testimony
 	// SegmentBytes is how far the log grows before the store is flushed and the
 	// log starts over. Zero means 64 MiB.
 	SegmentBytes int64

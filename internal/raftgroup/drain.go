@@ -40,6 +40,9 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 	if soft != nil {
 		k.role, k.leader = soft.RaftState, soft.Lead
 	}
+	if k.leader != raft.None {
+		g.election.objection = Objection{}
+	}
 	if k.term != term {
 		k.acknowledged = 0
 	}

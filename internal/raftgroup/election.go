@@ -19,6 +19,10 @@ type election struct {
 	grants        []grant
 	// acquaintances is the replica's contacts as they were when it last became a candidate.
 	acquaintances map[uint64]contact
+	// witnessed is set if the last votes that were counted needed the witnesses' consent.
+	witnessed bool
+	// objection is theirs, if they last withheld it and there has been no leader since.
+	objection Objection
 }
 
 // grant is a vote or pre-vote for this replica that the library has not seen yet.
@@ -86,8 +90,7 @@ func (g *group) gateVoter(from uint64, m *Message) {
 	}
 }
 
-// gateVote holds granted votes back until they are a quorum, and this
-// replica's own, which says that its term is durable, is among them.
+// gateVote takes a granted vote, which the library sees only once countVotes lets it.
 func (g *group) gateVote(vote *raftpb.Message, standing Standing) {
 	k, e := &g.known, &g.election
 	wanted := vote.GetType() == raftpb.MsgPreVoteResp && k.role == raft.StatePreCandidate && vote.GetTerm() == k.term+1 ||
@@ -96,7 +99,18 @@ func (g *group) gateVote(vote *raftpb.Message, standing Standing) {
 		return
 	}
 	e.grants = append(e.grants, grant{vote, standing})
-	if _, own := e.granted(g.self); !own || g.voteless() || !isQuorum(k.members.voters, e.granted) {
+	g.countVotes()
+}
+
+// countVotes holds granted votes back until they are a quorum, and this replica's own,
+// which says that its term is durable, is among them. If the quorum rests on disks that
+// may be old, the witnesses must agree too.
+func (g *group) countVotes() {
+	voters, e := g.known.members.voters, &g.election
+	if _, own := e.granted(g.self); !own || g.voteless() || !isQuorum(voters, e.granted) {
+		return
+	}
+	if e.witnessed = !isConfirmedMajority(voters, e.granted); e.witnessed && !g.witnessesAllow() {
 		return
 	}
 	for _, held := range e.grants {

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"fernhill.example/quarry/internal/timeline"
 )
 
 const (
@@ -31,7 +33,9 @@ type group struct {
 	mu       sync.Mutex
 	node     *raft.RawNode
 	log      *replicaLog
-	applied  *State // replaced, never changed
+	applied  *State            // replaced, never changed
+	history  *timeline.History // as of applied; replaced, never changed
+	accepted acceptance
 	flushed  uint64 // the store would survive a crash with this index applied
 	standing Standing
 	ticks    int

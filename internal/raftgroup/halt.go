@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/protocol"
 	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/timeline"
 )
 
 // A replica that skipped what it does not understand would differ from the others ever
@@ -19,6 +21,8 @@ var (
 	frameSchema = sync.OnceValue(func() *protocol.Schema { return protocol.SchemaOf(&Frame{}) })
 	stateSchema = sync.OnceValue(func() *protocol.Schema { return protocol.SchemaOf(&State{}) })
 )
+
+var historySchema = protocol.SchemaOf(&timeline.History{})
 
 // HaltError ends a host that has met something which a newer program has written.
 type HaltError struct {
@@ -65,7 +69,7 @@ func (h *Host) checkEntry(group uint32, entry *raftpb.Entry) error {
 		return nil
 	case kind == commandKind:
 		return h.config.CheckCommand(group, command)
-	case len(entry.Data) == 0, kind == confirmationKind && len(command) == 0:
+	case len(entry.Data) == 0, kind == confirmationKind && len(command) == 0, kind == timelineKind && len(command) == 4:
 		return nil
 	default:
 		return fmt.Errorf("%w: the entry is of an unknown kind %d", protocol.ErrNotUnderstood, entry.Data[0])
@@ -74,11 +78,18 @@ func (h *Host) checkEntry(group uint32, entry *raftpb.Entry) error {
 
 func (h *Host) checkPage(page *Page) error {
 	for _, pair := range page.Pairs {
-		if err := h.config.CheckRecord(page.Group, pair.Key, pair.Value); err != nil {
+		if err := h.checkRecord(page.Group, pair); err != nil {
 			return err
 		}
 	}
 	return page.State.check()
+}
+
+func (h *Host) checkRecord(group uint32, pair *Pair) error {
+	if bytes.Equal(pair.Key, historyKey) {
+		return historySchema.Check(pair.Value)
+	}
+	return h.config.CheckRecord(group, pair.Key, pair.Value)
 }
 
 func (s *State) check() error {

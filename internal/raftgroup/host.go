@@ -22,6 +22,9 @@ type Host struct {
 	lastSlot atomic.Uint32 // no key space is used twice in one boot
 	ticks    atomic.Int64
 
+	testimony                  atomic.Pointer[datedTestimony]
+	wantTestimony, newTimeline task.Signal
+
 	mu      sync.RWMutex
 	groups  []*group // sorted; replaced, never changed
 	dropped map[uint32]bool
@@ -45,6 +48,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.spawnLocked(h.outbox.run)
 	h.spawnLocked(h.runTicker)
 	h.spawnLocked(h.runCheckpoints)
+	h.spawnLocked(h.runTestimonies)
 	h.mu.Unlock()
 
 	err := h.writer.run(ctx)

@@ -43,6 +43,10 @@ func (g *group) beginLeadership() {
 	g.lead.track(g.known.members)
 	*g.lead.followers[g.self] = follower{heard: true, heardTick: g.ticks, boot: g.boot, standing: g.standing}
 	g.logger.Debug("leading", "term", g.known.term)
+	// It comes before any command, and before any replica is confirmed.
+	if g.election.witnessed || g.acceptedRecoveries() > 0 {
+		g.proposeTimeline()
+	}
 }
 
 func (g *group) endLeadership() {

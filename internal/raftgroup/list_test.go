@@ -27,11 +27,13 @@ func (l *list) Apply(w kv.Writer, index uint64, now time.Time, command []byte) a
 	return string(command)
 }
 
+func (*list) Recover(kv.Writer, uint64) {}
+
 func (*list) Flush(kv.Writer) {}
 func (*list) Committed()      {}
 
 func readList(r kv.Reader) (commands []string) {
-	r.Scan(nil, []byte{0xff}, func(_, value []byte) bool {
+	r.Scan(binary.BigEndian.AppendUint64(nil, 0), []byte{0xff}, func(_, value []byte) bool {
 		commands = append(commands, string(value))
 		return true
 	})

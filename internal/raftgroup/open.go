@@ -50,6 +50,9 @@ func Open(config Config) (*Host, error) {
 		sendings: flow.NewSemaphore(config.Runtime, maxSendings),
 		dropped:  map[uint32]bool{},
 		idle:     task.NewSignal(),
+
+		wantTestimony: task.NewSignal(),
+		newTimeline:   task.NewSignal(),
 	}
 	h.outbox = newOutbox(config, clocks)
 	h.writer = newLogWriter(h)
@@ -60,6 +63,7 @@ func Open(config Config) (*Host, error) {
 	task.Each(h.rt, len(h.groups), machinesAtOnce, func(i int) {
 		if a := h.groups[i].applier; a.state.Index > 0 {
 			a.startMachine()
+			a.group.history = a.history
 		}
 	})
 	sweepSlots(config.Store, states)

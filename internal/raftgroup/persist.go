@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"fernhill.example/quarry/internal/timeline"
 )
 
 // maxPendingWrites is where a replica with a slow disk stops listening.
@@ -87,8 +89,8 @@ func (g *group) route(w write) {
 }
 
 // installed lets the log follow the store, which now durably holds a snapshot.
-func (g *group) installed(state *State) {
-	g.applied = state
+func (g *group) installed(state *State, history *timeline.History) {
+	g.applied, g.history = state, history
 	g.abandonProposals(0)
 	held := g.writes.held
 	g.writes.held, held[0].install = nil, nil

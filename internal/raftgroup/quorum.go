@@ -18,6 +18,18 @@ func isQuorum(voters []uint64, present func(node uint64) (Standing, bool)) bool 
 	return count[Confirmed] >= majority || notBlank > majority || (len(voters) > 0 && notBlank+count[Blank] == len(voters))
 }
 
+// isConfirmedMajority reports whether the voters that are present are a quorum without
+// any disk that may be old.
+func isConfirmedMajority(voters []uint64, present func(node uint64) (Standing, bool)) bool {
+	confirmed := 0
+	for _, node := range voters {
+		if standing, ok := present(node); ok && standing == Confirmed {
+			confirmed++
+		}
+	}
+	return confirmed > len(voters)/2
+}
+
 // quorumValue returns the highest value that a quorum has reached, or zero.
 func quorumValue(voters []uint64, reached func(node uint64) (uint64, Standing)) uint64 {
 	var highest uint64

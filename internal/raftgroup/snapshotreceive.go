@@ -124,5 +124,5 @@ func (a *applier) install(state *State) {
 	a.state = state
 	a.startMachine()
 	g.logger.Info("installed a snapshot", "index", state.Index)
-	g.do(func() { g.installed(state) })
+	g.do(func() { g.installed(state, a.history) })
 }

@@ -24,6 +24,8 @@ type GroupStatus struct {
 	NoQuorum bool
 	// Backlog is how long the leader's oldest proposal has been waiting.
 	Backlog time.Duration
+	// Objection is set on a replica that has the votes to lead, but not the witnesses' consent.
+	Objection Objection
 	// Timeless is set on a leader that cannot tell the time.
 	Timeless bool
 }
@@ -46,7 +48,7 @@ func (g *group) status() GroupStatus {
 	return GroupStatus{
 		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, Standing: g.standing,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
-		CaughtUp: g.caughtUp(), Timeless: g.established() && g.lead.timeless, Backlog: g.backlog(),
+		CaughtUp: g.caughtUp(), Timeless: g.established() && g.lead.timeless, Backlog: g.backlog(), Objection: g.objection(),
 		Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
 }

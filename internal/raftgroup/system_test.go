@@ -61,9 +61,10 @@ func (c *realCluster) start(i int, founding map[uint32][]uint64) {
 	}
 	host, err := raftgroup.Open(raftgroup.Config{
 		ID: uint64(i + 1), Runtime: task.System(), Network: c, Dir: dir, Store: store, Logger: logger, Address: address, Name: address,
-		NewMachine: func(uint32, kv.Reader) raftgroup.Machine { return counter{} },
-		MayVote:    func(uint32) bool { return true },
-		Founding:   founding, SegmentBytes: c.segmentBytes, RetainBytes: c.segmentBytes / 8,
+		AskWitnesses: noWitnessObjects,
+		NewMachine:   func(uint32, kv.Reader) raftgroup.Machine { return counter{} },
+		MayVote:      func(uint32) bool { return true },
+		Founding:     founding, SegmentBytes: c.segmentBytes, RetainBytes: c.segmentBytes / 8,
 	})
 	if err != nil {
 		c.tb.Fatal(err)
@@ -149,6 +150,8 @@ func (counter) Apply(w kv.Writer, _ uint64, _ time.Time, _ []byte) any {
 	w.Set([]byte("count"), binary.BigEndian.AppendUint64(nil, count))
 	return count
 }
+
+func (counter) Recover(kv.Writer, uint64) {}
 
 func (counter) Flush(kv.Writer) {}
 func (counter) Committed()      {}

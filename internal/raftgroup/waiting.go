@@ -35,6 +35,8 @@ func (g *group) waiting() string {
 		return "this replica has no vote, and hears no leader"
 	case !isQuorum(voters, g.inContact):
 		return g.explainNoQuorum()
+	case g.objection() != Objection{}:
+		return g.objection().String()
 	case g.lead == nil:
 		return "electing a leader"
 	default:

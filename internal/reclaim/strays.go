@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -113,7 +114,14 @@ func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
 		return err
 	}
 	s.Logger.Info("deleting stray copies", "count", len(strays))
-	return errors.Join(err, s.Stock.Delete(ctx, strays))
+	byHome := map[uint32][]slab.ID{}
+	for _, held := range strays {
+		byHome[entry.ShardOf(held.Slab)] = append(byHome[entry.ShardOf(held.Slab)], held)
+	}
+	for _, home := range slices.Sorted(maps.Keys(byHome)) {
+		err = errors.Join(err, s.Stock.Delete(ctx, records.Timelines[home], byHome[home]))
+	}
+	return err
 }
 
 func slabsOf(copies []slab.ID) []uint64 {

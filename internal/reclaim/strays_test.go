@@ -22,7 +22,7 @@ func TestAStoreFindsAStrayWithoutAskingAboutItsOtherCopies(t *testing.T) {
 		_, err := c.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_Released{Released: released}})
 		c.Must(err)
 		c.Sleep(20 * time.Second)
-		c.Check(len(c.Disks["store-1"].Names()) == len(slabs) && len(c.Disks["store-2"].Names()) == len(slabs)-1, "no deletion was missed")
+		c.Check(len(c.Copies("store-1")) == len(slabs) && len(c.Copies("store-2")) == len(slabs)-1, "no deletion was missed")
 
 		c.Overhear = func(from string, request, _ rpc.Message) {
 			ask, _ := request.(*meta.AskRequest)
@@ -33,9 +33,9 @@ func TestAStoreFindsAStrayWithoutAskingAboutItsOtherCopies(t *testing.T) {
 			}
 		}
 		c.Start("store-1")
-		c.Until("the stray to go", time.Minute, func() bool { return len(c.Disks["store-1"].Names()) < len(slabs) })
+		c.Until("the stray to go", time.Minute, func() bool { return len(c.Copies("store-1")) < len(slabs) })
 		c.Sleep(time.Minute)
-		c.Check(len(c.Disks["store-1"].Names()) == len(slabs)-1, "more than the stray went")
+		c.Check(len(c.Copies("store-1")) == len(slabs)-1, "more than the stray went")
 	})
 }
 

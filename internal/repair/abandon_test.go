@@ -27,7 +27,9 @@ func TestACopyThatWasNeverPutInPlaceIsReclaimed(t *testing.T) {
 		slab, disk := reserved.Slab, c.Disks["store-1"]
 		before, shape := disk.Names(), census.Shape(slab, slab.Pending)
 		c.Must(c.Inspector.Stores.Grant(ctx, slab.Copies[0].Store, census.CopyID(slab, slab.Copies[0]), "store-1"))
-		c.Must(c.Inspector.Stores.Fetch(ctx, "store-1", &store.FetchRequest{
+		stores := c.Inspector.Stores
+		stores.Timeline = func(uint32) uint64 { return c.Timeline(slab.Id) }
+		c.Must(stores.Fetch(ctx, "store-1", &store.FetchRequest{
 			Id: shape.Id, Shape: shape.Shape, Sources: []*store.Source{{Address: slab.Copies[0].Store, Copy: slab.Copies[0].Id}},
 		}))
 		c.Check(len(disk.Names()) == len(before)+1, "no copy was made")

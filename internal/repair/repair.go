@@ -129,7 +129,7 @@ func (r *Repairer) lost(store string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	node := r.seen.Node(store)
-	return r.outFor(store, Grace) || r.outFor(store, 0) && node.Draining() || node.GetDisk() == roster.Disk_DISK_FAILED
+	return r.outFor(store, Grace) || r.outFor(store, 0) && node.Draining() || node.GetDisk().OutOfService()
 }
 
 // forsaken reports whether a store is no longer worth keeping a stripe's width for.

@@ -65,7 +65,7 @@ func TestAStoreThatReturnsCostsOnlyTheBinsInWhichItLacksSomething(t *testing.T) 
 		restart(func() {
 			c.Must(c.Disks["store-1"].Mount(c.Processes["meta-1"]).Remove(slab.ID{Slab: lost.Id}.FileName()))
 		})
-		c.Check(len(c.Disks["store-1"].Names()) == 1000, "the copy was not replaced")
+		c.Check(len(c.Copies("store-1")) == 1000, "the copy was not replaced")
 		for id := range asked {
 			c.Check(entry.BinOf(id) == entry.BinOf(lost.Id), "slab %d of another bin was examined", id)
 		}
@@ -78,6 +78,6 @@ func TestACopyThatIsRemovedUnderARunningStoreIsReplaced(t *testing.T) {
 		slabs := c.PlantSlabs(2500, "store-1", "store-2", "store-3")
 		last := slices.MaxFunc(slabs, func(a, b *catalog.Slab) int { return cmp.Compare(a.Id, b.Id) })
 		c.Must(c.Disks["store-1"].Mount(c.Processes["meta-1"]).Remove(slab.ID{Slab: last.Id}.FileName()))
-		c.Until("a new copy", time.Minute, func() bool { return len(c.Disks["store-1"].Names()) == len(slabs) })
+		c.Until("a new copy", time.Minute, func() bool { return len(c.Copies("store-1")) == len(slabs) })
 	})
 }

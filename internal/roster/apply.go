@@ -1,5 +1,9 @@
 package roster
 
+import (
+	"fernhill.example/quarry/internal/entry"
+)
+
 // Apply returns the roster after a command. A command that cannot be carried
 // out, such as a node claiming another's name, changes nothing.
 func (r *Roster) Apply(command *Command) *Roster {
@@ -8,6 +12,16 @@ func (r *Roster) Apply(command *Command) *Roster {
 	if !next.change(command) {
 		return r
 	}
+	return next
+}
+
+// Recover returns the roster with which a cluster goes on from old metadata. Its versions skip
+// those that the lost part of the log may have given out, so that every node and shard adopts it.
+func (r *Roster) Recover(floor uint64) *Roster {
+	next := r.WithNodes(r.Nodes)
+	next.Version = max(r.Version, floor) + 1
+	next.DrainsChangedAt = next.Version
+	next.Rulebook = &entry.Rulebook{Revision: max(r.Rulebook.GetRevision(), floor) + 1, Rules: r.Rulebook.GetRules()}
 	return next
 }
 

@@ -80,4 +80,7 @@ func (r *Roster) Able(role config.Role) []*Node {
 }
 
 // Serving reports whether a store is believed to answer and to have its disk.
-func (n *Node) Serving() bool { return n != nil && !n.Down && n.Disk != Disk_DISK_FAILED }
+func (n *Node) Serving() bool { return n != nil && !n.Down && !n.Disk.OutOfService() }
+
+// OutOfService reports whether a store refuses every request for its copies.
+func (d Disk) OutOfService() bool { return d == Disk_DISK_FAILED || d == Disk_DISK_FOREIGN }

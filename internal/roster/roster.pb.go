@@ -28,6 +28,8 @@ const (
 	Disk_DISK_FINE   Disk = 0
 	Disk_DISK_FULL   Disk = 1
 	Disk_DISK_FAILED Disk = 2
+	// Its copies belong to other metadata than the cluster runs on.
+	Disk_DISK_FOREIGN Disk = 3
 )
 
 // Enum value maps for Disk.
@@ -36,11 +38,13 @@ var (
 		0: "DISK_FINE",
 		1: "DISK_FULL",
 		2: "DISK_FAILED",
+		3: "DISK_FOREIGN",
 	}
 	Disk_value = map[string]int32{
-		"DISK_FINE":   0,
-		"DISK_FULL":   1,
-		"DISK_FAILED": 2,
+		"DISK_FINE":    0,
+		"DISK_FULL":    1,
+		"DISK_FAILED":  2,
+		"DISK_FOREIGN": 3,
 	}
 )
 
@@ -1744,11 +1748,12 @@ const file_internal_roster_roster_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
-	"\tcaught_up\x18\x03 \x01(\x04R\bcaughtUp*5\n" +
+	"\tcaught_up\x18\x03 \x01(\x04R\bcaughtUp*G\n" +
 	"\x04Disk\x12\r\n" +
 	"\tDISK_FINE\x10\x00\x12\r\n" +
 	"\tDISK_FULL\x10\x01\x12\x0f\n" +
-	"\vDISK_FAILED\x10\x02*[\n" +
+	"\vDISK_FAILED\x10\x02\x12\x10\n" +
+	"\fDISK_FOREIGN\x10\x03*[\n" +
 	"\x05Right\x12\x0e\n" +
 	"\n" +
 	"RIGHT_NONE\x10\x00\x12\x0e\n" +

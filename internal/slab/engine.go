@@ -24,8 +24,8 @@ type Engine struct {
 	ledger  *ledger
 	freer   *freer
 
-	failed atomic.Bool
-	drafts atomic.Uint64
+	failed, suspended atomic.Bool
+	drafts            atomic.Uint64
 	// Syncs of the directory take turns, so that none can succeed on the
 	// strength of another's having taken the error.
 	directoryTurn  *flow.Limit
@@ -65,8 +65,11 @@ func (e *Engine) takeStock(names []string) (err error) {
 	return nil
 }
 
+// Suspend takes the engine out of service, or back into it.
+func (e *Engine) Suspend(suspended bool) { e.suspended.Store(suspended) }
+
 func (e *Engine) inService() error {
-	if e.failed.Load() {
+	if e.failed.Load() || e.suspended.Load() {
 		return ErrFailed
 	}
 	return nil

@@ -12,7 +12,7 @@ var (
 	ErrClosed  = errors.New("the copy takes no append at this offset")
 	ErrDamaged = errors.New("the copy is damaged")
 	ErrFull    = errors.New("the disk is full")
-	ErrFailed  = errors.New("the disk failed an fsync and is out of service")
+	ErrFailed  = errors.New("the disk is out of service")
 )
 
 // writeError marks the errors that mean a full disk.

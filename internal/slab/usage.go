@@ -7,8 +7,8 @@ type Usage struct {
 	FreeBytes, TotalBytes int64
 	// RoomBytes is how much of the free space users can have.
 	RoomBytes int64
-	// Full means that only a repack may write, and Failed that everything is refused.
-	Full, Failed bool
+	// Full means that only a repack may write. Failed and Suspended mean that everything is refused.
+	Full, Failed, Suspended bool
 }
 
 // Usage makes one cheap call to the disk. A disk that will not tell its space
@@ -18,7 +18,7 @@ func (e *Engine) Usage() Usage {
 	room := e.roomBytes(Once, space)
 	usage := Usage{
 		FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes, RoomBytes: max(room, 0),
-		Full: err != nil || room < 0, Failed: e.failed.Load(),
+		Full: err != nil || room < 0, Failed: e.failed.Load(), Suspended: e.suspended.Load(),
 	}
 	usage.StoredBytes, usage.Copies = e.ledger.totals()
 	return usage

@@ -4,11 +4,25 @@ import (
 	"context"
 	"fmt"
 
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/timeline"
 )
 
 // Client talks to stores. It tries each request once.
-type Client struct{ Network rpc.Network }
+type Client struct {
+	Network rpc.Network
+	// Timeline returns the timeline of a shard whose orders this client carries: to
+	// seal, fetch or delete. It is nil in a process that gives none.
+	Timeline func(shard uint32) uint64
+}
+
+func (c Client) timelineOf(id *CopyID) uint64 {
+	if c.Timeline == nil {
+		return 0
+	}
+	return c.Timeline(entry.ShardOf(id.GetSlab()))
+}
 
 // Append adds whole frames at the exact end of a copy. A store that has
 // restarted since the copy was created answers ErrClosed.
@@ -58,6 +72,7 @@ func (c Client) Borrow(ctx context.Context, address string, request *ReadRequest
 
 // Seal ends a copy's appends and makes it durable in the given shape.
 func (c Client) Seal(ctx context.Context, address string, request *ShapeRequest) error {
+	request.Timeline = c.timelineOf(request.Id)
 	return c.call(ctx, address, sealRoute, request, &Ack{})
 }
 
@@ -69,12 +84,17 @@ func (c Client) Verify(ctx context.Context, address string, request *ShapeReques
 // Fetch has the store make a durable, verified copy out of other stores'.
 // ErrMissing and ErrDamaged mean that every source answered, and none had some frame.
 func (c Client) Fetch(ctx context.Context, address string, request *FetchRequest) error {
+	request.Timeline = c.timelineOf(request.Id)
 	return c.call(ctx, address, fetchRoute, request, &Ack{})
 }
 
-// Delete durably removes up to MaxCopies copies, whether or not they are there.
+// Delete durably removes up to MaxCopies copies of one home shard, whether or not they are there.
 func (c Client) Delete(ctx context.Context, address string, ids []*CopyID) error {
-	return c.call(ctx, address, deleteRoute, &CopyList{Ids: ids}, &Ack{})
+	request := &CopyList{Ids: ids}
+	if len(ids) > 0 {
+		request.Timeline = c.timelineOf(ids[0])
+	}
+	return c.call(ctx, address, deleteRoute, request, &Ack{})
 }
 
 // Stat describes up to MaxCopies copies, in the order asked.
@@ -103,6 +123,24 @@ func (c Client) List(ctx context.Context, address string, request *ListRequest) 
 func (c Client) Tally(ctx context.Context, address string, shard uint32) (*TallyResponse, error) {
 	response := &TallyResponse{}
 	return response, c.call(ctx, address, tallyRoute, &TallyRequest{Shard: shard}, response)
+}
+
+// Witness tells a store how far some groups have come, and returns all the points that it has then.
+func (c Client) Witness(ctx context.Context, address string, request *timeline.Updates) (*timeline.Points, error) {
+	return c.points(ctx, address, witnessRoute, request)
+}
+
+// Seen returns the latest point of each group that a store has heard of.
+func (c Client) Seen(ctx context.Context, address string) (*timeline.Points, error) {
+	return c.points(ctx, address, seenRoute, &SeenRequest{})
+}
+
+func (c Client) points(ctx context.Context, address string, route rpc.Route, request rpc.Message) (*timeline.Points, error) {
+	seen := &timeline.Points{}
+	if err := c.Network.Call(ctx, address, route, request, seen); err != nil {
+		return nil, fmt.Errorf("%s at %s: %w", route.Name, address, err)
+	}
+	return seen, nil
 }
 
 type refusable interface {

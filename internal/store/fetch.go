@@ -17,6 +17,9 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest) error {
 	if len(request.Sources) == 0 || len(request.Sources) > maxSources {
 		return fmt.Errorf("a fetch has %d sources and needs 1 to %d", len(request.Sources), maxSources)
 	}
+	if err := s.witness.admit(request.Timeline, id); err != nil {
+		return err
+	}
 	pace := func(bytes int64) error { return s.pacer.take(ctx, bytes) }
 	// A fetch whose answer was lost may be repeated when its sources are gone.
 	if info, err := s.engine.Stat(id); err == nil && info.Present && s.engine.Verify(ctx, id, shape, pace) == nil {

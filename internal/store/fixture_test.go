@@ -48,7 +48,7 @@ func play(t *testing.T, seeds uint64, script func(*scene)) {
 		world := sim.NewWorld(seed)
 		err := world.Run(func(director *sim.Process) {
 			network := world.NewNetwork()
-			script(&scene{world, context.Background(), director, network, Client{network.From(director, "client")}})
+			script(&scene{world, context.Background(), director, network, Client{Network: network.From(director, "client")}})
 		})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

@@ -57,6 +57,9 @@ func (s *Server) seal(ctx context.Context, request *ShapeRequest) error {
 	if err != nil {
 		return err
 	}
+	if err := s.witness.admit(request.Timeline, id); err != nil {
+		return err
+	}
 	return s.engine.Seal(ctx, id, shape)
 }
 
@@ -77,7 +80,7 @@ func (s *Server) delete(ctx context.Context, request *CopyList) error {
 	if err != nil {
 		return err
 	}
-	return s.engine.Delete(ctx, ids)
+	return s.Stock().Delete(ctx, request.Timeline, ids)
 }
 
 func (s *Server) stat(request *CopyList) ([]slab.Info, error) {

@@ -28,6 +28,8 @@ var (
 	ErrDamaged = slab.ErrDamaged
 	ErrFull    = slab.ErrFull
 	ErrFailed  = slab.ErrFailed
+
+	ErrOtherTimeline = errors.New("the order does not come from the metadata that the store has seen")
 )
 
 var refusalErrors = [...]error{
@@ -36,6 +38,8 @@ var refusalErrors = [...]error{
 	Refusal_REFUSAL_DAMAGED: ErrDamaged,
 	Refusal_REFUSAL_FULL:    ErrFull,
 	Refusal_REFUSAL_FAILED:  ErrFailed,
+
+	Refusal_REFUSAL_OTHER_TIMELINE: ErrOtherTimeline,
 }
 
 // Fetch and verify travel in bulk because that lane tells the server when the
@@ -51,6 +55,9 @@ var (
 	listRoute   = rpc.Route{Name: "store.List", Lane: rpc.Bulk}
 	verifyRoute = rpc.Route{Name: "store.Verify", Lane: rpc.Bulk}
 	fetchRoute  = rpc.Route{Name: "store.Fetch", Lane: rpc.Bulk}
+
+	seenRoute    = rpc.Route{Name: "store.Seen"}
+	witnessRoute = rpc.Route{Name: "store.Witness"}
 )
 
 func routeForSize(route rpc.Route, bytes int64) rpc.Route {

@@ -21,6 +21,7 @@ type Usage = slab.Usage
 type Server struct {
 	rt      task.Runtime
 	engine  *slab.Engine
+	witness *witness
 	peers   Client
 	logger  *slog.Logger
 	buffers rpc.BufferPool
@@ -39,6 +40,10 @@ func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logge
 	if err != nil {
 		return nil, err
 	}
+	witness, err := openWitness(rt, engine, logger)
+	if err != nil {
+		return nil, err
+	}
 	const (
 		// A caller that has waited this long has usually gone elsewhere.
 		patience = 10 * time.Second
@@ -47,7 +52,7 @@ func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logge
 		queue           = 4096
 	)
 	return &Server{
-		rt: rt, engine: engine, peers: Client{Network: network}, logger: logger,
+		rt: rt, engine: engine, witness: witness, peers: Client{Network: network}, logger: logger,
 		pacer:    &pacer{rt: rt},
 		coder:    slab.NewCoder(),
 		appends:  flow.NewLimit(rt, flow.Config{Capacity: 256, Queue: queue, Wait: patience}),
@@ -70,6 +75,8 @@ func (s *Server) Register(mux rpc.Mux) {
 	rpc.Handle(mux, statRoute, surveyed(s.surveys, s.stat))
 	rpc.Handle(mux, listRoute, surveyed(s.surveys, s.list))
 	rpc.Handle(mux, tallyRoute, s.tally)
+	rpc.Handle(mux, witnessRoute, s.witness.record)
+	rpc.Handle(mux, seenRoute, s.witness.testify)
 	rpc.Handle(mux, readRoute, s.read)
 	rpc.Handle(mux, grantRoute, s.grant)
 }

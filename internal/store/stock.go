@@ -22,13 +22,26 @@ type Stock interface {
 	Homes() []uint32
 	Tally(home uint32) (entry.Tally, error)
 	Copies() iter.Seq[slab.ID]
-	Delete(ctx context.Context, ids []slab.ID) error
+	// Delete carries out a verdict from a timeline of the copies' home shard.
+	Delete(ctx context.Context, timeline uint64, ids []slab.ID) error
 	Usage() Usage
 	Rebook(id slab.ID)
 }
 
 // Stock serves the jobs that run in the store's own process.
-func (s *Server) Stock() Stock { return s.engine }
+func (s *Server) Stock() Stock { return stock{s.engine, s.witness} }
+
+type stock struct {
+	*slab.Engine
+	witness *witness
+}
+
+func (s stock) Delete(ctx context.Context, timeline uint64, ids []slab.ID) error {
+	if err := s.witness.admit(timeline, ids...); err != nil {
+		return err
+	}
+	return s.Engine.Delete(ctx, ids)
+}
 
 // Recount goes round the directory until ctx ends. It finds only what was done
 // behind the back of the running store, so no promise depends on its pace.

@@ -33,8 +33,10 @@ const (
 	Refusal_REFUSAL_CLOSED  Refusal = 2
 	Refusal_REFUSAL_DAMAGED Refusal = 3
 	Refusal_REFUSAL_FULL    Refusal = 4
-	// The disk failed an fsync and is out of service.
+	// The disk is out of service: it failed an fsync, or belongs to other metadata.
 	Refusal_REFUSAL_FAILED Refusal = 5
+	// The order comes from another timeline of the home shard than the store has seen.
+	Refusal_REFUSAL_OTHER_TIMELINE Refusal = 6
 )
 
 // Enum value maps for Refusal.
@@ -46,14 +48,16 @@ var (
 		3: "REFUSAL_DAMAGED",
 		4: "REFUSAL_FULL",
 		5: "REFUSAL_FAILED",
+		6: "REFUSAL_OTHER_TIMELINE",
 	}
 	Refusal_value = map[string]int32{
-		"REFUSAL_NONE":    0,
-		"REFUSAL_MISSING": 1,
-		"REFUSAL_CLOSED":  2,
-		"REFUSAL_DAMAGED": 3,
-		"REFUSAL_FULL":    4,
-		"REFUSAL_FAILED":  5,
+		"REFUSAL_NONE":           0,
+		"REFUSAL_MISSING":        1,
+		"REFUSAL_CLOSED":         2,
+		"REFUSAL_DAMAGED":        3,
+		"REFUSAL_FULL":           4,
+		"REFUSAL_FAILED":         5,
+		"REFUSAL_OTHER_TIMELINE": 6,
 	}
 )
 
@@ -583,9 +587,11 @@ func (x *ReadResponse) GetFrames() []byte {
 
 // ShapeRequest seals a copy to a shape, or verifies it against one.
 type ShapeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shape         *Shape                 `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shape *Shape                 `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
+	// To seal: the timeline of the slab's home shard.
+	Timeline      uint64 `protobuf:"fixed64,15,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +638,13 @@ func (x *ShapeRequest) GetShape() *Shape {
 		return x.Shape
 	}
 	return nil
+}
+
+func (x *ShapeRequest) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
 }
 
 type Source struct {
@@ -689,11 +702,13 @@ func (x *Source) GetCopy() uint32 {
 
 // FetchRequest makes a new copy of a sealed slab out of the others.
 type FetchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shape         *Shape                 `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
-	Sources       []*Source              `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	Code          entry.Code             `protobuf:"varint,4,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shape   *Shape                 `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
+	Sources []*Source              `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+	Code    entry.Code             `protobuf:"varint,4,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	// The timeline of the slab's home shard.
+	Timeline      uint64 `protobuf:"fixed64,15,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,9 +771,18 @@ func (x *FetchRequest) GetCode() entry.Code {
 	return entry.Code(0)
 }
 
+func (x *FetchRequest) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 type CopyList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []*CopyID              `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []*CopyID              `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// To delete: the timeline of the slabs' home shard, which they must share.
+	Timeline      uint64 `protobuf:"fixed64,15,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +822,13 @@ func (x *CopyList) GetIds() []*CopyID {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *CopyList) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
 }
 
 type CopyInfo struct {
@@ -1151,6 +1182,43 @@ func (x *GrantRequest) GetReader() string {
 	return ""
 }
 
+// SeenRequest asks how far a store has seen the metadata come.
+type SeenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeenRequest) Reset() {
+	*x = SeenRequest{}
+	mi := &file_internal_store_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeenRequest) ProtoMessage() {}
+
+func (x *SeenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeenRequest.ProtoReflect.Descriptor instead.
+func (*SeenRequest) Descriptor() ([]byte, []int) {
+	return file_internal_store_store_proto_rawDescGZIP(), []int{17}
+}
+
 var File_internal_store_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_store_proto_rawDesc = "" +
@@ -1181,20 +1249,23 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"\alengths\x18\x03 \x03(\x03R\alengths\"W\n" +
 	"\fReadResponse\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12\x16\n" +
-	"\x06frames\x18\x02 \x01(\fR\x06frames\"_\n" +
+	"\x06frames\x18\x02 \x01(\fR\x06frames\"{\n" +
 	"\fShapeRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12)\n" +
-	"\x05shape\x18\x02 \x01(\v2\x13.quarry.store.ShapeR\x05shape\"6\n" +
+	"\x05shape\x18\x02 \x01(\v2\x13.quarry.store.ShapeR\x05shape\x12\x1a\n" +
+	"\btimeline\x18\x0f \x01(\x06R\btimeline\"6\n" +
 	"\x06Source\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04copy\x18\x02 \x01(\rR\x04copy\"\xb7\x01\n" +
+	"\x04copy\x18\x02 \x01(\rR\x04copy\"\xd3\x01\n" +
 	"\fFetchRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12)\n" +
 	"\x05shape\x18\x02 \x01(\v2\x13.quarry.store.ShapeR\x05shape\x12.\n" +
 	"\asources\x18\x03 \x03(\v2\x14.quarry.store.SourceR\asources\x12&\n" +
-	"\x04code\x18\x04 \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"2\n" +
+	"\x04code\x18\x04 \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1a\n" +
+	"\btimeline\x18\x0f \x01(\x06R\btimeline\"N\n" +
 	"\bCopyList\x12&\n" +
-	"\x03ids\x18\x01 \x03(\v2\x14.quarry.store.CopyIDR\x03ids\"\xa8\x01\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.quarry.store.CopyIDR\x03ids\x12\x1a\n" +
+	"\btimeline\x18\x0f \x01(\x06R\btimeline\"\xa8\x01\n" +
 	"\bCopyInfo\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\bR\apresent\x12\x1d\n" +
@@ -1219,14 +1290,16 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"totalBytes\"L\n" +
 	"\fGrantRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
-	"\x06reader\x18\x02 \x01(\tR\x06reader*\x7f\n" +
+	"\x06reader\x18\x02 \x01(\tR\x06reader\"\r\n" +
+	"\vSeenRequest*\x9b\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x13\n" +
 	"\x0fREFUSAL_MISSING\x10\x01\x12\x12\n" +
 	"\x0eREFUSAL_CLOSED\x10\x02\x12\x13\n" +
 	"\x0fREFUSAL_DAMAGED\x10\x03\x12\x10\n" +
 	"\fREFUSAL_FULL\x10\x04\x12\x12\n" +
-	"\x0eREFUSAL_FAILED\x10\x05*T\n" +
+	"\x0eREFUSAL_FAILED\x10\x05\x12\x1a\n" +
+	"\x16REFUSAL_OTHER_TIMELINE\x10\x06*T\n" +
 	"\n" +
 	"Durability\x12\x15\n" +
 	"\x11DURABILITY_SYNCED\x10\x00\x12\x17\n" +
@@ -1251,7 +1324,7 @@ func file_internal_store_store_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_store_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_store_store_proto_goTypes = []any{
 	(Refusal)(0),          // 0: quarry.store.Refusal
 	(Durability)(0),       // 1: quarry.store.Durability
@@ -1273,7 +1346,8 @@ var file_internal_store_store_proto_goTypes = []any{
 	(*TallyRequest)(nil),  // 17: quarry.store.TallyRequest
 	(*TallyResponse)(nil), // 18: quarry.store.TallyResponse
 	(*GrantRequest)(nil),  // 19: quarry.store.GrantRequest
-	(entry.Code)(0),       // 20: quarry.entry.Code
+	(*SeenRequest)(nil),   // 20: quarry.store.SeenRequest
+	(entry.Code)(0),       // 21: quarry.entry.Code
 }
 var file_internal_store_store_proto_depIdxs = []int32{
 	4,  // 0: quarry.store.Shape.gaps:type_name -> quarry.store.Span
@@ -1288,7 +1362,7 @@ var file_internal_store_store_proto_depIdxs = []int32{
 	3,  // 9: quarry.store.FetchRequest.id:type_name -> quarry.store.CopyID
 	5,  // 10: quarry.store.FetchRequest.shape:type_name -> quarry.store.Shape
 	11, // 11: quarry.store.FetchRequest.sources:type_name -> quarry.store.Source
-	20, // 12: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
+	21, // 12: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
 	3,  // 13: quarry.store.CopyList.ids:type_name -> quarry.store.CopyID
 	3,  // 14: quarry.store.CopyInfo.id:type_name -> quarry.store.CopyID
 	0,  // 15: quarry.store.CopyInfoList.refusal:type_name -> quarry.store.Refusal
@@ -1314,7 +1388,7 @@ func file_internal_store_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_store_proto_rawDesc), len(file_internal_store_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

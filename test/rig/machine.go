@@ -103,6 +103,22 @@ func (c *Cluster) Wipe(name string) {
 	c.Disks[name], c.machines[name].state = c.world.NewDisk(), kv.NewMemory()
 }
 
+// Folder is a copy of a node's data directory.
+type Folder struct {
+	disk  *sim.Disk
+	state *kv.Memory
+}
+
+// Copy backs up the data directory of a node, which may be running.
+func (c *Cluster) Copy(name string) Folder {
+	return Folder{c.Disks[name].Clone(), c.machines[name].state.Crash()}
+}
+
+// Restore gives a node that is not running a copy of a backup.
+func (c *Cluster) Restore(name string, backup Folder) {
+	c.Disks[name], c.machines[name].state = backup.disk.Clone(), backup.state.Crash()
+}
+
 // Dropped reports whether a meta node has deleted its replica of a group, so that no crash brings it back.
 func (c *Cluster) Dropped(name string, group uint32) bool {
 	var state raftgroup.State

@@ -2,10 +2,12 @@ package rig
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/store"
@@ -44,6 +46,18 @@ func (c *Cluster) PlantSlabs(count int, stores ...string) []*catalog.Slab {
 		return err == nil && len(chores.Slabs) == 0
 	})
 	return records
+}
+
+// Copies names all that a store has on its disk, but for its one record of how far the metadata has come.
+func (c *Cluster) Copies(name string) []string {
+	return slices.DeleteFunc(c.Disks[name].Names(), func(file string) bool { return file == store.WitnessFile })
+}
+
+// Timeline returns the timeline of a slab's home shard.
+func (c *Cluster) Timeline(slab uint64) uint64 {
+	records, err := c.Meta.Slabs(context.Background(), []uint64{slab})
+	c.Must(err)
+	return records.Timelines[entry.ShardOf(slab)]
 }
 
 // Healthy reports whether the status names no problem.

@@ -120,7 +120,7 @@ func checkSettledLayout(o *operation) error {
 // whatever is on a store's disk is an orphan.
 func (c *cluster) empty() error {
 	for _, m := range c.with(config.Store) {
-		if names := m.disk.Names(); len(names) > 0 {
+		if names := m.copies(); len(names) > 0 {
 			return fmt.Errorf("no file is left, but %s still has %v", m.Name, names)
 		}
 	}

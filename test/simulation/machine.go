@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/store"
 )
 
 // storage is a node's data directory. Only a meta node uses the state.
@@ -43,6 +45,11 @@ type machine struct {
 	process *sim.Process
 	node    *node.Node
 	gateway *node.Gateway
+}
+
+// copies names all that a store has on its disk, but for its one record of how far the metadata has come.
+func (m *machine) copies() []string {
+	return slices.DeleteFunc(m.disk.Names(), func(name string) bool { return name == store.WitnessFile })
 }
 
 func (m *machine) running() bool { return m.process != nil && m.process.Alive() }

@@ -28,6 +28,8 @@ type edit struct{ file, old, replacement string }
 const (
 	wrongAnswer = `not linearizable|another answer|another's place|the follower got`
 	lostBytes   = `fsck still finds \{Files:\d+ MissingChunks:[1-9]|no copy within reach|no fault excuses|still not been answered|lost its data`
+	// Only TestWrongMetadata can find this.
+	wrongFolders = `run on the wrong folders`
 )
 
 func plantedBugs() []plantedBug {
@@ -55,6 +57,7 @@ func plantedBugs() []plantedBug {
 			}
 			// openSlab is`},
 			{"policy/rules.go", `"store.Delete": allow(&store.CopyList{}, metas`, `"store.Delete": allow(&store.CopyList{}, metas|gateways`},
+			{"store/witness.go", "seen != nil && seen.Timeline != timelineID", "seen != nil && timelineID != 0 && seen.Timeline != timelineID"},
 			{"chunks/open.go", "import (", `import ("fernhill.example/quarry/internal/store"`},
 			{"files/change.go", "info, err := s.commit(ctx, &w)", `info, err := s.commit(ctx, &w)
 				for _, chunk := range w.body.written { if err != nil && w.uncertain { s.chunks.CleanUp(chunk) } }`},
@@ -119,6 +122,15 @@ func plantedBugs() []plantedBug {
 		{"a sealed copy still tallied as growing", `tallies of shard`, []edit{
 			{"slab/ledger.go", "known && old.length == h.length", "known"},
 		}},
+		{"outdated metadata is elected", wrongAnswer + `|` + wrongFolders, []edit{
+			{"raftgroup/election.go", "e.witnessed && !g.witnessesAllow()", "false"},
+		}},
+		{"an idle group starts from a backup", wrongFolders, []edit{
+			{"raftgroup/witnesses.go", "if t.Outdated {", "if false {"},
+		}},
+		{"stores forget what they have witnessed", wrongAnswer + `|` + wrongFolders, []edit{
+			{"store/witness.go", "if !wanted {", "if !wanted || true {"},
+		}},
 		{"stripes left short", `lack a fragment`, []edit{
 			{"repair/strand.go", "s.shortLeft = mostShortStrands", ""},
 		}},
@@ -138,9 +150,13 @@ func TestPlantedBugs(t *testing.T) {
 			if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
 				t.Fatalf("the bug does not build: %v\n%s", err, output)
 			}
+			test := "TestSeeds$"
+			if strings.Contains(bug.caughtAs, wrongFolders) {
+				test = "TestWrongMetadata$"
+			}
 			// The exit code says no more than the output.
 			output, _ := exec.CommandContext(t.Context(), binary,
-				"-test.run=TestSeeds$", "-seeds=3000", "-failures=3000", "-until="+bug.caughtAs).CombinedOutput()
+				"-test.run="+test, "-seeds=3000", "-failures=3000", "-until="+bug.caughtAs).CombinedOutput()
 			caught := regexp.MustCompile(`.*(` + bug.caughtAs + `).*`).Find(output)
 			if caught == nil {
 				t.Fatalf("not caught as %q:\n%s", bug.caughtAs, output)

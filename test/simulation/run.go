@@ -44,6 +44,14 @@ func RunReshaping(seed uint64, log io.Writer) Result {
 	})
 }
 
+// RunMisrestoring is Run with an operator who starts all meta nodes on the wrong folders, and later on the right ones.
+func RunMisrestoring(seed uint64, log io.Writer) Result {
+	return run(seed, log, func(n *nemesis) []func() error {
+		n.misrestore()
+		return nil
+	})
+}
+
 // ordeal is what a cluster goes through under load. It returns what must come
 // true afterwards, beyond what always must.
 type ordeal func(*nemesis) (amiss []func() error)

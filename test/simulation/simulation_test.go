@@ -69,6 +69,23 @@ func TestReshaping(t *testing.T) {
 	}
 }
 
+func TestWrongMetadata(t *testing.T) {
+	count := seedsToRun()
+	if *seedCount == 0 {
+		count = (count + 2) / 3
+	}
+	ran, exercised := runSeeds(t, count, RunMisrestoring)
+	wanted := []string{"check: the status names outdated metadata"}
+	for _, kind := range mistakes() {
+		wanted = append(wanted, "mistake: "+kind.name)
+	}
+	for _, what := range wanted {
+		if ran >= 60 && exercised[what] == 0 {
+			t.Errorf("never exercised: %s", what)
+		}
+	}
+}
+
 func runSeeds(t *testing.T, count int, run func(uint64, io.Writer) Result) (ran int, exercised map[string]int) {
 	var log io.Writer
 	if *showLog && count == 1 {

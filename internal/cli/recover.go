@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+)
+
+// recoveryTimeout is how long the meta nodes keep the operator's word before they forget it.
+const recoveryTimeout = 30 * time.Second
+
+func (a *app) recoverCommand() *cobra.Command {
+	var accepted bool
+	cmd := &cobra.Command{
+		Use:   "recover --accept-loss",
+		Short: "Go on from old metadata, and give up all that was written since",
+		Long: `If the meta nodes are started on an old copy of their folders, the stores notice, and
+the cluster does not start. Nothing is lost until you run this command: if the newest
+folders still exist, stop all meta nodes and start them on those instead.
+
+This command makes the old copy the truth, and cannot be undone:
+
+  - Files and appends from after the copy are deleted from the stores.
+  - Files that were repacked, replaced or deleted since may be listed but unreadable.
+  - Files expire as the copy says, even if they have been made permanent since.
+  - Keys that were revoked or rotated since, and nodes that were removed, are back.
+
+It also starts a cluster that waits because over half of its stores are gone for good.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !accepted {
+				return usagef("this loses acknowledged writes: say --accept-loss")
+			}
+			return a.withClient(func(c *client.Client) error {
+				if err := c.AcceptLoss(cmd.Context()); err != nil {
+					return err
+				}
+				spinner := waitProgress(cmd, "starting")
+				status, err := awaitShards(cmd.Context(), c)
+				if spinner.finish(); err != nil {
+					return err
+				}
+				return a.print(cmd, status, func(w io.Writer) {
+					fmt.Fprintf(w, "The cluster goes on with %d files. Check \"quarry key list\" and \"quarry node list\", and run \"quarry fsck\".\n", status.Files)
+				})
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&accepted, "accept-loss", false, "go on although acknowledged writes are lost")
+	return cmd
+}
+
+func awaitShards(ctx context.Context, c *client.Client) (client.Status, error) {
+	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
+		if status, err := c.Status(ctx); err != nil || status.SilentShards+status.OutdatedGroups == 0 {
+			return status, err
+		}
+	}
+	return client.Status{}, errors.New(`some metadata groups have not started: "quarry status" says why`)
+}

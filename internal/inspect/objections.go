@@ -1,0 +1,48 @@
+package inspect
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"fernhill.example/quarry/internal/timeline"
+)
+
+// Objections returns, for each group that the stores keep from starting, the report with the gravest objection.
+func Objections(reports []*Report) map[uint32]*GroupReport {
+	objections, leaders := map[uint32]*GroupReport{}, Leaders(reports)
+	for _, report := range reports {
+		for _, group := range report.GetGroups() {
+			if leaders[group.Group] == nil && group.Objection > objections[group.Group].GetObjection() {
+				objections[group.Group] = group
+			}
+		}
+	}
+	return objections
+}
+
+func (o observation) objectionProblems() (problems []Problem) {
+	const stopped = "They answer no request, and nothing is deleted or overwritten."
+	objections := Objections(o.reports)
+	counts, stores := map[timeline.Objection]int{}, map[timeline.Objection]string{}
+	for _, group := range slices.Sorted(maps.Keys(objections)) {
+		report := objections[group]
+		counts[report.Objection]++
+		stores[report.Objection] = cmp.Or(stores[report.Objection], report.ObjectingStore)
+	}
+	add := func(kind timeline.Objection, what, advice string) {
+		if counts[kind] > 0 {
+			problems = append(problems, Problem{fmt.Sprintf("Metadata groups do not start (%d of %d): %s.", counts[kind], len(o.roster.Groups), what), stopped, advice})
+		}
+	}
+	foreign, outdated := timeline.Objection_OBJECTION_OTHER_FOUNDING, timeline.Objection_OBJECTION_OUTDATED
+	add(foreign, "the meta nodes' folders are new or of another founding, and know nothing of the data on "+stores[foreign],
+		"Stop all meta nodes, check that their disks are mounted, and start them on their own folders. If only that store has the wrong folder, stop it. "+
+			"To begin a new cluster and give up all data, empty the stores' folders.")
+	add(outdated, "the meta nodes' folders are an old copy, which is behind the stores ("+cmp.Or(stores[outdated], "one")+" has seen later changes)",
+		`Stop all meta nodes, then start them on their newest folders, and nothing is lost. Only if those are gone for good, see "quarry recover".`)
+	add(timeline.Objection_OBJECTION_TOO_FEW_STORES, "fewer than half of the stores answer, so they cannot tell whether the meta nodes' folders are current",
+		`Start the stores. Only if they are gone for good, see "quarry recover".`)
+	return problems
+}

@@ -1,0 +1,165 @@
+package meta_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/census"
+	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/test/rig"
+)
+
+var (
+	allMetas   = []string{"meta-1", "meta-2", "meta-3"}
+	allStores  = []string{"store-1", "store-2", "store-3"}
+	replicated = rig.Shape{Metas: 3, Replicas: 3, Shards: 2}
+)
+
+// witnessWindow is long enough for every store of a small cluster to hear of a change.
+const witnessWindow = 2 * time.Second
+
+type folders map[string]rig.Folder
+
+func backUp(c *rig.Cluster, names []string) folders {
+	backup := folders{}
+	for _, name := range names {
+		backup[name] = c.Copy(name)
+	}
+	return backup
+}
+
+// restart starts some nodes on a backup, and returns the folders that they had.
+func restart(c *rig.Cluster, names []string, backup folders) folders {
+	for _, name := range names {
+		c.CutPower(name)
+	}
+	had := backUp(c, names)
+	for _, name := range names {
+		c.Restore(name, backup[name])
+		c.Start(name)
+	}
+	return had
+}
+
+func status(c *rig.Cluster) inspect.Status { return c.Inspector.Status(context.Background()) }
+
+func says(c *rig.Cluster, text string) func() bool {
+	return func() bool {
+		return slices.ContainsFunc(status(c).Problems, func(p inspect.Problem) bool { return strings.Contains(p.What, text) })
+	}
+}
+
+func TestGoingOnFromOldMetadataTakesTheOperatorsWord(t *testing.T) {
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		ctx := context.Background()
+		c.Must(c.Repacker.Pause(ctx))
+		c.Must(c.Append("default/old", []byte("old")))
+		c.Must(c.Operator().AcceptLoss(ctx)) // Said too early, it counts for nothing.
+		backup := backUp(c, allMetas)
+		c.Sleep(time.Minute)
+		lost := c.NameIn(1)
+		c.Must(c.Append(lost, []byte("lost")))
+		lostID := c.Stat(lost).File
+		c.Sleep(witnessWindow)
+
+		// The gateway runs on, with its leases and an open slab that the backup knows nothing of.
+		newest := restart(c, allMetas, backup)
+		c.Until("the status to say so", 5*time.Second, func() bool { return status(c).OutdatedGroups == 3 })
+		c.Must(c.Operator().AcceptLoss(ctx))
+		c.Until("a write", 10*time.Second, func() bool { return c.Append(c.NameIn(2), []byte("new")) == nil })
+		_, err := c.Files.Stat(ctx, lost)
+		c.Check(errors.Is(err, files.ErrNotFound), "the lost file: %v", err)
+		c.Must(c.Append(lost, []byte("again")))
+		c.Check(c.Stat(lost).File > lostID, "an id was used twice")
+
+		c.Until("what was lost to be reclaimed", 10*time.Minute, func() bool {
+			found, err := c.Inspector.Fsck(ctx)
+			return err == nil && found == inspect.Fsck{Files: 3, DeadBytes: found.DeadBytes} && c.Healthy()
+		})
+		c.Sleep(2 * time.Minute)
+		for name, want := range map[string]string{"default/old": "old", c.NameIn(2): "new", lost: "again"} {
+			c.Check(string(c.Read(name)) == want, "%s is not %q", name, want)
+		}
+
+		// What used to be the right folders would now forget acknowledged writes.
+		restart(c, allMetas, newest)
+		c.Until("the status to say so", 5*time.Second, says(c, "an old copy"))
+	})
+}
+
+// With empty stores, nobody is left to object, and the old metadata overtakes the right one.
+func TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt(t *testing.T) {
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		backup := backUp(c, allMetas)
+		c.Must(c.Append("default/kept", []byte("kept")))
+		c.Sleep(2 * time.Minute)
+		intact := backUp(c, allStores)
+		for _, name := range allStores {
+			c.CutPower(name)
+			c.Wipe(name)
+			c.Start(name)
+		}
+		right := restart(c, allMetas, backup)
+		for range 20 {
+			c.Sleep(15 * time.Second)
+			_ = c.Append("default/other", []byte("other"))
+		}
+		c.Check(len(c.Read("default/other")) > 0, "the old metadata did not run")
+
+		restart(c, allStores, intact)
+		before := c.Copies("store-1")
+		c.Until("the status to say so", 5*time.Second, says(c, "store-1's folder belongs to newer metadata"))
+		c.Check(c.Append("default/other", []byte("other")) != nil, "a write was taken")
+		c.Sleep(10 * time.Minute)
+		c.Check(len(before) > 0 && slices.Equal(c.Copies("store-1"), before), "store-1 had %v, and has %v", before, c.Copies("store-1"))
+
+		restart(c, allMetas, right)
+		c.Until("the store to serve again", 5*time.Second, func() bool {
+			_, err := c.Inspector.Stores.Tally(context.Background(), "store-1", 1)
+			return err == nil
+		})
+		c.Check(string(c.Read("default/kept")) == "kept", "the file is damaged")
+	})
+}
+
+func TestAStoreTakesNoOrderFromAnotherTimeline(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		ctx, slab := context.Background(), c.PlantSlabs(1, allStores...)[0]
+		held, stores := slab.Copies[0], c.Inspector.Stores
+		stores.Timeline = func(uint32) uint64 { return c.Timeline(slab.Id) + 2 }
+		cutOff := census.Shape(&catalog.Slab{Id: slab.Id}, held)
+		for _, err := range []error{
+			stores.Delete(ctx, held.Store, []*store.CopyID{cutOff.Id}),
+			stores.Seal(ctx, held.Store, cutOff),
+			stores.Fetch(ctx, held.Store, &store.FetchRequest{Id: cutOff.Id, Shape: cutOff.Shape, Sources: []*store.Source{{Address: "store-2", Copy: 1}}}),
+		} {
+			c.Check(errors.Is(err, store.ErrOtherTimeline), "the store answered: %v", err)
+		}
+		c.Must(stores.Verify(ctx, held.Store, census.Shape(slab, held)))
+	})
+}
+
+func TestRestartedMetaNodesWaitForHalfOfTheStoresButAFailoverDoesNot(t *testing.T) {
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		c.Must(c.Append("default/file", []byte("bytes")))
+		c.CutPower("store-2")
+		c.CutPower("store-3")
+		for _, name := range allMetas {
+			c.CutPower(name)
+			c.Check(string(c.Read("default/file")) == "bytes", "the file is damaged")
+			c.Start(name)
+			c.Sleep(5 * time.Second)
+		}
+		restart(c, allMetas, backUp(c, allMetas))
+		c.Until("the status to say so", 10*time.Second, says(c, "fewer than half of the stores answer"))
+		c.Start("store-2")
+		c.Check(string(c.Read("default/file")) == "bytes", "the file is damaged")
+	})
+}

@@ -1,0 +1,91 @@
+// Package timeline tells current metadata from an old copy of it.
+//
+// If every replica of a group is put back from a backup, nothing in the group
+// remembers what was lost. So the stores are witnesses: each remembers a recent
+// Point of each group's log, and metadata that lacks such a point is outdated.
+//
+// A log index alone cannot show that, because an old copy that runs on reaches the
+// same index with other entries. So a group begins a new timeline, with a random id,
+// whenever it starts from disks that might be old. PostgreSQL does the same after a recovery.
+package timeline
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// maxTimelines bounds a history. Few restarts begin a timeline, so it spans years.
+	maxTimelines = 1024
+	// MaxRecoveries keeps Floor within the 52 bits that an id has for its counter.
+	MaxRecoveries = 1<<12 - 1
+)
+
+// Floor is where counters go on after a recovery. It lies above every value that the
+// lost part of the log can have given out, so that no id is used twice.
+func Floor(recoveries uint32) uint64 { return uint64(recoveries) << 40 }
+
+// Current returns the id of the latest timeline, or zero if there is none yet.
+func (h *History) Current() uint64 {
+	if len(h.GetTimelines()) == 0 {
+		return 0
+	}
+	return h.Timelines[len(h.Timelines)-1].Id
+}
+
+// Begin returns the history with one more timeline. The receiver may be nil.
+func (h *History) Begin(id, firstIndex uint64, recoveries uint32) *History {
+	kept := h.GetTimelines()[max(0, len(h.GetTimelines())+1-maxTimelines):]
+	return &History{
+		Founding:   cmp.Or(h.GetFounding(), id),
+		Recoveries: max(h.GetRecoveries(), recoveries),
+		Timelines:  append(slices.Clone(kept), &Timeline{Id: id, FirstIndex: firstIndex}),
+	}
+}
+
+// Point describes an entry of the latest timeline.
+func (h *History) Point(group uint32, index, term uint64) *Point {
+	return &Point{Group: group, Founding: h.Founding, Recoveries: h.Recoveries, Timeline: h.Current(), Index: index, Term: term}
+}
+
+// Contains reports whether a log with this history, which ends at lastIndex, has passed
+// through a point. After a recovery it counts as containing all that came before,
+// as the operator has given that up.
+func (h *History) Contains(p *Point, lastIndex uint64) bool {
+	switch {
+	case h.Current() == 0 || p.Founding != h.Founding:
+		return false
+	case p.Recoveries < h.Recoveries:
+		return true
+	case len(h.Timelines) == maxTimelines && p.Index < h.Timelines[0].FirstIndex:
+		return true // Its timeline has been forgotten.
+	}
+	for _, t := range slices.Backward(h.Timelines) {
+		if t.Id == p.Timeline {
+			return p.Index <= lastIndex
+		}
+		lastIndex = t.FirstIndex - 1
+	}
+	return false
+}
+
+func (p *Points) find(group uint32) (int, bool) {
+	return slices.BinarySearchFunc(p.GetPoints(), group, func(p *Point, group uint32) int { return cmp.Compare(p.GetGroup(), group) })
+}
+
+// Of returns a group's point, or nil.
+func (p *Points) Of(group uint32) *Point {
+	if at, found := p.find(group); found {
+		return p.Points[at]
+	}
+	return nil
+}
+
+// Set adds a point, in place of any other of its group.
+func (p *Points) Set(point *Point) {
+	if at, found := p.find(point.Group); found {
+		p.Points[at] = point
+	} else {
+		p.Points = slices.Insert(p.Points, at, point)
+	}
+}

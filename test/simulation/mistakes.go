@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/placement"
+)
+
+// mistake is a way to start all meta nodes on the wrong folders.
+type mistake struct {
+	name string
+	// prepare returns those folders, one for each meta node.
+	prepare func(*nemesis) []storage
+	// founding is set if the nodes take themselves for founders again.
+	founding bool
+}
+
+func mistakes() []mistake {
+	return []mistake{
+		{"copies of the running nodes", (*nemesis).copyMetas, false},
+		{"copies of the stopped nodes", (*nemesis).copyStoppedMetas, false},
+		{"empty folders, founded again", (*nemesis).emptyFolders, true},
+	}
+}
+
+func (n *nemesis) copyMetas() (copies []storage) {
+	for _, m := range n.with(config.Meta) {
+		copies = append(copies, storage{m.disk.Clone(), m.state.Crash()})
+	}
+	return copies
+}
+
+func (n *nemesis) copyStoppedMetas() []storage {
+	for _, m := range n.with(config.Meta) {
+		m.kill()
+		defer m.start()
+	}
+	return n.copyMetas()
+}
+
+func (n *nemesis) emptyFolders() (folders []storage) {
+	for range n.with(config.Meta) {
+		folders = append(folders, newStorage(n.world))
+	}
+	return folders
+}
+
+// misrestore runs the meta nodes on wrong folders for a while, under load and the faults that
+// lose no data. The usual checkers then see whether anything was answered wrongly, or lost.
+func (n *nemesis) misrestore() {
+	kind, metas := oneOf(n.world, mistakes()...), n.with(config.Meta)
+	n.staleMeta, n.storeLosses = metas[0], placement.Copies-1 // No other fault may make a node forget.
+	defer n.disturb(n.with(config.Gateway)...)()
+	n.sleepBetween(0, 10*time.Second)
+	folders := kind.prepare(n)
+	n.writeForAllWitnesses()
+
+	swap := func(founding bool) {
+		for i, m := range metas {
+			m.cutPower()
+			m.storage, folders[i], m.founding = folders[i], m.storage, founding
+			m.start()
+		}
+	}
+	n.note("mistake: %s", kind.name)
+	n.record.exercised["mistake: "+kind.name]++
+	swap(kind.founding)
+	if n.world.Chance(0.5) {
+		n.run()
+	}
+	// Long enough for leases to lapse, files to expire and every store to sweep.
+	n.sleepBetween(0, 2*time.Minute)
+	if err := n.await(n.world.Elapsed()+time.Minute, n.saysOutdated); err != nil {
+		n.world.Fail(err)
+	}
+	n.record.exercised["check: the status names outdated metadata"]++
+	n.note("the right folders are back")
+	swap(false)
+}
+
+// writeForAllWitnesses makes a change that the folders lack, and waits out the
+// window in which some store may not have heard of it.
+func (n *nemesis) writeForAllWitnesses() {
+	change := func() error {
+		return n.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.Resume(ctx) })
+	}
+	if err := n.await(n.world.Elapsed()+time.Minute, change); err != nil {
+		n.world.Fail(err)
+	}
+	n.sleep(6 * time.Second)
+}
+
+func (n *nemesis) saysOutdated() error {
+	status, err := ask(n.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) (inspect.Status, error) {
+		return g.Inspector.Status(ctx), nil
+	})
+	if err == nil && (status.Healthy || status.OutdatedGroups != n.config.Shards+1) {
+		return fmt.Errorf("the meta nodes run on the wrong folders, but the status has %d outdated groups: %+v", status.OutdatedGroups, status.Problems)
+	}
+	return err
+}
