@@ -9,6 +9,8 @@ import (
 	"os"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
+
 	"fernhill.example/quarry/client"
 )
 
@@ -41,7 +43,7 @@ func (r *lossReport) record(data []byte, result client.Shipped) {
 	if last := first + int64(bytes.Count(data[:len(data)-1], []byte("\n"))); last > first {
 		span = fmt.Sprintf("lines %d to %d", first, last)
 	}
-	span += fmt.Sprintf(" (%s from offset %d)", formatCount(int64(len(data)), "byte"), from)
+	span += fmt.Sprintf(" (%s from offset %d)", exactBytes(int64(len(data))), from)
 	out := bufio.NewWriter(r.messages)
 	defer out.Flush()
 	switch {
@@ -85,7 +87,7 @@ func (r *lossReport) verdict(stopped error, exhausted bool) error {
 			findings = append(findings, fmt.Sprint(finding.bytes, " ", finding.fate))
 		}
 	}
-	summary := fmt.Sprintf("%s read", formatCount(r.bytes, "byte"))
+	summary := exactBytes(r.bytes) + " read"
 	if len(findings) > 0 {
 		summary += ", " + strings.Join(findings, ", ")
 	}
@@ -104,4 +106,9 @@ func (r *lossReport) verdict(stopped error, exhausted bool) error {
 	default:
 		return nil
 	}
+}
+
+// exactBytes has no commas, so that the count can be given to dd or tail.
+func exactBytes(count int64) string {
+	return fmt.Sprint(count, " ", english.PluralWord(int(count), "byte", ""))
 }

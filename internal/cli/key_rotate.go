@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/internal/config"
@@ -71,7 +72,7 @@ ends, rotate with --keep-old, and later with --finish.`,
 }
 
 func (r rotated) describe(w io.Writer) {
-	fmt.Fprintf(w, "%s has the new %s.\n", r.File, strings.Join(r.Keys, " and "))
+	fmt.Fprintf(w, "%s has the new %s.\n", r.File, english.WordSeries(r.Keys, "and"))
 	if slices.Contains(r.Keys, config.UserKey) {
 		fmt.Fprintf(w, "Give clients %s.\n", filepath.Join(filepath.Dir(r.File), launch.ClientsFile))
 	}

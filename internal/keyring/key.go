@@ -1,8 +1,8 @@
 // Package keyring says who sent a request and what they may do, for every door.
 //
 // The keys that an administrator makes are in the roster, of which each gateway has
-// a copy, so a request waits for no other node. So are the versions of the keys of
-// cluster.json, for which a gateway goes by its copy however old that is.
+// a copy, so a request waits for no other node. The roster also says which versions of
+// the keys of cluster.json are valid. For those, a gateway goes by its copy however old it is.
 package keyring
 
 import (
