@@ -1,7 +1,7 @@
 # An old copy of the authority
 
-The authority numbered nodes by its own list. With a copy from before `node add store`, the same command printed "Added store-5" a second time, with the same id, and
-the roster took the two for one node that kept changing its address.
+The authority numbered nodes by its own list. With a copy from before `node add store`, the same command printed "Added store-5" a second time. The two
+had the same id as well, so the roster could not have told them apart.
 
 Refusing to work with an old copy would strand an operator whose newest copy is lost. So the commands ask a gateway, with the authority's token, for every node that ever joined, and
 catch up. That cannot help when no gateway answers, or when two copies each issue a name that has not joined yet. So each identity also has a random serial, and the roster takes only the

@@ -19,8 +19,9 @@ forgets its key after 12 to 15 minutes. These were weighed on paper:
 The last leaves cases that cannot be decided. There it sends again and says so, because a duplicate can be removed and a loss cannot be
 undone. docs/command-line.md lists them, and the three that it does not notice.
 
-`TestAShipperOutlastsItsIdempotencyKeys` moves the client's clock and gives each attempt a new key; with the check taken out, the line is
-there twice. LONGRUN
+`TestAShipperOutlastsItsIdempotencyKeys` moves the client's clock and gives each attempt a new key; if the key is trusted all the same, the line is
+there twice. One run by hand took the real time. A proxy passed an append on, dropped its answer, and gave 503 for 17 minutes while the cluster ran on. With a key that
+may only append, the file then held each of three lines once. As a control the dropped request was sent again under its key, and the cluster did store it a second time.
 
 The price is one look at each file before its first append. 2,000,000 lines of 106 bytes through a pipe, on a machine with a load of 50 on 32 cores, twice each:
 

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -52,6 +53,7 @@ func (p *process) await(text string) {
 
 func (p *process) write(text string) {
 	p.t.Helper()
+	check(p.t, p.stdin.SetWriteDeadline(time.Now().Add(testcluster.Patience)))
 	_, err := p.stdin.WriteString(text)
 	check(p.t, err)
 }
