@@ -16,6 +16,7 @@ function condition(node) {
   if (!node.up) return { rank: 2, mood: 'bad', word: 'down' };
   if (node.disk === 'failed') return { rank: 2, mood: 'bad', word: 'disk failed' };
   if (node.draining) return { rank: 1, mood: 'warn', word: 'draining' };
+  if (node.disk === 'foreign') return { rank: 2, mood: 'bad', word: 'foreign folder' };
   if (node.disk === 'full') return { rank: 1, mood: 'warn', word: 'full' };
   if (fullness(node) > nearlyFull) return { rank: 1, mood: 'warn', word: 'nearly full' };
   return { rank: 0, mood: 'good', word: 'up' };
