@@ -24,23 +24,21 @@ func TestARepeatedEntryRepeatsItsRefusals(t *testing.T) {
 	}
 }
 
-// The second append counts on the first, and is refused while that waits for a raise. If a repeat
+// The second append counts on the first, and is refused while that waits for an edit. If a repeat
 // of the entry let the first through, that refusal would pass for final.
-func TestARepeatedEntryRepeatsItsWaitForARaise(t *testing.T) {
+func TestARepeatedEntryRepeatsItsWaitForAnEdit(t *testing.T) {
 	l := newLongLog(time.Hour)
-	l.now = l.now.Add(30 * time.Minute)
-	e, _ := l.file(logTarget.Name)
+	cut := l.commit(l.write(Verb_VERB_TRUNCATE, 2*MaxPage+2, 0))
 	first, second := l.write(Verb_VERB_APPEND, 0, 1), l.write(Verb_VERB_APPEND, 0, 1)
-	second.Conditions = &Conditions{Size: new(e.Size + totalLength(first.Chunks))}
-	for attempt := range uint64(10) {
-		first.Attempt, second.Attempt = attempt+1, attempt+1
-		l.apply(&Command{Kind: &Command_Change{first}}, &Command{Kind: &Command_Change{second}})
-		if results := l.apply(&Command{Kind: &Command_Change{first}}, &Command{Kind: &Command_Change{second}}); results[0].Outcome == Outcome_OUTCOME_DONE {
-			if results[1].Outcome != Outcome_OUTCOME_DONE {
-				t.Errorf("the first append landed, and the second got %v", results[1].Outcome)
+	second.Conditions = &Conditions{Size: new(cut.Info.Size + totalLength(first.Chunks))}
+	for attempt, want := range [][2]Outcome{{Outcome_OUTCOME_EDIT_PENDING, Outcome_OUTCOME_CONDITION_FAILED}, {}} {
+		first.Attempt, second.Attempt = uint64(attempt+1), uint64(attempt+1)
+		for range 2 {
+			results := l.apply(&Command{Kind: &Command_Change{first}}, &Command{Kind: &Command_Change{second}})
+			if got := [2]Outcome{results[0].Outcome, results[1].Outcome}; got != want {
+				t.Fatalf("attempt %d got %v, want %v", attempt+1, got, want)
 			}
-			return
+			l.finishEdit(cut)
 		}
 	}
-	t.Error("the raise never ended")
 }

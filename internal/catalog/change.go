@@ -39,8 +39,11 @@ func (s *Shard) change(c *Change) *Result {
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
 		return s.begin(c, e, link)
 	}
-	if s.raiseAhead(e, c) {
-		return s.issueRefusal(c, Outcome_OUTCOME_RAISING_HOLDS)
+	if e.EditPending() && c.editsLayout() {
+		return s.issueRefusal(c, Outcome_OUTCOME_EDIT_PENDING).about(e)
+	}
+	if s.exhausted() && s.raisesManyFor(e, c) {
+		return s.issueRefusal(c, Outcome_OUTCOME_BUSY)
 	}
 
 	if e == nil {
@@ -54,7 +57,17 @@ func (s *Shard) change(c *Change) *Result {
 	if c.Verb == Verb_VERB_DELETE {
 		s.retire(e, link)
 	}
-	return s.issueReceipt(c, info)
+	done := s.issueReceipt(c, info)
+	if c.editsLayout() {
+		return done.about(e)
+	}
+	return done
+}
+
+// editsLayout is true of the changes that keep some of a file's content, and alter the rest.
+func (c *Change) editsLayout() bool {
+	return c.Verb == Verb_VERB_APPEND || c.Verb == Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_PUT_PART ||
+		c.Verb == Verb_VERB_TRUNCATE && c.Offset > 0
 }
 
 // alter makes the next version of a file, and returns where an append landed.
@@ -73,9 +86,8 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		s.markRewritten(e, min(c.Offset, e.Size))
 		s.write(e, c.Offset, c)
 	case Verb_VERB_TRUNCATE:
-		s.cut(e, c.Offset)
 		s.markRewritten(e, min(c.Offset, e.Size))
-		s.resize(e, c.Offset)
+		s.truncate(e, c.Offset)
 		s.write(e, c.Offset, c)
 	case Verb_VERB_SET_EXPIRY:
 		e.Expiry = s.expiryOf(c, c.Target.Name)
@@ -170,15 +182,18 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 // write records a change of content, and lays its chunks over what was there.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 	e.ContentVersion, e.ModifiedAt, e.Label = e.Version, s.summary.Now, e.Label.AfterChange()
+	s.prepareToGrow(e, len(c.Chunks))
 	s.coverExpiry(e)
 	if len(c.Chunks) > 0 {
 		laid, end := s.lay(e, offset, c.Writer, c.Chunks, s.summary.Now), offset+totalLength(c.Chunks)
 		if offset >= e.Size {
+			countExtents(e, laid, +1)
 			s.extend(e, laid)
+			s.resize(e, end)
 		} else {
-			s.splice(e, s.window(e, offset, end), laid)
+			s.resize(e, max(e.Size, end))
+			s.replace(e, offset, end, laid)
 		}
-		s.resize(e, max(e.Size, end))
 		s.summary.WrittenBytes += end - offset
 	}
 	s.wantRepack(e)

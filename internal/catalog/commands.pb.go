@@ -144,8 +144,10 @@ const (
 	Outcome_OUTCOME_TIME_UNKNOWN Outcome = 25
 	// The request is confined to a bucket, and the file belongs to another.
 	Outcome_OUTCOME_OTHER_BUCKET Outcome = 24
-	// Some of a long file's holds have been raised for the change: ask again.
-	Outcome_OUTCOME_RAISING_HOLDS Outcome = 30
+	// The command needs much work, and its log entry has done enough: send it again.
+	Outcome_OUTCOME_BUSY Outcome = 30
+	// The file's layout is being edited: continue that, and ask again.
+	Outcome_OUTCOME_EDIT_PENDING Outcome = 31
 )
 
 // Enum value maps for Outcome.
@@ -179,7 +181,8 @@ var (
 		23: "OUTCOME_TIME_UNCOMMITTED",
 		25: "OUTCOME_TIME_UNKNOWN",
 		24: "OUTCOME_OTHER_BUCKET",
-		30: "OUTCOME_RAISING_HOLDS",
+		30: "OUTCOME_BUSY",
+		31: "OUTCOME_EDIT_PENDING",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_DONE":             0,
@@ -210,7 +213,8 @@ var (
 		"OUTCOME_TIME_UNCOMMITTED": 23,
 		"OUTCOME_TIME_UNKNOWN":     25,
 		"OUTCOME_OTHER_BUCKET":     24,
-		"OUTCOME_RAISING_HOLDS":    30,
+		"OUTCOME_BUSY":             30,
+		"OUTCOME_EDIT_PENDING":     31,
 	}
 )
 
@@ -329,6 +333,7 @@ type Command struct {
 	//	*Command_ScrubbedTo
 	//	*Command_AdoptRules
 	//	*Command_Reconsider
+	//	*Command_ContinueEdit
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -704,6 +709,15 @@ func (x *Command) GetReconsider() *Reconsider {
 	return nil
 }
 
+func (x *Command) GetContinueEdit() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ContinueEdit); ok {
+			return x.ContinueEdit
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -866,6 +880,11 @@ type Command_Reconsider struct {
 	Reconsider *Reconsider `protobuf:"bytes,37,opt,name=reconsider,proto3,oneof"`
 }
 
+type Command_ContinueEdit struct {
+	// Takes this file's pending edit one step further.
+	ContinueEdit uint64 `protobuf:"varint,45,opt,name=continue_edit,json=continueEdit,proto3,oneof"`
+}
+
 func (*Command_Change) isCommand_Kind() {}
 
 func (*Command_Replay) isCommand_Kind() {}
@@ -939,6 +958,8 @@ func (*Command_ScrubbedTo) isCommand_Kind() {}
 func (*Command_AdoptRules) isCommand_Kind() {}
 
 func (*Command_Reconsider) isCommand_Kind() {}
+
+func (*Command_ContinueEdit) isCommand_Kind() {}
 
 // Target says which file a request means.
 type Target struct {
@@ -2949,7 +2970,9 @@ type Result struct {
 	// To Freeze.
 	Lifespan *Lifespan `protobuf:"bytes,20,opt,name=lifespan,proto3" json:"lifespan,omitempty"`
 	// After a sweep: there is work for another.
-	SweepAgain    bool `protobuf:"varint,12,opt,name=sweep_again,json=sweepAgain,proto3" json:"sweep_again,omitempty"`
+	SweepAgain bool `protobuf:"varint,12,opt,name=sweep_again,json=sweepAgain,proto3" json:"sweep_again,omitempty"`
+	// The file whose edit is pending: with EDIT_PENDING, or with the DONE of the change that began it.
+	Editing       uint64 `protobuf:"varint,30,opt,name=editing,proto3" json:"editing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3075,13 +3098,20 @@ func (x *Result) GetSweepAgain() bool {
 	return false
 }
 
+func (x *Result) GetEditing() uint64 {
+	if x != nil {
+		return x.Editing
+	}
+	return 0
+}
+
 var File_internal_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xce\x0e\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xf5\x0e\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
@@ -3131,7 +3161,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"adoptRules\x12<\n" +
 	"\n" +
 	"reconsider\x18% \x01(\v2\x1a.quarry.catalog.ReconsiderH\x00R\n" +
-	"reconsiderB\x06\n" +
+	"reconsider\x12%\n" +
+	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEditB\x06\n" +
 	"\x04kind\"\xda\x01\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
@@ -3287,7 +3318,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xbb\x04\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xd5\x04\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -3303,7 +3334,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\rchanged_input\x18\v \x01(\rR\fchangedInput\x124\n" +
 	"\blifespan\x18\x14 \x01(\v2\x18.quarry.catalog.LifespanR\blifespan\x12\x1f\n" +
 	"\vsweep_again\x18\f \x01(\bR\n" +
-	"sweepAgain*\xca\x01\n" +
+	"sweepAgain\x12\x18\n" +
+	"\aediting\x18\x1e \x01(\x04R\aediting*\xca\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vVERB_APPEND\x10\x00\x12\f\n" +
 	"\bVERB_PUT\x10\x01\x12\x12\n" +
@@ -3316,7 +3348,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
 	"\rVERB_PUT_PART\x10\t\x12\x10\n" +
 	"\fVERB_RELABEL\x10\n" +
-	"*\xc9\x05\n" +
+	"*\xda\x05\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -3346,8 +3378,9 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x0eOUTCOME_PAUSED\x10\x16\x12\x1c\n" +
 	"\x18OUTCOME_TIME_UNCOMMITTED\x10\x17\x12\x18\n" +
 	"\x14OUTCOME_TIME_UNKNOWN\x10\x19\x12\x18\n" +
-	"\x14OUTCOME_OTHER_BUCKET\x10\x18\x12\x19\n" +
-	"\x15OUTCOME_RAISING_HOLDS\x10\x1eB*Z(fernhill.example/quarry/internal/catalogb\x06proto3"
+	"\x14OUTCOME_OTHER_BUCKET\x10\x18\x12\x10\n" +
+	"\fOUTCOME_BUSY\x10\x1e\x12\x18\n" +
+	"\x14OUTCOME_EDIT_PENDING\x10\x1fB*Z(fernhill.example/quarry/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_commands_proto_rawDescOnce sync.Once
@@ -3526,6 +3559,7 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_ScrubbedTo)(nil),
 		(*Command_AdoptRules)(nil),
 		(*Command_Reconsider)(nil),
+		(*Command_ContinueEdit)(nil),
 	}
 	file_internal_catalog_commands_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}

@@ -403,6 +403,15 @@ func (m *Command_Reconsider) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_ContinueEdit) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_ContinueEdit)(nil)
+	}
+	r := new(Command_ContinueEdit)
+	r.ContinueEdit = m.ContinueEdit
+	return r
+}
+
 func (m *Target) CloneVT() *Target {
 	if m == nil {
 		return (*Target)(nil)
@@ -1078,6 +1087,7 @@ func (m *Result) CloneVT() *Result {
 	r.ChangedInput = m.ChangedInput
 	r.Lifespan = m.Lifespan.CloneVT()
 	r.SweepAgain = m.SweepAgain
+	r.Editing = m.Editing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1985,6 +1995,23 @@ func (this *Command_Reconsider) EqualVT(thatIface isCommand_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_ContinueEdit) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_ContinueEdit)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ContinueEdit != that.ContinueEdit {
+		return false
 	}
 	return true
 }
@@ -2922,6 +2949,9 @@ func (this *Result) EqualVT(that *Result) bool {
 	if !this.Lifespan.EqualVT(that.Lifespan) {
 		return false
 	}
+	if this.Editing != that.Editing {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3836,6 +3866,20 @@ func (m *Command_Reconsider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ContinueEdit) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ContinueEdit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContinueEdit))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xe8
 	return len(dAtA) - i, nil
 }
 func (m *Target) MarshalVT() (dAtA []byte, err error) {
@@ -5658,6 +5702,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Editing != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Editing))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Lifespan != nil {
 		size, err := m.Lifespan.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6269,6 +6320,15 @@ func (m *Command_Reconsider) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Command_ContinueEdit) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ContinueEdit))
 	return n
 }
 func (m *Target) SizeVT() (n int) {
@@ -7021,6 +7081,9 @@ func (m *Result) SizeVT() (n int) {
 	if m.Lifespan != nil {
 		l = m.Lifespan.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Editing != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Editing))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8443,6 +8506,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_Reconsider{Reconsider: v}
 			}
 			iNdEx = postIndex
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinueEdit", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_ContinueEdit{ContinueEdit: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13101,6 +13184,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Editing", wireType)
+			}
+			m.Editing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Editing |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14540,6 +14642,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_Reconsider{Reconsider: v}
 			}
 			iNdEx = postIndex
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinueEdit", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_ContinueEdit{ContinueEdit: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19222,6 +19344,25 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Editing", wireType)
+			}
+			m.Editing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Editing |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

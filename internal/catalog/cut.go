@@ -2,65 +2,60 @@ package catalog
 
 import "fernhill.example/quarry/internal/entry"
 
-// inlineDropExtents is the most extents that a delete lets go of in its own
-// commit. More are left to sweeps, so that the commit is short.
-const inlineDropExtents = 64
-
 // empty leaves a file without content.
 func (s *Shard) empty(e *entry.Entry) {
-	s.cut(e, 0)
-	s.resize(e, 0)
-	e.Assembled = false
+	s.truncate(e, 0)
+	e.Assembled, e.PermanentHolds = false, false
 }
 
-// cut removes a file's extents from an offset on. If few stay, it moves those to a new
-// layout instead, and drops the old one.
-func (s *Shard) cut(e *entry.Entry, from int64) {
-	if !s.fewStay(e, from) {
-		s.punch(e, from, entry.MaxSize)
-		return
+// truncate sets a file's size. If that removes many extents and leaves few, those that stay
+// move to a new layout, and the old one is left to sweeps.
+func (s *Shard) truncate(e *entry.Entry, size int64) {
+	shrinks := size < e.Size
+	s.resize(e, size)
+	switch {
+	case size == 0 && s.hasMany(e):
+		s.endEdit(e)
+		s.dropLayout(e.Id, s.detachLayout(e))
+	case !shrinks:
+	case s.fewStay(e, size):
+		s.beginEdit(e, s.detachLayout(e), &Edit{Moves: []*Move{{To: size}}})
+	default:
+		s.replace(e, size, entry.MaxSize, nil)
 	}
-	var staying []*entry.Extent
-	if from > 0 {
-		head := s.window(e, 0, from)
-		staying = clipped(head.inside, 0, from)
-		_, overhang := head.overhangs()
-		s.rewrite(e, head, overhang)
-	}
-	s.dropLayout(e)
-	countExtents(e, staying, +1)
-	s.extend(e, staying)
 }
 
-// fewStay reports whether a cut removes many extents, and leaves fewer. It reads
-// no more of them than one commit may.
-func (s *state) fewStay(e *entry.Entry, from int64) bool {
-	return e.Extents > inlineDropExtents && s.hasMoreExtents(e, from, e.Size, inlineDropExtents) &&
-		!s.hasMoreExtents(e, 0, from, min(e.Extents/2, MaxPage))
+// fewStay reports whether a truncation removes many extents, and leaves fewer.
+func (s *Shard) fewStay(e *entry.Entry, size int64) bool {
+	return s.hasMany(e) && s.hasMoreExtents(e, size, entry.MaxSize, s.Limits.FreeExtents) &&
+		!s.hasMoreExtents(e, 0, size, min(int(e.Extents/2), s.allowance()))
 }
 
-func (s *state) hasMoreExtents(e *entry.Entry, from, to, than int64) bool {
+func (s *Shard) hasMoreExtents(e *entry.Entry, from, to int64, than int) bool {
+	seen := 0
 	s.scanExtents(e, from, to, func(*entry.Extent) bool {
-		than--
-		return than >= 0
+		seen++
+		return seen <= than
 	})
-	return than < 0
+	s.charge(seen)
+	return seen > than
 }
 
-// dropLayout gives a file a new layout, and leaves all of the old one to sweeps.
-func (s *Shard) dropLayout(e *entry.Entry) {
-	if len(e.LastPage) > 0 {
-		s.closeLastPage(e, e.Size)
-	}
-	s.w.Set(droppedQueue.key(e.Id, e.Layout), nil)
-	e.Layout, e.LastPageFrom = e.Layout+1, 0
+// detachLayout gives a file a new and empty layout, and returns the old one.
+func (s *Shard) detachLayout(e *entry.Entry) (old uint64) {
+	s.closePages(e)
+	old, e.Layout, e.LastPageFrom = e.Layout, s.newID(), 0
 	e.Extents, e.Progress.StagedExtents, e.Progress.StagedBytes = 0, 0, 0
+	return old
 }
+
+// dropLayout leaves a detached layout to sweeps.
+func (s *Shard) dropLayout(file, layout uint64) { s.w.Set(droppedQueue.key(file, layout), nil) }
 
 // sweepLayout lets go of about limit extents of a dropped layout, and returns how many.
 func (s *Shard) sweepLayout(key []byte, limit int) (swept int) {
 	file, layout, from := number(key, 0), number(key, 1), s.loadOffset(key)
-	s.scanPages(file, layout, from, func(end int64, extents []*entry.Extent) bool {
+	s.scanPages(detached(file, layout), from, func(end int64, extents []*entry.Extent) bool {
 		for _, x := range extents {
 			s.loseBytes(x)
 		}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/entry"
@@ -117,14 +116,13 @@ func (s *Shard) evacuate(slab uint64, limit int) int {
 
 // evict queues a tenant's file for a repack, unless it has certainly left the slab.
 func (s *Shard) evict(slab uint64, tenant *Tenant) {
-	inSlab := func(x *entry.Extent) bool { return x.Chunk.Slab == slab }
 	e := s.liveEntry(tenant.File)
 	switch {
 	case e == nil:
 		return
 	case e.Assembled:
 		markDirty(e, 0)
-	case slices.ContainsFunc(s.extentsIn(e, tenant.FileOffset, tenant.FileOffset+tenant.Length), inSlab):
+	case e.EditPending() || s.mayBeIn(slab, e, tenant):
 		markDirty(e, tenant.FileOffset)
 	default:
 		return
@@ -135,12 +133,28 @@ func (s *Shard) evict(slab uint64, tenant *Tenant) {
 	s.entries.put(e.Id, e)
 }
 
+// mayBeIn reports whether a tenant's range may still have an extent in its slab. Where overwrites
+// have cut the range into many, it leaves the search to the repacker.
+func (s *state) mayBeIn(slab uint64, e *entry.Entry, tenant *Tenant) (may bool) {
+	seen := 0
+	s.scanExtents(e, tenant.FileOffset, tenant.FileOffset+tenant.Length, func(x *entry.Extent) bool {
+		seen++
+		may = x.Chunk.Slab == slab || seen > s.Limits.FreeExtents
+		return !may
+	})
+	return may
+}
+
+// evacuableSlabs looks only at the head of the queue. A slab that it passes over is still
+// being written, and holds the others up only until its writer lets go of it.
 func (s *state) evacuableSlabs(limit int) (slabs []uint64) {
+	seen := 0
 	s.r.Scan(sparseQueue.key(), sparseQueue.end(), func(key, _ []byte) bool {
 		if slab := number(key, 0); s.evacuable(slab) {
 			slabs = append(slabs, slab)
 		}
-		return len(slabs) < limit
+		seen++
+		return len(slabs) < limit && seen < 4*sweepLimit
 	})
 	return slabs
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"pgregory.net/rapid"
 
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/kv"
@@ -31,6 +32,18 @@ func newHarness(granularity time.Duration) *harness {
 	}
 	h.restart()
 	return h
+}
+
+// withLimits makes short files behave as long ones.
+func (h *harness) withLimits(limits Limits) *harness {
+	h.settings.Limits = limits
+	h.restart()
+	return h
+}
+
+// drawLimits returns the defaults, or limits so small that every path for long files is taken.
+func drawLimits(t *rapid.T) Limits {
+	return rapid.SampledFrom([]Limits{{}, {Budget: 2, FreeExtents: 1, PageBytes: 1}, {Budget: 20, FreeExtents: 2, PageBytes: 60}, {Budget: 150, FreeExtents: 8, PageBytes: 200}}).Draw(t, "limits")
 }
 
 // restart forgets all that is not stored, as a new leader or a restarted replica has.
@@ -60,6 +73,14 @@ func (h *harness) file(name string) (*entry.Entry, []*entry.Extent) {
 		return nil, nil
 	}
 	return e, v.extentsIn(e, 0, entry.MaxSize)
+}
+
+func (s *state) extentsIn(e *entry.Entry, from, to int64) (extents []*entry.Extent) {
+	s.scanExtents(e, from, to, func(x *entry.Extent) bool {
+		extents = append(extents, x)
+		return true
+	})
+	return extents
 }
 
 func (h *harness) chunk(slab *Slab, length int64) *NewChunk {
@@ -101,13 +122,25 @@ func (h *harness) transact(t *Transaction, assembly *Assembly) *Result {
 	return result
 }
 
+// finishEdit continues the edit that a result names, if any, to its end.
+func (h *harness) finishEdit(result *Result) *Result {
+	for pending := result; pending.Editing != 0; {
+		pending = h.do(&Command_ContinueEdit{pending.Editing})
+	}
+	return result
+}
+
 // change takes a change to its end, as a gateway does.
-func (h *harness) change(c *Change) *Result {
+func (h *harness) change(c *Change) *Result { return h.finishEdit(h.commit(c)) }
+
+// commit is change for a gateway that dies as soon as the change is made.
+func (h *harness) commit(c *Change) *Result {
 	if c.Key == nil {
 		c.Key = h.key("")
 	}
 	result := h.do(&Command_Change{c})
-	for result.Outcome == Outcome_OUTCOME_RAISING_HOLDS {
+	for result.Outcome == Outcome_OUTCOME_EDIT_PENDING {
+		h.finishEdit(result)
 		result = h.do(&Command_Change{c})
 	}
 	if result.Transaction != nil {

@@ -21,7 +21,7 @@ func (s *Shard) takeHold(writer uint64, c *NewChunk, e *entry.Entry, fileOffset 
 	hold.WrittenBytes += chunk.Length
 	hold.StoredBytes += c.End - chunk.Offset
 	hold.End = max(hold.End, c.End)
-	hold.Until = max(hold.Until, e.Horizon, e.Raise.GetUntil())
+	hold.Until = max(hold.Until, heldUntil(e))
 	hold.Staged, hold.Code = chunk.Staged, chunk.Code
 	if hold.Code.Striped() {
 		s.summary.StripedBytes += chunk.Length

@@ -1,81 +1,81 @@
 package catalog
 
-import (
-	"time"
+import "fernhill.example/quarry/internal/entry"
 
-	"fernhill.example/quarry/internal/entry"
-)
+// When the commit that moves a file's horizon ends, all its holds last that long. To raise them
+// takes a look at each extent, which a long file has too many for. But a hold may always be too
+// long, because it is released when its last byte dies, and not when its time is up. So as a file
+// grows to be as long as a log entry's budget, its holds are made permanent, and from then on
+// its horizon moves without any work.
 
-// When the commit that moves a file's horizon ends, all its holds last that long. A hold
-// may always be too long, so those of a long file are raised beforehand: the change takes
-// one bounded step, is turned away, and comes again until nothing is left to raise.
+// heldUntil is how long the holds on a file's chunks must last.
+func heldUntil(e *entry.Entry) int64 {
+	if e.PermanentHolds {
+		return entry.Never
+	}
+	return e.Horizon
+}
 
-// hurriedWithin is how near its expiry a file has its holds raised in one commit, however
-// long that takes. It might expire between the steps.
-const hurriedWithin = 30 * time.Second
-
-// moveHorizon puts the horizon behind the expiry again.
+// moveHorizon puts the horizon behind the expiry again. Where that visits more than a few extents, it
+// goes twice as far as it must, so that an expiry which is put off again and again seldom repeats the work.
 func (s *Shard) moveHorizon(e *entry.Entry) {
-	expiry := e.ExpiresAt()
+	expiry, before := e.ExpiresAt(), heldUntil(e)
+	if s.hasMany(e) {
+		expiry = entry.Doubled(expiry, s.summary.Now)
+	}
 	e.Horizon = e.Expiry.NextHorizon(expiry, s.Granularity)
-	if covers(e.Raise, expiry) {
-		e.Horizon = min(e.Horizon, e.Raise.Until)
-	} else {
-		s.raiseHolds(e, &entry.Raise{Until: e.Horizon}, e.Extents)
+	s.raiseHolds(e, before)
+}
+
+// prepareToGrow makes a file's holds permanent before some more extents make it long.
+func (s *Shard) prepareToGrow(e *entry.Entry, added int) {
+	if before := heldUntil(e); s.growsLong(e, added) {
+		e.PermanentHolds = true
+		s.raiseHolds(e, before)
 	}
-	e.Raise = nil
 }
 
-// covers reports whether a raise is complete, and enough for an expiry.
-func covers(raise *entry.Raise, expiry int64) bool {
-	return raise.GetReached() == entry.MaxSize && raise.Until >= expiry
+func (s *Shard) growsLong(e *entry.Entry, added int) bool {
+	return e.Extents+int64(added) >= int64(s.Limits.Budget)
 }
 
-// raiseHolds takes a raise up to limit extents further.
-func (s *Shard) raiseHolds(e *entry.Entry, raise *entry.Raise, limit int64) {
-	from := raise.Reached
-	raise.Reached = entry.MaxSize
-	s.scanExtents(e, from, e.Size, func(x *entry.Extent) bool {
-		if limit--; limit < 0 {
-			raise.Reached = x.Offset
-			return false
-		}
-		s.extendHold(x.Chunk.Slab, raise.Until)
+func (s *Shard) hasMany(e *entry.Entry) bool {
+	return e.Extents > int64(s.Limits.FreeExtents) || e.EditPending()
+}
+
+// raiseHolds makes a file's holds last as long as they now must, if that is longer than before.
+func (s *Shard) raiseHolds(e *entry.Entry, before int64) {
+	until := heldUntil(e)
+	if until <= before {
+		return
+	}
+	raise := func(x *entry.Extent) bool {
+		s.extendHold(x.Chunk.Slab, until)
+		s.charge(1)
 		return true
-	})
+	}
+	s.scanExtents(e, 0, entry.MaxSize, raise)
+	if e.EditPending() {
+		s.scanExtents(detached(e.Id, *e.EditSource), 0, entry.MaxSize, raise)
+	}
 }
 
-// raiseAhead reports whether a change must come again. All changes in one log entry
-// share one step and get one answer, so that none of a batch's appends overtakes another.
-func (s *Shard) raiseAhead(e *entry.Entry, c *Change) bool {
-	if e.GetExtents() <= MaxPage || e.ExpiresAt()-s.summary.Now < int64(hurriedWithin) {
-		return false
-	}
-	settings, expiry := s.expiryAfter(e, c)
-	switch {
-	case expiry <= e.Horizon:
-		return false
-	case e.Raise.GetSteppedAt() == s.index:
-		return true
-	case covers(e.Raise, expiry):
-		return false
-	case e.Raise.GetUntil() < expiry:
-		e.Raise = &entry.Raise{Until: settings.NextHorizon(expiry, s.Granularity)}
-	}
-	e.Raise.SteppedAt = s.index
-	s.raiseHolds(e, e.Raise, MaxPage)
-	s.entries.put(e.Id, e)
-	return true
+// raisesMany reports whether a new expiry, or some more extents, would raise the holds of more than a few.
+func (s *Shard) raisesMany(e *entry.Entry, expiry int64, added int) bool {
+	return heldUntil(e) != entry.Never && s.hasMany(e) && (expiry > e.Horizon || s.growsLong(e, added))
 }
 
-// expiryAfter returns the settings and the expiry that a change gives the file's present extents.
-func (s *Shard) expiryAfter(e *entry.Entry, c *Change) (*entry.Expiry, int64) {
+// raisesManyFor is raisesMany for a change. Its answer is the same for all appends of a batch to
+// one file, even for an empty one, so that none overtakes another that was turned away.
+func (s *Shard) raisesManyFor(e *entry.Entry, c *Change) bool {
 	switch {
+	case e == nil:
+		return false
 	case c.Verb == Verb_VERB_SET_EXPIRY:
-		settings := s.expiryOf(c, c.Target.Name)
-		return settings, settings.Deadline(e.CreatedAt, e.ModifiedAt)
-	case c.Verb == Verb_VERB_APPEND, c.Verb == Verb_VERB_OVERWRITE, c.Verb == Verb_VERB_PUT_PART, c.Verb == Verb_VERB_TRUNCATE && c.Offset > 0:
-		return e.Expiry, e.Expiry.Deadline(e.CreatedAt, s.summary.Now)
+		expiry := s.expiryOf(c, c.Target.Name).Deadline(e.CreatedAt, e.ModifiedAt)
+		return expiry > e.Horizon && s.raisesMany(e, expiry, 0)
+	case c.editsLayout():
+		return s.raisesMany(e, e.Expiry.Deadline(e.CreatedAt, s.summary.Now), max(len(c.Chunks), 1))
 	}
-	return e.Expiry, e.ExpiresAt()
+	return false
 }

@@ -8,8 +8,8 @@ import (
 	"fernhill.example/quarry/internal/entry"
 )
 
-// longLog is a file with a sliding expiry, too long for one commit. Every few hundred of
-// its pieces, and each later write, have a slab of their own, so that no hold is raised by chance.
+// longLog is a file with a sliding expiry, in which every 512
+// pieces, and each later write, have a slab of their own, so that no hold is raised by chance.
 type longLog struct {
 	*harness
 	slabs []*Slab
@@ -17,10 +17,12 @@ type longLog struct {
 
 var logTarget = &Target{Name: "log"}
 
-func newLongLog(ttl time.Duration) *longLog {
+func newLongLog(ttl time.Duration) *longLog { return newLog(ttl, 20) }
+
+func newLog(ttl time.Duration, slabs int) *longLog {
 	l := &longLog{harness: newHarness(time.Second)}
 	l.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1}, Ticket: new(uint64(0))}})
-	for range 20 {
+	for range slabs {
 		c := l.write(Verb_VERB_APPEND, 0, MaxPage/8)
 		c.Expiry = &entry.Expiry{Ttl: int64(ttl), Anchor: entry.Anchor_ANCHOR_MODIFIED}
 		l.change(c)
@@ -41,11 +43,12 @@ func (l *longLog) write(verb Verb, offset int64, pieces int) *Change {
 	return c
 }
 
-// Whatever comes between the steps of a raise, and whether or not anyone finishes it.
-func TestHoldsRaisedInStepsCoverTheirFile(t *testing.T) {
+// Half of the files are long from the start, and the others become so on the way.
+func TestTheHoldsOfALongFileCoverIt(t *testing.T) {
 	moves := 0
 	for seed := range uint64(8) {
-		l, random := newLongLog(time.Hour), rand.New(rand.NewPCG(seed, 0))
+		l, random := newLog(time.Hour, []int{20, 7}[seed%2]), rand.New(rand.NewPCG(seed, 0))
+		l.change(l.write(Verb_VERB_APPEND, 0, MaxPage/8-10))
 		for range 60 {
 			e, extents := l.file(logTarget.Name)
 			switch first := random.IntN(len(extents) - 9); random.IntN(7) {
@@ -76,31 +79,53 @@ func TestHoldsRaisedInStepsCoverTheirFile(t *testing.T) {
 	}
 }
 
-func TestAppendsThatWaitForARaiseKeepTheirOrder(t *testing.T) {
-	l := newLongLog(time.Hour)
-	l.now = l.now.Add(30 * time.Minute)
-	first, second := l.write(Verb_VERB_APPEND, 0, 1), l.write(Verb_VERB_APPEND, 0, 1)
-	for steps := 0; ; steps++ {
-		results := l.apply(&Command{Kind: &Command_Change{first}}, &Command{Kind: &Command_Change{second}})
-		if results[0].Outcome != results[1].Outcome {
-			t.Fatalf("one log entry got %v", results)
+// The first command of a log entry uses up its budget. The appends behind it would raise
+// many holds, or meet a pending edit. Even the empty one must not overtake the others.
+func TestAppendsThatAreTurnedAwayKeepTheirOrder(t *testing.T) {
+	for want, prepare := range map[Outcome]func(*longLog){
+		Outcome_OUTCOME_BUSY: func(l *longLog) { l.change(l.write(Verb_VERB_APPEND, 0, MaxPage/8-1)) },
+		Outcome_OUTCOME_EDIT_PENDING: func(l *longLog) {
+			l.change(l.write(Verb_VERB_APPEND, 0, 4*MaxPage))
+			l.commit(l.write(Verb_VERB_TRUNCATE, 4*MaxPage, 0))
+		},
+	} {
+		l := newLog(time.Hour, 7)
+		prepare(l)
+		other := l.write(Verb_VERB_PUT, 0, 4*MaxPage)
+		other.Target = &Target{Name: "other"}
+		l.change(other)
+		commands := []*Command{{Kind: &Command_Change{&Change{Verb: Verb_VERB_TRUNCATE, Target: other.Target, Key: l.key(""), Offset: 4 * MaxPage}}}}
+		for _, pieces := range []int{1, 0, 1} {
+			commands = append(commands, &Command{Kind: &Command_Change{l.write(Verb_VERB_APPEND, 0, pieces)}})
 		}
-		if results[0].Outcome == Outcome_OUTCOME_DONE {
-			if steps != 3 {
-				t.Errorf("two and a half steps' worth took %d", steps)
+		results := l.apply(commands...)[1:]
+		for _, result := range results {
+			if result.Outcome != want {
+				t.Fatalf("one log entry got %v, want %v", results, want)
 			}
-			return
 		}
+		l.finishEdit(results[0])
+		for _, result := range l.apply(commands[1:]...) {
+			if result.Outcome != Outcome_OUTCOME_DONE {
+				t.Fatalf("the next log entry got %v", result)
+			}
+		}
+		checkInvariants(t, l.view(), l.slabs)
 	}
 }
 
 func TestALongFileIsMadePermanentAtTheLastMoment(t *testing.T) {
-	l := newLongLog(time.Hour)
-	l.now = l.now.Add(time.Hour - 1)
-	if result := l.do(&Command_Change{l.write(Verb_VERB_SET_EXPIRY, 0, 0)}); result.Outcome != Outcome_OUTCOME_DONE {
-		t.Fatal(result)
+	for _, midEdit := range []bool{false, true} {
+		l := newLongLog(time.Hour)
+		if midEdit && l.commit(l.write(Verb_VERB_TRUNCATE, 2*MaxPage+2, 0)).Editing == 0 {
+			t.Fatal("no edit is pending")
+		}
+		l.now = l.now.Add(time.Hour - 1)
+		if result := l.do(&Command_Change{l.write(Verb_VERB_SET_EXPIRY, 0, 0)}); result.Outcome != Outcome_OUTCOME_DONE {
+			t.Fatal(result)
+		}
+		checkInvariants(t, l.view(), l.slabs)
 	}
-	checkInvariants(t, l.view(), l.slabs)
 }
 
 func TestACutThatLeavesLittleLeavesTheRestToSweeps(t *testing.T) {

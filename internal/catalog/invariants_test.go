@@ -14,7 +14,7 @@ import (
 // it, and every sum that the shard keeps agrees with the extents.
 func TestHoldsCoverTheirFiles(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		h := newHarness(time.Duration(rapid.Int64Range(1, int64(48*time.Hour)).Draw(t, "granularity")))
+		h := newHarness(time.Duration(rapid.Int64Range(1, int64(48*time.Hour)).Draw(t, "granularity"))).withLimits(drawLimits(t))
 		h.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1}, Ticket: new(uint64(0))}})
 		var slabs []*Slab
 		for serial := range uint64(6) {
@@ -32,12 +32,14 @@ func TestHoldsCoverTheirFiles(t *testing.T) {
 						nil, {Ttl: span}, {Ttl: span, Anchor: entry.Anchor_ANCHOR_MODIFIED}, {At: h.now.UnixNano() + span},
 					}).Draw(t, "expiry"),
 				}
-				for range rapid.IntRange(0, 2*inlineDropExtents).Draw(t, "chunks") {
+				for range rapid.IntRange(0, 128).Draw(t, "chunks") {
 					if c.Verb <= Verb_VERB_OVERWRITE {
 						c.Chunks = append(c.Chunks, h.chunk(rapid.SampledFrom(slabs).Draw(t, "slab"), 7))
 					}
 				}
-				h.change(c)
+				if result := h.commit(c); rapid.Bool().Draw(t, "finished") {
+					h.finishEdit(result)
+				}
 			},
 			"copy": func(t *rapid.T) {
 				if e, extents := h.file(names.Draw(t, "name")); len(extents) > 0 {
@@ -91,17 +93,19 @@ func checkInvariants(t rapid.TB, v *View, slabs []*Slab) {
 			if until := v.holds.get(v.r, x.Chunk.Slab).Until; until < e.Horizon || e.Horizon < e.ExpiresAt() {
 				t.Fatalf("expiry %d, horizon %d, hold until %d", e.ExpiresAt(), e.Horizon, until)
 			}
-			if x.Offset < end || x.End() > e.Size {
+			if x.Offset < end || x.End() > e.Size && !e.EditPending() {
 				t.Fatalf("extent %v overlaps another, or the end", x)
 			}
 			end = x.End()
 		}
+		checkEdit(t, v, e)
 		staged := slices.ContainsFunc(extents, func(x *entry.Extent) bool { return x.Chunk.Staged })
 		if int(e.Extents) != len(extents) || staged != (e.Progress.StagedExtents > 0) || staged && e.Progress.Due == 0 {
 			t.Fatalf("entry %v does not fit its %d extents", e, len(extents))
 		}
 		return true
 	})
+	checkOwners(t, v)
 	queued := len(firstKeys(v.r, v.repackQueueStart(), repackQueue.end(), MaxPage))
 	if hidden := firstKeys(v.r, repackQueue.key(), v.repackQueueStart(), 1); len(hidden) > 0 {
 		t.Fatalf("no repacker will ever see %x", hidden[0])
@@ -110,6 +114,37 @@ func checkInvariants(t rapid.TB, v *View, slabs []*Slab) {
 		got.SavedBytes != want.SavedBytes || int(got.BacklogFiles) != queued {
 		t.Fatalf("summary %v, want %v with %d queued", got, &want, queued)
 	}
+}
+
+// checkEdit holds that a pending edit is queued, and that the extents which it has yet to put in place are held too.
+func checkEdit(t rapid.TB, v *View, e *entry.Entry) {
+	if edit := load[Edit](v.r, editQueue.key(e.Id)); e.EditPending() != (edit != nil) {
+		t.Fatalf("entry %v has the edit %v", e, edit)
+	}
+	if e.EditPending() {
+		for _, x := range v.extentsIn(detached(e.Id, *e.EditSource), 0, entry.MaxSize) {
+			if until := v.holds.get(v.r, x.Chunk.Slab).Until; until < e.Horizon {
+				t.Fatalf("horizon %d, hold in the edit's source until %d", e.Horizon, until)
+			}
+		}
+	}
+}
+
+// checkOwners holds that each page belongs to exactly one of a file, its pending edit and a dropped layout.
+func checkOwners(t rapid.TB, v *View) {
+	v.r.Scan(pageSpace.key(), pageSpace.end(), func(key, _ []byte) bool {
+		file, layout, owners := number(key, 0), number(key, 1), 0
+		e := v.entries.get(v.r, file)
+		for _, owns := range []bool{e != nil && e.Layout == layout, e.EditPending() && *e.EditSource == layout, v.r.Get(droppedQueue.key(file, layout), func([]byte) {})} {
+			if owns {
+				owners++
+			}
+		}
+		if owners != 1 {
+			t.Fatalf("page %x has %d owners", key, owners)
+		}
+		return true
+	})
 }
 
 // No command or query that can be decoded may stop a replica.

@@ -11,7 +11,7 @@ const (
 	bindingSpace     space = 'n' // name                   → Binding
 	entrySpace       space = 'e' // file                   → Entry
 	pageSpace        space = 'x' // file, layout, end      → ExtentPage
-	receiptSpace     space = 'z' // period, log index      → a page of Receipts
+	receiptSpace     space = 'z' // period, log index      → a page of Receipts; a long one has a key for each section
 	transactionSpace space = 't' // transaction            → Transaction
 	leaseSpace       space = 'l' // holder                 → Lease
 	holdSpace        space = 'h' // slab                   → Hold
@@ -27,6 +27,8 @@ const (
 	repackQueue  space = 'R' // due, file              → round
 	expiryQueue  space = 'E' // time, file
 	droppedQueue space = 'D' // file, layout             extents to let go of
+	editQueue    space = 'G' // file                   → Edit
+	uploadQueue  space = 'O' // file                   → number of the next part to forget
 	formerQueue  space = 'F' // time, name               formers to forget
 	deadQueue    space = 'H' // slab                     holds without a live byte
 	sparseQueue  space = 'P' // slab                   → offset of the next tenant to move

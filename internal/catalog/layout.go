@@ -27,14 +27,6 @@ func chunksWellFormed(chunks []*NewChunk) bool {
 	return true
 }
 
-func (s *state) extentsIn(e *entry.Entry, from, to int64) (extents []*entry.Extent) {
-	s.scanExtents(e, from, min(to, e.Size), func(x *entry.Extent) bool {
-		extents = append(extents, x)
-		return true
-	})
-	return extents
-}
-
 // lay turns new chunks into extents, one after another from an offset on, and takes
 // holds for them. The caller stores them.
 func (s *Shard) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewChunk, writtenAt int64) []*entry.Extent {
@@ -42,7 +34,6 @@ func (s *Shard) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewCh
 	for i, c := range chunks {
 		s.takeHold(writer, c, e, offset)
 		extents[i] = &entry.Extent{Offset: offset, Length: c.Chunk.PlainLength(), Chunk: c.Chunk, WrittenAt: writtenAt}
-		countExtent(e, extents[i], +1)
 		offset += extents[i].Length
 	}
 	return extents
@@ -57,16 +48,9 @@ func (s *Shard) splice(e *entry.Entry, w window, laid []*entry.Extent) {
 		s.loseBytes(x.Clip(w.from, w.to))
 	}
 	left, right := w.overhangs()
-	countExtents(e, left, +1)
-	countExtents(e, right, +1)
-	s.rewrite(e, w, slices.Concat(left, laid, right))
-}
-
-// punch makes a gap of a range.
-func (s *Shard) punch(e *entry.Entry, from, to int64) {
-	if from < min(to, e.Size) {
-		s.splice(e, s.window(e, from, to), nil)
-	}
+	inside := slices.Concat(left, laid, right)
+	countExtents(e, inside, +1)
+	s.rewrite(e, w, inside)
 }
 
 // clipped returns the parts of some extents that lie in [from, to).

@@ -28,7 +28,7 @@ func (s *Shard) renew(c *Renew) *Result {
 		return &Result{Outcome: Outcome_OUTCOME_NO_LEASE, Ticket: s.summary.Ticket}
 	case old == nil:
 		// A new lease opens nothing that its holder wrote before.
-		lease.OpenSerials = nil
+		lease.OpenSerials, s.holders = nil, nil
 	case lease.Sequence <= old.Sequence:
 		return &Result{Index: s.index}
 	default:
@@ -49,6 +49,7 @@ func (s *Shard) renew(c *Renew) *Result {
 func (s *Shard) expireLease(c *ExpireLease) {
 	if lease := s.leases.get(s.r, c.Holder); lease != nil && lease.RenewedAt == c.RenewedAt {
 		s.leases.put(c.Holder, nil)
+		s.holders = nil
 		s.summary.Ticket++
 	}
 }
@@ -64,12 +65,13 @@ func (s *Shard) fence(c *Fence) *Result {
 }
 
 func (s *state) allLeases() (leases []*Lease) {
-	var holders []uint64
-	s.r.Scan(leaseSpace.key(), leaseSpace.end(), func(key, _ []byte) bool {
-		holders = append(holders, number(key, 0))
-		return true
-	})
-	for _, holder := range holders {
+	if s.holders == nil {
+		s.r.Scan(leaseSpace.key(), leaseSpace.end(), func(key, _ []byte) bool {
+			s.holders = append(s.holders, number(key, 0))
+			return true
+		})
+	}
+	for _, holder := range s.holders {
 		if lease := s.leases.get(s.r, holder); lease != nil {
 			leases = append(leases, lease)
 		}

@@ -25,7 +25,7 @@ func TestAFileThatExpiresDuringItsRenameLeavesNoName(t *testing.T) {
 }
 
 func TestEmptyingALongFileLeavesItsExtentsToSweeps(t *testing.T) {
-	const pieces = 10 * inlineDropExtents
+	const pieces = 640
 	h := newHarness(time.Minute)
 	h.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1}, Ticket: new(uint64(0))}})
 	slab := h.do(&Command_CreateSlab{&Slab{Writer: 1}}).Slab

@@ -54,6 +54,8 @@ func (v *View) find(q *Look) (*Answer, *entry.Entry) {
 		return answered(Outcome_OUTCOME_TIME_UNKNOWN), nil
 	case q.ConfinedTo != "" && q.ConfinedTo != e.Bucket():
 		return answered(Outcome_OUTCOME_OTHER_BUCKET), nil
+	case e.EditPending():
+		return &Answer{Result: ended(Outcome_OUTCOME_EDIT_PENDING).about(e)}, nil
 	case q.Limit > 0 && v.leases.get(v.r, q.Reader) == nil:
 		return answered(Outcome_OUTCOME_NO_LEASE), nil
 	}

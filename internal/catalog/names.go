@@ -114,7 +114,7 @@ func (s *Shard) forgetFormers(name string) {
 func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 	e.Links = slices.DeleteFunc(e.Links, func(l *entry.Link) bool { return l == link })
 	if entry.IsUpload(link.Name) {
-		s.forgetParts(e)
+		s.endUpload(e)
 	}
 	s.notify(entry.ShardOfName(link.Name, s.Shards),
 		&Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation}}})

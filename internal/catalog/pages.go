@@ -10,14 +10,20 @@ import (
 // entry. So an append changes one record, the millionth as the first, and a small
 // file is read, repacked and deleted without a scan.
 
-// pageBytes is where a page is closed: about a dozen extents.
-const pageBytes = 512
-
-// scanPages visits a layout's closed pages that reach past an offset, in order.
-func (s *state) scanPages(file, layout uint64, from int64, visit func(end int64, extents []*entry.Extent) bool) {
-	s.r.Scan(pageKey(file, layout, from+1), pageKey(file, layout+1, 0), func(key, value []byte) bool {
+// scanPages visits a layout's closed pages that reach past an offset, in order. The scan ends with
+// the last of them, so that it does not step over the deleted keys that a truncation has left.
+func (s *state) scanPages(e *entry.Entry, from int64, visit func(end int64, extents []*entry.Extent) bool) {
+	if from >= e.LastPageFrom {
+		return
+	}
+	s.r.Scan(pageKey(e.Id, e.Layout, from+1), pageKey(e.Id, e.Layout, e.LastPageFrom+1), func(key, value []byte) bool {
 		return visit(int64(number(key, 2)), decode[ExtentPage](key, value).Extents)
 	})
+}
+
+// detached stands for a layout that is not, or no longer, the one in its file's entry. All its pages are closed.
+func detached(file, layout uint64) *entry.Entry {
+	return &entry.Entry{Id: file, Layout: layout, LastPageFrom: entry.MaxSize}
 }
 
 func lastPage(e *entry.Entry) []*entry.Extent {
@@ -35,8 +41,8 @@ func (s *state) scanExtents(e *entry.Entry, from, to int64, visit func(*entry.Ex
 		}
 		return more
 	}
-	if more && from < e.LastPageFrom {
-		s.scanPages(e.Id, e.Layout, from, visitPage)
+	if more {
+		s.scanPages(e, from, visitPage)
 	}
 	if more && to > e.LastPageFrom {
 		visitPage(entry.MaxSize, lastPage(e))
@@ -52,24 +58,29 @@ type window struct {
 	before, inside, after []*entry.Extent
 }
 
-// window reads the pages that a change to [from, to) would rewrite.
-func (s *state) window(e *entry.Entry, from, to int64) window {
+// window reads the pages that a change to [from, to) would rewrite. It stops after the page
+// in which it has found limit extents of that range, and then the window ends before to.
+func (s *state) window(e *entry.Entry, from, to int64, limit int) window {
 	w := window{from: from, to: to}
 	var extents []*entry.Extent
-	if from < e.LastPageFrom {
-		s.scanPages(e.Id, e.Layout, from, func(end int64, page []*entry.Extent) bool {
-			w.pageEnds, extents = append(w.pageEnds, end), append(extents, page...)
-			return end < to
-		})
+	first := 0
+	add := func(page []*entry.Extent) {
+		for extents = append(extents, page...); first < len(extents) && extents[first].End() <= from; {
+			first++
+		}
 	}
-	if to > e.LastPageFrom {
-		extents = append(extents, lastPage(e)...)
+	s.scanPages(e, from, func(end int64, page []*entry.Extent) bool {
+		w.pageEnds = append(w.pageEnds, end)
+		if add(page); len(extents)-first >= limit {
+			w.to = min(to, end)
+		}
+		return end < w.to
+	})
+	if w.to > e.LastPageFrom {
+		add(lastPage(e))
 	}
-	first, last := 0, len(extents)
-	for first < last && extents[first].End() <= from {
-		first++
-	}
-	for last > first && extents[last-1].Offset >= to {
+	last := len(extents)
+	for last > first && extents[last-1].Offset >= w.to {
 		last--
 	}
 	w.before, w.inside, w.after = extents[:first], extents[first:last], extents[last:]
@@ -97,7 +108,7 @@ func (s *Shard) rewrite(e *entry.Entry, w window, inside []*entry.Extent) {
 	}
 	var page []byte
 	for i, x := range extents {
-		if page = appendExtent(page, x); len(page) >= pageBytes || i == len(extents)-1 {
+		if page = appendExtent(page, x); len(page) >= s.Limits.PageBytes || i == len(extents)-1 {
 			s.w.Set(pageKey(e.Id, e.Layout, x.End()), page)
 			page = page[:0]
 		}
@@ -107,7 +118,7 @@ func (s *Shard) rewrite(e *entry.Entry, w window, inside []*entry.Extent) {
 // extend adds extents behind all others.
 func (s *Shard) extend(e *entry.Entry, extents []*entry.Extent) {
 	for _, x := range extents {
-		if e.LastPage = appendExtent(e.LastPage, x); len(e.LastPage) >= pageBytes {
+		if e.LastPage = appendExtent(e.LastPage, x); len(e.LastPage) >= s.Limits.PageBytes {
 			s.closeLastPage(e, x.End())
 		}
 	}
@@ -117,6 +128,13 @@ func (s *Shard) extend(e *entry.Entry, extents []*entry.Extent) {
 func (s *Shard) closeLastPage(e *entry.Entry, end int64) {
 	s.w.Set(pageKey(e.Id, e.Layout, end), e.LastPage)
 	e.LastPage, e.LastPageFrom = e.LastPage[:0], end
+}
+
+// closePages leaves all of a layout in closed pages, so that it can be detached.
+func (s *Shard) closePages(e *entry.Entry) {
+	if len(e.LastPage) > 0 {
+		s.closeLastPage(e, entry.MaxSize)
+	}
 }
 
 // appendExtent relies on protobuf's rule that joining two encodings joins their lists.

@@ -14,7 +14,7 @@ import (
 // whose elements are each byte's place in the slab, or zero in a gap.
 func TestPagesReadAsOneList(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		h := newHarness(time.Minute)
+		h := newHarness(time.Minute).withLimits(drawLimits(t))
 		h.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1}, Ticket: new(uint64(0))}})
 		slab := h.do(&Command_CreateSlab{&Slab{Writer: 1}}).Slab
 		h.chunk(slab, 1)

@@ -1,89 +1,87 @@
 package catalog
 
-import (
-	"cmp"
-	"slices"
-
-	"fernhill.example/quarry/internal/entry"
-)
+import "fernhill.example/quarry/internal/entry"
 
 // An upload in parts is one file, to which the parts are appended as they arrive. So
 // it is held, repaired, repacked, expired and deleted like any other. Completing it is
-// a rename, whose deciding commit also puts the extents in the order of the parts.
+// a rename, whose deciding commit begins an edit that puts the extents in the order of the parts.
 
-// MaxParts is the highest number of a part. It bounds the work of one commit.
+// MaxParts is the highest number of a part.
 const MaxParts = 10_000
 
 func partKey(e *entry.Entry, number int64) []byte { return partSpace.key(e.Id, uint64(number)) }
 
 func (s *Shard) putPart(e *entry.Entry, c *Change) {
-	if old := load[Part](s.r, partKey(e, c.Offset)); old != nil {
-		s.punch(e, old.Offset, old.Offset+old.Length)
-		s.markRewritten(e, old.Offset)
-	}
+	old := load[Part](s.r, partKey(e, c.Offset))
 	part := &Part{Number: c.Offset, Offset: e.Size, Length: totalLength(c.Chunks), WrittenAt: s.summary.Now, Label: c.Label}
 	save(s.w, partKey(e, part.Number), part)
 	s.write(e, part.Offset, c)
+	if old != nil {
+		s.markRewritten(e, old.Offset)
+	}
+	if old.GetLength() > 0 {
+		s.replace(e, old.Offset, old.Offset+old.Length, nil)
+	}
 }
 
-func (s *Shard) forgetParts(e *entry.Entry) {
-	for _, key := range firstKeys(s.r, partSpace.key(e.Id), partSpace.key(e.Id+1), MaxParts+1) {
-		s.w.Delete(key)
-	}
+// endUpload forgets the first few parts of a file that is no upload any more, and leaves the others to sweeps.
+func (s *Shard) endUpload(e *entry.Entry) {
+	s.charge(s.forgetParts(uploadQueue.key(e.Id), s.Limits.FreeExtents))
+}
+
+// forgetParts deletes up to limit parts of an upload that has ended, and returns how many.
+func (s *Shard) forgetParts(queued []byte, limit int) int {
+	return s.deleteInSteps(partSpace, queued, limit)
 }
 
 // chosenParts returns the parts of an assembly, if there is one, and whether it can be made.
+// It seeks past those that were not chosen, so its work is in proportion to the command.
 func (s *state) chosenParts(e *entry.Entry, a *Assembly) (parts []*Part, complete bool) {
-	wanted := a.GetParts()
-	if len(wanted) > 0 {
-		s.r.Scan(partKey(e, 1), partSpace.key(e.Id+1), func(key, value []byte) bool {
-			if part := decode[Part](key, value); part.Number == wanted[0].Number && part.Label.GetTag() == wanted[0].Tag {
-				parts, wanted = append(parts, part), wanted[1:]
+	for wanted := a.GetParts(); len(wanted) > 0; {
+		found := len(parts)
+		s.r.Scan(partKey(e, wanted[0].Number), partSpace.key(e.Id+1), func(key, value []byte) bool {
+			part := decode[Part](key, value)
+			if part.Number != wanted[0].Number || part.Label.GetTag() != wanted[0].Tag {
+				return false
 			}
+			parts, wanted = append(parts, part), wanted[1:]
 			return len(wanted) > 0
 		})
+		if len(parts) == found || len(wanted) > 0 && wanted[0].Number <= parts[len(parts)-1].Number {
+			return nil, false
+		}
 	}
-	return parts, len(wanted) == 0
+	return parts, true
 }
 
-// keepOnly cuts out all that lies between some parts: other parts, and the zeros with
-// which a repack may have filled the place of a replaced one.
-func (s *Shard) keepOnly(e *entry.Entry, parts []*Part) {
-	var end int64
-	for _, part := range slices.SortedFunc(slices.Values(parts), func(a, b *Part) int { return cmp.Compare(a.Offset, b.Offset) }) {
-		s.punch(e, end, part.Offset)
-		end = max(end, part.Offset+part.Length)
-	}
-	s.cut(e, end)
-}
-
-// assemble leaves a file with just these parts, in order. No byte moves.
+// assemble leaves a file with just these parts, in order. No byte moves. What is left in the
+// old layout goes with it: other parts, and the zeros with which a repack may have filled
+// the place of a replaced one.
 func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string) {
-	s.keepOnly(e, parts)
-	all := s.window(e, 0, entry.MaxSize)
-	extents, size := make([]*entry.Extent, 0, len(all.inside)), int64(0)
+	edit, size := &Edit{}, int64(0)
 	for _, part := range parts {
-		// A repack may have joined the part with a neighbour.
-		for _, x := range clipped(all.inside, part.Offset, part.Offset+part.Length) {
-			x.Offset += size - part.Offset
-			extents = append(extents, x)
+		switch last := len(edit.Moves) - 1; {
+		case part.Length == 0:
+		case last >= 0 && edit.Moves[last].To == part.Offset:
+			edit.Moves[last].To += part.Length
+		default:
+			edit.Moves = append(edit.Moves, &Move{From: part.Offset, To: part.Offset + part.Length, Offset: size})
 		}
 		size += part.Length
 	}
-	countExtents(e, all.inside, -1)
-	countExtents(e, extents, +1)
-	s.rewrite(e, all, extents)
-	s.resize(e, size)
-	e.CreatedAt, e.Expiry, e.Horizon, e.Assembled = s.summary.Now, s.rules().DefaultExpiry(name), 0, true
+	s.prepareToGrow(e, 2*len(edit.Moves)) // A repack may have joined a part with both its neighbours.
+	e.CreatedAt, e.Expiry, e.Assembled = s.summary.Now, s.rules().DefaultExpiry(name), true
 	if a.Inherited != nil {
 		e.CreatedAt, e.Expiry = a.Inherited.CreatedAt, a.Inherited.Expiry
 	}
 	s.markRewritten(e, 0)
-	s.write(e, size, &Change{})
+	s.write(e, e.Size, &Change{})
 	if e.Label = a.Label; a.Inherited != nil {
 		e.ModifiedAt, e.WarmedAt = a.Inherited.ModifiedAt, s.summary.Now
 		s.coverExpiry(e)
 	}
+	s.resize(e, size)
+	s.beginEdit(e, s.detachLayout(e), edit)
 }
 
 func (v *View) listParts(q *ListParts) *Answer {

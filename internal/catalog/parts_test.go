@@ -16,7 +16,7 @@ import (
 // A byte's content is played by the place at which it was first written.
 func TestAnUploadBecomesItsChosenParts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		h, upload := newHarness(time.Minute), entry.UploadName("b/f", "00000000000000000000000000000000")
+		h, upload := newHarness(time.Minute).withLimits(drawLimits(t)), entry.UploadName("b/f", "00000000000000000000000000000000")
 		h.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1}, Ticket: new(uint64(0))}})
 		var slabs []*Slab
 		for kind := range SlabKind(3) {
@@ -72,7 +72,8 @@ func TestAnUploadBecomesItsChosenParts(t *testing.T) {
 			}
 		}
 		id := h.do(&Command_Change{&Change{Verb: Verb_VERB_RENAME, Target: &Target{Name: upload}, Destination: "b/f", Key: h.key("")}}).Transaction.Id
-		file := h.do(&Command_Decide{&Decide{Transaction: id, Assembly: assembly}}).Info.File
+		file := h.finishEdit(h.do(&Command_Decide{&Decide{Transaction: id, Assembly: assembly}})).Info.File
+		h.sweepAfter(0)
 		v := h.view()
 		e := v.liveEntry(file)
 		extents := v.extentsIn(e, 0, entry.MaxSize)

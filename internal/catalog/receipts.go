@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Receipts are stored in the order of the log, a page for each log entry, and found
@@ -39,6 +41,19 @@ type receiptPage struct {
 }
 
 func (p receiptPage) key() []byte { return receiptSpace.key(uint64(p.period), p.index) }
+
+// A page of over wholePageBytes is stored in sections. Otherwise the repeat of a long log
+// entry would search all of that entry's receipts for each of its commands.
+const (
+	wholePageBytes = 64 << 10
+	sectionBits    = 5
+)
+
+// section mixes the log index in, so that nobody can choose keys that fall into one section.
+func (p receiptPage) section(key []byte) byte {
+	const odd = 0x9e3779b97f4a7c15
+	return byte((xxhash.Sum64(key) ^ p.index*odd) * odd >> (64 - sectionBits))
+}
 
 func (s *Shard) openReceiptPage() receiptPage {
 	return receiptPage{receiptPeriod(s.summary.Now), s.index}
@@ -79,9 +94,9 @@ func (s *Shard) findReceipt(key []byte) (receipt *Receipt) {
 	for page := range s.receipts.pages(key) {
 		switch {
 		case page == s.openReceiptPage():
-			search(s.newReceipts)
-		case page.period >= oldestReceiptPeriod(s.summary.Now):
-			s.r.Get(page.key(), search)
+			search(s.newReceipts[page.section(key)])
+		case page.period >= oldestReceiptPeriod(s.summary.Now) && !s.r.Get(page.key(), search):
+			s.r.Get(append(page.key(), page.section(key)), search)
 		}
 		if receipt != nil {
 			break
@@ -125,15 +140,25 @@ func (s *Shard) remember(c *Remember) *Result {
 }
 
 func (s *Shard) saveReceipt(key []byte, receipt *Receipt) {
-	s.newReceipts = binary.AppendUvarint(append(s.newReceipts, key...), uint64(receipt.SizeVT()))
-	s.newReceipts = appendEncoded(s.newReceipts, receipt)
-	s.receipts.add(key, s.openReceiptPage())
+	page := s.openReceiptPage()
+	section := &s.newReceipts[page.section(key)]
+	*section = appendEncoded(binary.AppendUvarint(append(*section, key...), uint64(receipt.SizeVT())), receipt)
+	s.receipts.add(key, page)
 }
 
 func (s *Shard) closeReceiptPage() {
-	if len(s.newReceipts) > 0 {
-		s.w.Set(s.openReceiptPage().key(), s.newReceipts)
-		s.newReceipts = s.newReceipts[:0]
+	s.wholePage = s.wholePage[:0]
+	for _, section := range s.newReceipts {
+		s.wholePage = append(s.wholePage, section...)
+	}
+	for i, section := range s.newReceipts {
+		if len(s.wholePage) > wholePageBytes {
+			s.w.Set(append(s.openReceiptPage().key(), byte(i)), section)
+		}
+		s.newReceipts[i] = section[:0]
+	}
+	if 0 < len(s.wholePage) && len(s.wholePage) <= wholePageBytes {
+		s.w.Set(s.openReceiptPage().key(), s.wholePage)
 	}
 }
 

@@ -785,6 +785,128 @@ func (x *ExtentPage) GetExtents() []*entry.Extent {
 	return nil
 }
 
+// Edit is what remains to be done to a file's layout. First a range is cleared, and then the moves are made.
+type Edit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClearFrom     int64                  `protobuf:"varint,1,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`
+	ClearTo       int64                  `protobuf:"varint,2,opt,name=clear_to,json=clearTo,proto3" json:"clear_to,omitempty"`
+	Moves         []*Move                `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Edit) Reset() {
+	*x = Edit{}
+	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Edit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Edit) ProtoMessage() {}
+
+func (x *Edit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Edit.ProtoReflect.Descriptor instead.
+func (*Edit) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Edit) GetClearFrom() int64 {
+	if x != nil {
+		return x.ClearFrom
+	}
+	return 0
+}
+
+func (x *Edit) GetClearTo() int64 {
+	if x != nil {
+		return x.ClearTo
+	}
+	return 0
+}
+
+func (x *Edit) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// Move takes the extents of [from, to) out of an edit's source, and puts them into the file at offset.
+type Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Move) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Move) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Move) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 // Receipt is the answer that an idempotency key got.
 type Receipt struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -800,7 +922,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +934,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +947,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -870,7 +992,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1004,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1017,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -949,7 +1071,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1083,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1096,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -1082,7 +1204,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1216,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1229,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -1192,7 +1314,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1326,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1339,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -1336,7 +1458,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_internal_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1470,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1483,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decline) GetLiveBytes() int64 {
@@ -1392,7 +1514,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1526,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1539,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tenant) GetFile() uint64 {
@@ -1458,7 +1580,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1592,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1605,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Copy) GetStore() string {
@@ -1511,7 +1633,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1645,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1658,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -1578,7 +1700,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1712,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1725,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -1707,7 +1829,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1841,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1854,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Tally) GetSums() []uint64 {
@@ -1756,7 +1878,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1890,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1903,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -1818,7 +1940,7 @@ type BarredStores struct {
 
 func (x *BarredStores) Reset() {
 	*x = BarredStores{}
-	mi := &file_internal_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1952,7 @@ func (x *BarredStores) String() string {
 func (*BarredStores) ProtoMessage() {}
 
 func (x *BarredStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1965,7 @@ func (x *BarredStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarredStores.ProtoReflect.Descriptor instead.
 func (*BarredStores) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BarredStores) GetRosterVersion() uint64 {
@@ -1928,7 +2050,16 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x05label\x18\x05 \x01(\v2\x13.quarry.entry.LabelR\x05label\"<\n" +
 	"\n" +
 	"ExtentPage\x12.\n" +
-	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\x9e\x01\n" +
+	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"l\n" +
+	"\x04Edit\x12\x1d\n" +
+	"\n" +
+	"clear_from\x18\x01 \x01(\x03R\tclearFrom\x12\x19\n" +
+	"\bclear_to\x18\x02 \x01(\x03R\aclearTo\x12*\n" +
+	"\x05moves\x18\x03 \x03(\v2\x14.quarry.catalog.MoveR\x05moves\"B\n" +
+	"\x04Move\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\x9e\x01\n" +
 	"\aReceipt\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x12\x18\n" +
@@ -2051,7 +2182,7 @@ func file_internal_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),        // 0: quarry.catalog.SlabKind
 	(SlabState)(0),       // 1: quarry.catalog.SlabState
@@ -2062,50 +2193,53 @@ var file_internal_catalog_records_proto_goTypes = []any{
 	(*Info)(nil),         // 6: quarry.catalog.Info
 	(*Part)(nil),         // 7: quarry.catalog.Part
 	(*ExtentPage)(nil),   // 8: quarry.catalog.ExtentPage
-	(*Receipt)(nil),      // 9: quarry.catalog.Receipt
-	(*Conditions)(nil),   // 10: quarry.catalog.Conditions
-	(*Transaction)(nil),  // 11: quarry.catalog.Transaction
-	(*Lease)(nil),        // 12: quarry.catalog.Lease
-	(*Hold)(nil),         // 13: quarry.catalog.Hold
-	(*Decline)(nil),      // 14: quarry.catalog.Decline
-	(*Tenant)(nil),       // 15: quarry.catalog.Tenant
-	(*Copy)(nil),         // 16: quarry.catalog.Copy
-	(*Gap)(nil),          // 17: quarry.catalog.Gap
-	(*Slab)(nil),         // 18: quarry.catalog.Slab
-	(*Tally)(nil),        // 19: quarry.catalog.Tally
-	(*NewChunk)(nil),     // 20: quarry.catalog.NewChunk
-	(*BarredStores)(nil), // 21: quarry.catalog.BarredStores
-	(entry.Tier)(0),      // 22: quarry.entry.Tier
-	(*entry.Label)(nil),  // 23: quarry.entry.Label
-	(*entry.Extent)(nil), // 24: quarry.entry.Extent
-	(entry.Code)(0),      // 25: quarry.entry.Code
-	(*entry.Chunk)(nil),  // 26: quarry.entry.Chunk
+	(*Edit)(nil),         // 9: quarry.catalog.Edit
+	(*Move)(nil),         // 10: quarry.catalog.Move
+	(*Receipt)(nil),      // 11: quarry.catalog.Receipt
+	(*Conditions)(nil),   // 12: quarry.catalog.Conditions
+	(*Transaction)(nil),  // 13: quarry.catalog.Transaction
+	(*Lease)(nil),        // 14: quarry.catalog.Lease
+	(*Hold)(nil),         // 15: quarry.catalog.Hold
+	(*Decline)(nil),      // 16: quarry.catalog.Decline
+	(*Tenant)(nil),       // 17: quarry.catalog.Tenant
+	(*Copy)(nil),         // 18: quarry.catalog.Copy
+	(*Gap)(nil),          // 19: quarry.catalog.Gap
+	(*Slab)(nil),         // 20: quarry.catalog.Slab
+	(*Tally)(nil),        // 21: quarry.catalog.Tally
+	(*NewChunk)(nil),     // 22: quarry.catalog.NewChunk
+	(*BarredStores)(nil), // 23: quarry.catalog.BarredStores
+	(entry.Tier)(0),      // 24: quarry.entry.Tier
+	(*entry.Label)(nil),  // 25: quarry.entry.Label
+	(*entry.Extent)(nil), // 26: quarry.entry.Extent
+	(entry.Code)(0),      // 27: quarry.entry.Code
+	(*entry.Chunk)(nil),  // 28: quarry.entry.Chunk
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	4,  // 1: quarry.catalog.Binding.formers:type_name -> quarry.catalog.Former
-	22, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	23, // 3: quarry.catalog.Info.label:type_name -> quarry.entry.Label
-	23, // 4: quarry.catalog.Part.label:type_name -> quarry.entry.Label
-	24, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	6,  // 6: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	3,  // 7: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	10, // 8: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	3,  // 9: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	25, // 10: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	14, // 11: quarry.catalog.Hold.decline:type_name -> quarry.catalog.Decline
-	0,  // 12: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 13: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	16, // 14: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	16, // 15: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	17, // 16: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	25, // 17: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	26, // 18: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	24, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	25, // 3: quarry.catalog.Info.label:type_name -> quarry.entry.Label
+	25, // 4: quarry.catalog.Part.label:type_name -> quarry.entry.Label
+	26, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	10, // 6: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	6,  // 7: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	3,  // 8: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	12, // 9: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	3,  // 10: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	27, // 11: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	16, // 12: quarry.catalog.Hold.decline:type_name -> quarry.catalog.Decline
+	0,  // 13: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 14: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	18, // 15: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	18, // 16: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	19, // 17: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	27, // 18: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	28, // 19: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_records_proto_init() }
@@ -2113,14 +2247,14 @@ func file_internal_catalog_records_proto_init() {
 	if File_internal_catalog_records_proto != nil {
 		return
 	}
-	file_internal_catalog_records_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_catalog_records_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_records_proto_rawDesc), len(file_internal_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

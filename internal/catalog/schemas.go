@@ -24,6 +24,7 @@ var recordSchemas = sync.OnceValue(func() map[space]*protocol.Schema {
 		partSpace:        protocol.SchemaOf(&Part{}),
 		barredSpace:      protocol.SchemaOf(&BarredStores{}),
 		rulebookSpace:    protocol.SchemaOf(&entry.Rulebook{}),
+		editQueue:        protocol.SchemaOf(&Edit{}),
 		noticeQueue:      protocol.SchemaOf(&Notice{}),
 	}
 })

@@ -18,6 +18,8 @@ type Settings struct {
 	Shard       uint32
 	Shards      int
 	Granularity time.Duration
+	// Limits are the defaults if they are zero.
+	Limits Limits
 }
 
 // state reads a shard's records. Commands and queries share it.
@@ -27,6 +29,8 @@ type state struct {
 	summary *Summary
 	// rulebook is nil until it is first needed.
 	rulebook *entry.Rulebook
+	// holders are those that have a lease, or nil if they must be looked up.
+	holders  []uint64
 	bindings table[string, Binding, *Binding]
 	entries  table[uint64, entry.Entry, *entry.Entry]
 	holds    table[uint64, Hold, *Hold]
@@ -34,6 +38,7 @@ type state struct {
 }
 
 func newState(settings Settings, r kv.Reader) state {
+	settings.Limits = cmp.Or(settings.Limits, defaultLimits)
 	s := state{Settings: settings, r: r, summary: load[Summary](r, summarySpace.key())}
 	if s.summary == nil {
 		s.summary = &Summary{}
@@ -51,8 +56,11 @@ type Shard struct {
 	w        kv.Writer
 	index    uint64
 	receipts receiptIndex
-	// newReceipts is the page of the log entry that is being applied.
-	newReceipts []byte
+	// newReceipts is the page of the log entry that is being applied, in sections.
+	newReceipts [1 << sectionBits][]byte
+	wholePage   []byte // A buffer, to join them in.
+	// spent is how much of its budget that log entry has used.
+	spent int
 }
 
 // NewShard resumes from a shard's stored state, which may be empty.
@@ -64,7 +72,7 @@ func NewShard(settings Settings, stored kv.Reader) *Shard {
 
 // Apply carries out one log entry. Its time is zero if the leader could not tell it.
 func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []*Result {
-	s.r, s.w, s.index = w, w, index
+	s.r, s.w, s.index, s.spent = w, w, index, 0
 	if now.Unix() > s.summary.Now/int64(time.Second) {
 		s.summary.RepacksFrom = s.oldestRepack(now.UnixNano())
 	}
@@ -190,6 +198,8 @@ func (s *Shard) apply(command *Command) *Result {
 		s.adoptRules(c.AdoptRules)
 	case *Command_Reconsider:
 		s.w.Set(reconsiderQueue.key(c.Reconsider.Revision, c.Reconsider.File), nil)
+	case *Command_ContinueEdit:
+		return s.continueEdit(c.ContinueEdit)
 	case *Command_Sweep:
 		return s.sweep()
 	case *Command_ForgetNotice:

@@ -78,6 +78,9 @@ func (s *Shard) closeSlab(c *CloseSlab) *Result {
 		return ended(Outcome_OUTCOME_NOT_FOUND)
 	}
 	if slab.State == SlabState_SLAB_STATE_OPEN {
+		if slab.Kind == SlabKind_SLAB_KIND_PACK && s.exhausted() {
+			return ended(Outcome_OUTCOME_BUSY) // Finding its gaps takes a look at each chunk, of some thousands at most.
+		}
 		slab.State, slab.Length, slab.Holders = SlabState_SLAB_STATE_CLOSED, c.Length, c.Holders
 		if slab.Kind == SlabKind_SLAB_KIND_PACK {
 			slab.Gaps = s.gaps(slab.Id)

@@ -66,7 +66,7 @@ func BenchmarkLongestCommit(b *testing.B) {
 						result = h.change(&Change{Verb: Verb_VERB_SET_EXPIRY, Target: target})
 					case "complete":
 						rename := &Change{Verb: Verb_VERB_RENAME, Key: h.key(""), Target: target, Destination: "f"}
-						result = h.transact(h.do(&Command_Change{rename}).Transaction, assembly)
+						result = h.finishEdit(h.transact(h.do(&Command_Change{rename}).Transaction, assembly))
 					}
 					if result.Outcome != Outcome_OUTCOME_DONE {
 						b.Fatal(result)

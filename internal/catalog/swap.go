@@ -7,17 +7,25 @@ import (
 )
 
 // compare recomputes a swap's digest. It returns the entry and the window on the
-// range, and a refusal if any input has changed.
-func (s *state) compare(c *Swap) (*entry.Entry, window, *Result) {
+// range, and a refusal if any input has changed, or if the range has over limit extents.
+func (s *state) compare(c *Swap, limit int) (*entry.Entry, window, *Result) {
 	e := s.liveEntry(c.File)
 	if e == nil {
 		return nil, window{}, inputsChanged(entry.InputFile)
 	}
-	w := s.window(e, max(c.From, 0), c.To)
+	if e.EditPending() {
+		return e, window{}, inputsChanged(entry.InputExtents) // No repacker has seen this version.
+	}
+	w := s.window(e, max(c.From, 0), c.To, limit+1)
+	if w.to < c.To && limit < MaxPage {
+		return e, w, ended(Outcome_OUTCOME_BUSY)
+	}
 	input, changed := entry.DigestOf(e, c.To, w.inside).Changed(c.Digest)
 	switch {
-	case !changed:
+	case !changed && w.to == c.To:
 		return e, w, nil
+	case !changed:
+		return e, w, ended(Outcome_OUTCOME_MALFORMED) // No window of a repacker is so long.
 	case input == entry.InputExtents && e.RewriteVersion == c.RewriteVersion:
 		return e, w, ended(Outcome_OUTCOME_OVERTAKEN)
 	default:
@@ -35,8 +43,13 @@ func (s *Shard) swap(c *Swap) *Result {
 	if c.From < 0 || len(c.Chunks) == 0 || !chunksWellFormed(c.Chunks) || totalLength(c.Chunks) != c.To-c.From {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
-	e, w, refusal := s.compare(c)
+	limit := MaxPage
+	if s.exhausted() {
+		limit = s.Limits.FreeExtents
+	}
+	e, w, refusal := s.compare(c, limit)
 	extents := w.inside
+	s.charge(len(extents))
 	first := func(x *entry.Extent) bool { return x.Chunk.EqualVT(c.Chunks[0].Chunk) }
 	switch {
 	case slices.ContainsFunc(extents, first):
@@ -82,7 +95,7 @@ func (v *View) check(c *Swap) *Answer {
 	if v.untouched(c) {
 		return &Answer{}
 	}
-	_, _, refusal := v.compare(c)
+	_, _, refusal := v.compare(c, MaxPage)
 	return &Answer{Result: refusal}
 }
 

@@ -11,28 +11,19 @@ func (s *state) scanTenants(slab uint64, from int64, visit func(offset int64, te
 
 // forgetTenants deletes up to limit tenants of a released slab, and returns how many.
 func (s *Shard) forgetTenants(queued []byte, limit int) int {
-	slab := number(queued, 0)
-	keys := firstKeys(s.r, tenantSpace.key(slab, uint64(s.loadOffset(queued))), tenantSpace.key(slab+1), limit)
-	for _, key := range keys {
-		s.w.Delete(key)
-	}
-	if len(keys) < limit {
-		s.w.Delete(queued)
-	} else {
-		s.saveOffset(queued, int64(number(keys[limit-1], 1)))
-	}
-	return len(keys)
+	return s.deleteInSteps(tenantSpace, queued, limit)
 }
 
 // gaps returns what lies between the committed chunks of a fenced slab that only
 // this shard may name: the output of repacks that were refused or never finished.
-func (s *state) gaps(slab uint64) (gaps []*Gap) {
+func (s *Shard) gaps(slab uint64) (gaps []*Gap) {
 	var end int64
 	s.scanTenants(slab, 0, func(offset int64, tenant *Tenant) bool {
 		if offset > end {
 			gaps = append(gaps, &Gap{Offset: end, Length: offset - end})
 		}
 		end = tenant.End
+		s.charge(1)
 		return true
 	})
 	return gaps

@@ -90,6 +90,10 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return nil
 	case detour != nil:
 		return detour
+	case c.Assembly != nil && e.EditPending():
+		return ended(Outcome_OUTCOME_EDIT_PENDING).about(e)
+	case c.Assembly != nil && s.exhausted() && s.raisesMany(e, entry.Never, 0):
+		return ended(Outcome_OUTCOME_BUSY)
 	case c.Unmet || !t.Conditions.Met(describe(e)):
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	case c.Replaced != nil && !c.MayReplace:
@@ -121,7 +125,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	if own := e.Bucket(); own == "" || own == entry.BucketOf(link.Name) {
 		link.Guest = false
 	}
-	return s.issueReceipt(t, describe(e))
+	return s.issueReceipt(t, describe(e)).about(e)
 }
 
 func (s *Shard) resolve(c *Resolve) *Result {

@@ -48,6 +48,9 @@ func IsPlainETag(tag string) bool {
 	return fileErr == nil && versionErr == nil && len(file) <= 16
 }
 
+// EditPending reports whether the layout has yet to catch up with the last change of content.
+func (e *Entry) EditPending() bool { return e != nil && e.EditSource != nil }
+
 // Link returns the link of the given generation, or nil if it was retired.
 func (e *Entry) Link(generation uint64) *Link {
 	for _, link := range e.Links {

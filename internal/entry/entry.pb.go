@@ -689,68 +689,6 @@ func (x *Progress) GetPostponedUntil() int64 {
 	return 0
 }
 
-// Raise says that the holds on a file's extents up to an offset last until some time.
-type Raise struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Until   int64                  `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`
-	Reached int64                  `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`
-	// The log index of the last step.
-	SteppedAt     uint64 `protobuf:"varint,3,opt,name=stepped_at,json=steppedAt,proto3" json:"stepped_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Raise) Reset() {
-	*x = Raise{}
-	mi := &file_internal_entry_entry_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Raise) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Raise) ProtoMessage() {}
-
-func (x *Raise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Raise.ProtoReflect.Descriptor instead.
-func (*Raise) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Raise) GetUntil() int64 {
-	if x != nil {
-		return x.Until
-	}
-	return 0
-}
-
-func (x *Raise) GetReached() int64 {
-	if x != nil {
-		return x.Reached
-	}
-	return 0
-}
-
-func (x *Raise) GetSteppedAt() uint64 {
-	if x != nil {
-		return x.SteppedAt
-	}
-	return 0
-}
-
 // Field is a name and its value.
 type Field struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -762,7 +700,7 @@ type Field struct {
 
 func (x *Field) Reset() {
 	*x = Field{}
-	mi := &file_internal_entry_entry_proto_msgTypes[7]
+	mi := &file_internal_entry_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +712,7 @@ func (x *Field) String() string {
 func (*Field) ProtoMessage() {}
 
 func (x *Field) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[7]
+	mi := &file_internal_entry_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +725,7 @@ func (x *Field) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Field.ProtoReflect.Descriptor instead.
 func (*Field) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Field) GetName() string {
@@ -815,7 +753,7 @@ type PartRun struct {
 
 func (x *PartRun) Reset() {
 	*x = PartRun{}
-	mi := &file_internal_entry_entry_proto_msgTypes[8]
+	mi := &file_internal_entry_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +765,7 @@ func (x *PartRun) String() string {
 func (*PartRun) ProtoMessage() {}
 
 func (x *PartRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[8]
+	mi := &file_internal_entry_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +778,7 @@ func (x *PartRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRun.ProtoReflect.Descriptor instead.
 func (*PartRun) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartRun) GetCount() int64 {
@@ -874,7 +812,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_entry_entry_proto_msgTypes[9]
+	mi := &file_internal_entry_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +824,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[9]
+	mi := &file_internal_entry_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +837,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Label) GetFields() []*Field {
@@ -961,17 +899,20 @@ type Entry struct {
 	CoolingCheck int64 `protobuf:"varint,19,opt,name=cooling_check,json=coolingCheck,proto3" json:"cooling_check,omitempty"`
 	// When a user last set the tier. A rule counts from then, as from a write.
 	WarmedAt int64 `protobuf:"varint,20,opt,name=warmed_at,json=warmedAt,proto3" json:"warmed_at,omitempty"`
-	// Set while the holds of a long file are raised for a later horizon.
-	Raise *Raise `protobuf:"bytes,21,opt,name=raise,proto3" json:"raise,omitempty"`
+	// The file has had too many extents to raise their holds in one commit, so all its holds are permanent.
+	PermanentHolds bool `protobuf:"varint,21,opt,name=permanent_holds,json=permanentHolds,proto3" json:"permanent_holds,omitempty"`
 	// It was put together from parts, so its chunks may not lie where their tenants say.
-	Assembled     bool `protobuf:"varint,22,opt,name=assembled,proto3" json:"assembled,omitempty"`
+	Assembled bool `protobuf:"varint,22,opt,name=assembled,proto3" json:"assembled,omitempty"`
+	// Set while an edit of the layout is pending. It names the layout that has the extents which
+	// the edit has yet to put in place. The counts of extents leave those out.
+	EditSource    *uint64 `protobuf:"varint,23,opt,name=edit_source,json=editSource,proto3,oneof" json:"edit_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_entry_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +924,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_entry_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +937,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetId() uint64 {
@@ -1139,11 +1080,11 @@ func (x *Entry) GetWarmedAt() int64 {
 	return 0
 }
 
-func (x *Entry) GetRaise() *Raise {
+func (x *Entry) GetPermanentHolds() bool {
 	if x != nil {
-		return x.Raise
+		return x.PermanentHolds
 	}
-	return nil
+	return false
 }
 
 func (x *Entry) GetAssembled() bool {
@@ -1151,6 +1092,13 @@ func (x *Entry) GetAssembled() bool {
 		return x.Assembled
 	}
 	return false
+}
+
+func (x *Entry) GetEditSource() uint64 {
+	if x != nil && x.EditSource != nil {
+		return *x.EditSource
+	}
+	return 0
 }
 
 // Rule says what becomes of a bucket's files whose keys begin with a prefix.
@@ -1172,7 +1120,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_entry_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1132,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_entry_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1145,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rule) GetBucket() string {
@@ -1254,7 +1202,7 @@ type Rulebook struct {
 
 func (x *Rulebook) Reset() {
 	*x = Rulebook{}
-	mi := &file_internal_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_entry_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1214,7 @@ func (x *Rulebook) String() string {
 func (*Rulebook) ProtoMessage() {}
 
 func (x *Rulebook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_entry_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1227,7 @@ func (x *Rulebook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rulebook.ProtoReflect.Descriptor instead.
 func (*Rulebook) Descriptor() ([]byte, []int) {
-	return file_internal_entry_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_entry_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rulebook) GetRevision() uint64 {
@@ -1349,12 +1297,7 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\x125\n" +
 	"\fawaited_code\x18\n" +
 	" \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12'\n" +
-	"\x0fpostponed_until\x18\v \x01(\x03R\x0epostponedUntil\"V\n" +
-	"\x05Raise\x12\x14\n" +
-	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x18\n" +
-	"\areached\x18\x02 \x01(\x03R\areached\x12\x1d\n" +
-	"\n" +
-	"stepped_at\x18\x03 \x01(\x04R\tsteppedAt\"1\n" +
+	"\x0fpostponed_until\x18\v \x01(\x03R\x0epostponedUntil\"1\n" +
 	"\x05Field\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"7\n" +
@@ -1365,7 +1308,7 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xf3\x05\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xa7\x06\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1389,9 +1332,12 @@ const file_internal_entry_entry_proto_rawDesc = "" +
 	"\x04tier\x18\x11 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12)\n" +
 	"\x05label\x18\x12 \x01(\v2\x13.quarry.entry.LabelR\x05label\x12#\n" +
 	"\rcooling_check\x18\x13 \x01(\x03R\fcoolingCheck\x12\x1b\n" +
-	"\twarmed_at\x18\x14 \x01(\x03R\bwarmedAt\x12)\n" +
-	"\x05raise\x18\x15 \x01(\v2\x13.quarry.entry.RaiseR\x05raise\x12\x1c\n" +
-	"\tassembled\x18\x16 \x01(\bR\tassembled\"\xb8\x01\n" +
+	"\twarmed_at\x18\x14 \x01(\x03R\bwarmedAt\x12'\n" +
+	"\x0fpermanent_holds\x18\x15 \x01(\bR\x0epermanentHolds\x12\x1c\n" +
+	"\tassembled\x18\x16 \x01(\bR\tassembled\x12$\n" +
+	"\vedit_source\x18\x17 \x01(\x04H\x00R\n" +
+	"editSource\x88\x01\x01B\x0e\n" +
+	"\f_edit_source\"\xb8\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1428,7 +1374,7 @@ func file_internal_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_entry_entry_proto_goTypes = []any{
 	(Code)(0),           // 0: quarry.entry.Code
 	(Anchor)(0),         // 1: quarry.entry.Anchor
@@ -1439,13 +1385,12 @@ var file_internal_entry_entry_proto_goTypes = []any{
 	(*Expiry)(nil),      // 6: quarry.entry.Expiry
 	(*Link)(nil),        // 7: quarry.entry.Link
 	(*Progress)(nil),    // 8: quarry.entry.Progress
-	(*Raise)(nil),       // 9: quarry.entry.Raise
-	(*Field)(nil),       // 10: quarry.entry.Field
-	(*PartRun)(nil),     // 11: quarry.entry.PartRun
-	(*Label)(nil),       // 12: quarry.entry.Label
-	(*Entry)(nil),       // 13: quarry.entry.Entry
-	(*Rule)(nil),        // 14: quarry.entry.Rule
-	(*Rulebook)(nil),    // 15: quarry.entry.Rulebook
+	(*Field)(nil),       // 9: quarry.entry.Field
+	(*PartRun)(nil),     // 10: quarry.entry.PartRun
+	(*Label)(nil),       // 11: quarry.entry.Label
+	(*Entry)(nil),       // 12: quarry.entry.Entry
+	(*Rule)(nil),        // 13: quarry.entry.Rule
+	(*Rulebook)(nil),    // 14: quarry.entry.Rulebook
 }
 var file_internal_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -1453,22 +1398,21 @@ var file_internal_entry_entry_proto_depIdxs = []int32{
 	3,  // 2: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
 	1,  // 3: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
 	0,  // 4: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
-	10, // 5: quarry.entry.Label.fields:type_name -> quarry.entry.Field
-	10, // 6: quarry.entry.Label.sums:type_name -> quarry.entry.Field
-	11, // 7: quarry.entry.Label.parts:type_name -> quarry.entry.PartRun
+	9,  // 5: quarry.entry.Label.fields:type_name -> quarry.entry.Field
+	9,  // 6: quarry.entry.Label.sums:type_name -> quarry.entry.Field
+	10, // 7: quarry.entry.Label.parts:type_name -> quarry.entry.PartRun
 	6,  // 8: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
 	7,  // 9: quarry.entry.Entry.links:type_name -> quarry.entry.Link
 	8,  // 10: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
 	2,  // 11: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	12, // 12: quarry.entry.Entry.label:type_name -> quarry.entry.Label
-	9,  // 13: quarry.entry.Entry.raise:type_name -> quarry.entry.Raise
-	6,  // 14: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	14, // 15: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 12: quarry.entry.Entry.label:type_name -> quarry.entry.Label
+	6,  // 13: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	13, // 14: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_entry_entry_proto_init() }
@@ -1476,13 +1420,14 @@ func file_internal_entry_entry_proto_init() {
 	if File_internal_entry_entry_proto != nil {
 		return
 	}
+	file_internal_entry_entry_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_entry_entry_proto_rawDesc), len(file_internal_entry_entry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

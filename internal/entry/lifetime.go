@@ -49,6 +49,9 @@ func (x *Expiry) NextHorizon(deadline int64, granularity time.Duration) int64 {
 	return Lifetime(deadline, granularity)
 }
 
+// Doubled is the deadline that is twice as far from now.
+func Doubled(deadline, now int64) int64 { return later(deadline, max(deadline-now, 0)) }
+
 // Lifetime is how long a chunk must be kept for a file that expires at the
 // given moment: a little longer, and in whole units of the granularity.
 func Lifetime(expiry int64, granularity time.Duration) int64 {

@@ -12,7 +12,7 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-// The shard turns such changes away until it has raised all the file's holds.
+// Such a file has too many pieces for one commit to raise their holds.
 func TestTheExpiryOfALongFileMoves(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const name, pieces = "default/log", catalog.MaxPage + 100

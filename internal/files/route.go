@@ -63,8 +63,10 @@ func (s *Service) detour(ctx context.Context, r *route, result *catalog.Result) 
 	case catalog.Outcome_OUTCOME_STALE_RULES:
 		_, err := s.meta.Do(ctx, s.shardOf(r.target), adoptRules(s.meta.Roster()))
 		return err
-	case catalog.Outcome_OUTCOME_RAISING_HOLDS:
+	case catalog.Outcome_OUTCOME_BUSY:
 		return nil
+	case catalog.Outcome_OUTCOME_EDIT_PENDING:
+		return s.meta.FinishEdit(ctx, result.Editing, r.deadline)
 	case catalog.Outcome_OUTCOME_ABORTED:
 		r.backoff.Sleep(ctx, s.rt)
 	case catalog.Outcome_OUTCOME_NO_LEASE, catalog.Outcome_OUTCOME_FENCED:
@@ -80,7 +82,8 @@ func isDetour(outcome catalog.Outcome) bool {
 	switch outcome {
 	case catalog.Outcome_OUTCOME_ELSEWHERE, catalog.Outcome_OUTCOME_RETIRED, catalog.Outcome_OUTCOME_CHECK_FORMERS,
 		catalog.Outcome_OUTCOME_BLOCKED, catalog.Outcome_OUTCOME_ABORTED, catalog.Outcome_OUTCOME_FENCED, catalog.Outcome_OUTCOME_NO_LEASE,
-		catalog.Outcome_OUTCOME_STALE_ROSTER, catalog.Outcome_OUTCOME_STALE_RULES, catalog.Outcome_OUTCOME_RAISING_HOLDS:
+		catalog.Outcome_OUTCOME_STALE_ROSTER, catalog.Outcome_OUTCOME_STALE_RULES, catalog.Outcome_OUTCOME_BUSY,
+		catalog.Outcome_OUTCOME_EDIT_PENDING:
 		return true
 	default:
 		return false

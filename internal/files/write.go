@@ -81,6 +81,8 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 			return nil, err
 		}
 		if result.Outcome == catalog.Outcome_OUTCOME_DONE {
+			// The change has been made. If its edit cannot be finished now, the file's next user or a sweep does that.
+			_ = s.meta.FinishEdit(ctx, result.Editing, w.route.deadline)
 			return result.Info, nil
 		}
 		if err := s.detour(ctx, &w.route, result); err != nil {

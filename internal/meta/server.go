@@ -35,6 +35,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// SegmentBytes and RetainBytes size the Raft log; zero is the default.
 	SegmentBytes, RetainBytes int64
+	// Limits must be the same on all meta nodes; zero is the default.
+	Limits catalog.Limits
 }
 
 // Server is a meta node.
@@ -45,6 +47,8 @@ type Server struct {
 	client  *Client
 	logger  *slog.Logger
 	host    *raftgroup.Host
+	// workLimits bound each log entry of a shard.
+	workLimits catalog.Limits
 	// applied is the roster as this node's replica of the root group has it.
 	applied atomic.Pointer[news]
 
@@ -69,7 +73,7 @@ type Server struct {
 
 // Open recovers a meta node from its disk.
 func Open(c Config) (*Server, error) {
-	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, rt: c.Runtime, client: c.Client, logger: c.Logger}
+	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, workLimits: c.Limits, rt: c.Runtime, client: c.Client, logger: c.Logger}
 	s.limits = newQueryLimits(s.rt)
 	s.witnesses, s.changedAt = c.Witnesses, make([]atomic.Uint64, entry.MaxShards+1)
 	s.merger = s.newMerger()
@@ -170,5 +174,5 @@ func (s *Server) Leading(group uint32) (term uint64, ok bool) { return s.host.Le
 func (s *Server) Groups() []raftgroup.GroupStatus { return s.host.Status() }
 
 func (s *Server) settings(shard uint32) catalog.Settings {
-	return catalog.Settings{Shard: shard, Shards: s.cluster.Shards, Granularity: s.cluster.ExpiryGranularity}
+	return catalog.Settings{Shard: shard, Shards: s.cluster.Shards, Granularity: s.cluster.ExpiryGranularity, Limits: s.workLimits}
 }

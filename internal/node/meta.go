@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/kv"
@@ -18,6 +19,8 @@ type MetaDisk struct {
 	Founding bool
 	// SegmentBytes and RetainBytes size the Raft log; zero is the default.
 	SegmentBytes, RetainBytes int64
+	// Limits bound the work of a shard's log entry; zero is the default.
+	Limits catalog.Limits
 }
 
 // NewMeta assembles a meta node, which also reclaims and repairs for the shards that it leads.
@@ -25,7 +28,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	n := newNode(w)
 	server, err := meta.Open(meta.Config{
 		Node: w.Config, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store,
-		Client: n.Meta, Witnesses: n.stores(), Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes,
+		Client: n.Meta, Witnesses: n.stores(), Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes, Limits: d.Limits,
 	})
 	if err != nil {
 		return nil, err

@@ -60,6 +60,7 @@ var shardCommands = kindsOf(&catalog.Command{}, map[string]rule{
 	"lock":           by(gateways),
 	"freeze":         by(gateways),
 	"decide":         by(gateways),
+	"continue_edit":  by(gateways),
 	"require_roster": by(gateways),
 	"pause_repack":   by(gateways),
 	// What a gateway has left undone, a shard's leader finishes.

@@ -53,7 +53,7 @@ func (s *shardChores) close(ctx context.Context, slabs []*catalog.Slab) error {
 			commands = append(commands, &catalog.Command{Kind: &catalog.Command_CloseSlab{CloseSlab: closing}})
 		}
 	}
-	_, err := s.Meta.DoAll(ctx, s.shard, commands)
+	_, err := s.Meta.DoEach(ctx, s.shard, commands)
 	return errors.Join(fenceErr, err)
 }
 

@@ -51,7 +51,7 @@ func (r *Repacker) window(ctx context.Context, shard uint32, look *catalog.Look,
 		return nil, err
 	}
 	if len(jobs) == 0 {
-		return nil, fmt.Errorf("%w: it is gone", ErrInputsChanged)
+		return nil, fmt.Errorf("%w: it is gone, or is being rewritten", ErrInputsChanged)
 	}
 	if planned != nil {
 		if input, changed := changedBetween(planned, jobs[0].entry); changed {

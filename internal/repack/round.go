@@ -108,11 +108,11 @@ func (r *Repacker) propose(ctx context.Context, shard uint32, swaps []*swap) err
 		}
 		commands[i], s.proposed = &catalog.Command{Kind: &catalog.Command_Swap{Swap: s.request}}, true
 	}
-	results, err := r.meta.DoAll(ctx, shard, commands)
+	results, err := r.meta.DoEach(ctx, shard, commands)
 	fenced := false
 	for i, result := range results {
 		swaps[i].result = result
-		fenced = fenced || result.Outcome == catalog.Outcome_OUTCOME_FENCED
+		fenced = fenced || result.GetOutcome() == catalog.Outcome_OUTCOME_FENCED
 	}
 	if fenced {
 		return r.session.Refresh(ctx, shard)

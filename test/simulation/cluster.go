@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/node"
@@ -25,6 +26,7 @@ type cluster struct {
 	record   *record
 	log      io.Writer
 	config   config.Cluster
+	limits   catalog.Limits
 	machines []*machine
 	coder    *slab.Coder
 	// requests counts those that have reached a gateway.
@@ -42,6 +44,9 @@ func newCluster(world *sim.World, director *sim.Process, record *record, log io.
 		ID: "simulated", Shards: oneOf(world, 1, 2, 2, 3), Replicas: metas - (metas+1)%2,
 		ExpiryGranularity: oneOf(world, time.Second, 10*time.Second, time.Minute),
 	}
+	// Under the small limits a file of a few pieces is a long one, and most edits take several commits.
+	c.limits = oneOf(world, catalog.Limits{}, catalog.Limits{},
+		catalog.Limits{Budget: 4, FreeExtents: 1, PageBytes: 1}, catalog.Limits{Budget: 12, FreeExtents: 2, PageBytes: 100})
 	record.granularity = c.config.ExpiryGranularity
 	c.add(config.Meta, metas)
 	c.add(config.Store, oneOf(world, 3, 4, 4, 5, oneOf(world, 6, 7), oneOf(world, 9, 10, 12)))

@@ -46,6 +46,10 @@ func (l *load) run() {
 			jobs = append(jobs, func() { l.work(family, habits) })
 		}
 	}
+	if family := l.families; l.limits.Budget != 0 {
+		l.families++
+		jobs = append(jobs, func() { l.workOnLongFiles(family) })
+	}
 	task.All(l.director, jobs...)
 	l.over = true
 }

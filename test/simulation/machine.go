@@ -85,11 +85,14 @@ func (m *machine) assemble() (*node.Node, error) {
 		Runtime: m.process, Network: c.network.From(m.process, m.Address), Logger: c.logger(m.Name), Memory: m.identity.Mount(m.process),
 	}
 	c.network.Certify(m.Address, w.Config.Certified())
+	if m.Role == config.Gateway || m.Role == config.Repacker {
+		w.Network = stepCounter{w.Network, c.record}
+	}
 	switch m.Role {
 	case config.Meta:
 		// Short logs, so that checkpoints and snapshots are everyday events.
 		n, err := node.NewMeta(w, node.MetaDisk{
-			Log: dir, Store: m.state, Founding: m.founding,
+			Log: dir, Store: m.state, Founding: m.founding, Limits: c.limits,
 			SegmentBytes: oneOf[int64](c.world, 4<<10, 32<<10, 1<<20), RetainBytes: oneOf[int64](c.world, 1<<10, 64<<10),
 		})
 		m.founding = m.founding && err != nil

@@ -38,7 +38,7 @@ func plantedBugs() []plantedBug {
 			{"entry/lifetime.go", "later(padded, (unit-padded%unit)%unit)", "max(padded-padded%unit, expiry/Never*Never)"},
 		}},
 		{"holds not raised with the expiry", `does not cover its file`, []edit{
-			{"catalog/horizon.go", "s.extendHold(x.Chunk.Slab, raise.Until)", ""},
+			{"catalog/horizon.go", "s.extendHold(x.Chunk.Slab, until)", ""},
 		}},
 		{"extents dropped from the digest", wrongAnswer + `|wrong verdict`, []edit{
 			{"entry/digest.go", "d.extents.Sum(nil)", "nil"},
@@ -108,7 +108,16 @@ func plantedBugs() []plantedBug {
 			{"meta/rootreceipts.go", "w.Set(key, rpc.Marshal(command.Receipt))", "_ = rpc.Marshal(command.Receipt)"},
 		}},
 		{"what lay between chosen parts kept", `no file is left`, []edit{
-			{"catalog/parts.go", "s.keepOnly(e, parts)", ""},
+			{"catalog/edit.go", "s.dropLayout(e.Id, *e.EditSource)", ""},
+		}},
+		{"a layout read in the middle of an edit", wrongAnswer + `|is not its parts`, []edit{
+			{"catalog/look.go", "case e.EditPending():", "case false:"},
+		}},
+		{"a write in the middle of an edit", wrongAnswer, []edit{
+			{"catalog/change.go", "e.EditPending() && c.editsLayout()", "false"},
+		}},
+		{"a file grows long, and its holds stay short", `does not cover its file`, []edit{
+			{"catalog/horizon.go", "e.PermanentHolds = true\n\t\ts.raiseHolds(e, before)", "e.PermanentHolds, _ = true, before"},
 		}},
 		{"strays never swept", `fsck still finds|no file is left`, []edit{
 			{"reclaim/strays.go", "if len(strays) == 0 {", "if true {"},

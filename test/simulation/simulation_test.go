@@ -134,6 +134,8 @@ func requireExercised(t *testing.T, exercised map[string]int) {
 		"repack: compressed chunk, since cut", "check: cold under a rule",
 		"check: completed upload", "check: upload that a repack had joined", "check: write beat a bucket's deletion", "check: bucket's deletion beat a write",
 		"check: repeat of a call on a bucket",
+		"steps: a change left an edit pending", "steps: a change met a pending edit", "steps: a read met a pending edit",
+		"steps: no budget was left for a change", "steps: no budget was left for other work",
 	}
 	for _, kind := range faults() {
 		wanted = append(wanted, "fault: "+kind.name)
