@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -54,7 +55,7 @@ type queue[Request, T any] struct {
 	batcher *task.Batcher[*waiter[Request, T]]
 	// neverSheds is set before the queue is used.
 	neverSheds bool
-	// sheddingUntil is longestWait after the last request that was shed.
+	// sheddingUntil is longestWait after the last request that was shed, here or by the leader.
 	sheddingUntil atomic.Int64
 }
 
@@ -108,6 +109,10 @@ func (q *queue[Request, T]) exchange(all []*waiter[Request, T]) {
 		return
 	}
 	reply := q.send(q.shard, requests)
+	if errors.Is(reply.Err, ErrOverloaded) {
+		// Refusals keep the queue empty. Once they end, it must not gather one huge batch all over again.
+		q.sheddingUntil.Store(int64(q.client.rt.Elapsed() + longestWait))
+	}
 	if reply.Err == nil && len(reply.Each) != len(requests) {
 		reply = Reply[T]{Uncertain: true, Err: fmt.Errorf("%w: %d replies to %d requests", ErrUnavailable, len(reply.Each), len(requests))}
 	}
