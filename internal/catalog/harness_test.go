@@ -46,6 +46,18 @@ func drawLimits(t *rapid.T) Limits {
 	return rapid.SampledFrom([]Limits{{}, {Budget: 2, FreeExtents: 1, PageBytes: 1}, {Budget: 20, FreeExtents: 2, PageBytes: 60}, {Budget: 150, FreeExtents: 8, PageBytes: 200}}).Draw(t, "limits")
 }
 
+// commitLate is commit, in half of the cases at the end of a log entry that has used up its budget.
+func (h *harness) commitLate(t *rapid.T, c *Change) *Result {
+	if e, _ := h.file(c.Target.Name); !e.EditPending() && rapid.Bool().Draw(t, "exhausted") {
+		h.shard.Limits.Budget = 0
+		result := h.commit(c)
+		if h.restart(); result.Outcome != Outcome_OUTCOME_BUSY {
+			return result
+		}
+	}
+	return h.commit(c)
+}
+
 // restart forgets all that is not stored, as a new leader or a restarted replica has.
 func (h *harness) restart() { h.shard = NewShard(h.settings, h.store) }
 

@@ -37,7 +37,7 @@ func TestHoldsCoverTheirFiles(t *testing.T) {
 						c.Chunks = append(c.Chunks, h.chunk(rapid.SampledFrom(slabs).Draw(t, "slab"), 7))
 					}
 				}
-				if result := h.commit(c); rapid.Bool().Draw(t, "finished") {
+				if result := h.commitLate(t, c); rapid.Bool().Draw(t, "finished") {
 					h.finishEdit(result)
 				}
 			},

@@ -59,7 +59,7 @@ type window struct {
 }
 
 // window reads the pages that a change to [from, to) would rewrite. It stops after the page
-// in which it has found limit extents of that range, and then the window ends before to.
+// in which it has found more than limit extents of that range. The window may then end before to.
 func (s *state) window(e *entry.Entry, from, to int64, limit int) window {
 	w := window{from: from, to: to}
 	var extents []*entry.Extent
@@ -71,7 +71,7 @@ func (s *state) window(e *entry.Entry, from, to int64, limit int) window {
 	}
 	s.scanPages(e, from, func(end int64, page []*entry.Extent) bool {
 		w.pageEnds = append(w.pageEnds, end)
-		if add(page); len(extents)-first >= limit {
+		if add(page); len(extents)-first > limit {
 			w.to = min(to, end)
 		}
 		return end < w.to

@@ -32,16 +32,20 @@ func TestPagesReadAsOneList(t *testing.T) {
 			for _, length := range rapid.SliceOfN(rapid.Int64Range(1, 5), 1, 90).Draw(t, "lengths") {
 				c.Chunks = append(c.Chunks, h.chunk(slab, length))
 			}
-			h.change(c)
+			h.finishEdit(h.commitLate(t, c))
 			lay(offset, c.Chunks)
 		}
 		write(t, Verb_VERB_PUT, 0)
 		t.Repeat(map[string]func(*rapid.T){
 			"append":    func(t *rapid.T) { write(t, Verb_VERB_APPEND, int64(len(want))) },
 			"overwrite": func(t *rapid.T) { write(t, Verb_VERB_OVERWRITE, offset(t)) },
+			"put": func(t *rapid.T) {
+				resize(0)
+				write(t, Verb_VERB_PUT, 0)
+			},
 			"truncate": func(t *rapid.T) {
 				resize(offset(t))
-				h.change(&Change{Verb: Verb_VERB_TRUNCATE, Target: &Target{Name: "f"}, Offset: int64(len(want))})
+				h.finishEdit(h.commitLate(t, &Change{Verb: Verb_VERB_TRUNCATE, Target: &Target{Name: "f"}, Offset: int64(len(want))}))
 			},
 			"swap": func(t *rapid.T) {
 				e, _ := h.file("f")

@@ -45,7 +45,7 @@ func TestAnUploadBecomesItsChosenParts(t *testing.T) {
 					}
 					c.Chunks, parts[c.Offset] = append(c.Chunks, chunk), append(parts[c.Offset], stored[placeOf(chunk.Chunk)]...)
 				}
-				h.change(c)
+				h.finishEdit(h.commitLate(t, c))
 			},
 			"repack": func(t *rapid.T) {
 				e, _ := h.file(upload)

@@ -16,7 +16,7 @@ func (s *state) compare(c *Swap, limit int) (*entry.Entry, window, *Result) {
 	if e.EditPending() {
 		return e, window{}, inputsChanged(entry.InputExtents) // No repacker has seen this version.
 	}
-	w := s.window(e, max(c.From, 0), c.To, limit+1)
+	w := s.window(e, max(c.From, 0), c.To, limit)
 	if w.to < c.To && limit < MaxPage {
 		return e, w, ended(Outcome_OUTCOME_BUSY)
 	}
