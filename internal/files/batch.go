@@ -59,14 +59,12 @@ func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64,
 	} else if length < 0 {
 		room = MaxBatchBytes + 1
 	}
-	if err := s.batchMemory.take(ctx, s.rt, room); err != nil {
-		return nil, err
-	}
-	defer s.batchMemory.give(room)
-	data, err := fill(make([]byte, room), body)
+	memory := buffer{pool: &s.buffers, claim: s.batchMemory.Claim(shareholder(ctx))}
+	defer memory.release()
+	data, err := memory.gather(ctx, body, room)
 	switch {
 	case err != nil:
-		return nil, brokenBody(err)
+		return nil, err
 	case int64(len(data)) < length:
 		return nil, brokenBody(io.ErrUnexpectedEOF)
 	case len(data) > MaxBatchBytes:
@@ -79,12 +77,9 @@ func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64,
 	if err != nil {
 		return nil, err
 	}
-	// Waiting for more memory while holding some could leave every batch waiting.
-	bookkeeping := int64(len(appends)) * batchedAppendBytes
-	if !s.batchMemory.tryTake(bookkeeping) {
-		return nil, ErrOverloaded
+	if err := memory.claim.Grow(ctx, int64(len(appends))*batchedAppendBytes); err != nil {
+		return nil, err
 	}
-	defer s.batchMemory.give(bookkeeping)
 	return s.appendAll(ctx, appends), nil
 }
 

@@ -3,6 +3,7 @@ package files
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -10,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/keyring"
 )
 
 var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge, MaxAppendBytes)
@@ -20,9 +22,7 @@ type body struct {
 	hash    uint64
 	// small is a body that is staged on its way to each commit that needs it.
 	small  []byte
-	buffer *[]byte
-	// reserved is its share of the staging memory.
-	reserved int64
+	memory buffer
 }
 
 func (b *body) chunks() []*catalog.NewChunk {
@@ -42,13 +42,14 @@ func (b *body) releaseChunks() {
 
 func (s *Service) releaseBody(b *body) {
 	b.releaseChunks()
-	if b.buffer != nil {
-		s.buffers.Put(b.buffer)
-	}
-	s.stagingMemory.give(b.reserved)
+	b.memory.release()
 }
 
+// brokenBody explains a body whose read failed.
 func brokenBody(cause error) error {
+	if errors.Is(cause, keyring.ErrUnknown) {
+		return keyring.ErrUnknown // It was cut off because its key was revoked.
+	}
 	return fmt.Errorf("%w: the body could not be read: %s", ErrInvalid, cause.Error())
 }
 
@@ -57,43 +58,31 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 	if request.Length > stagedBytes {
 		return s.stream(ctx, request, request.Body, b)
 	}
-	var data []byte
-	// A body of unknown length is given room in two steps, as most are small.
-	for _, most := range [...]int64{smallBytes, stagedBytes + 1} {
-		if request.Length >= 0 {
-			most = request.Length
-		}
-		if most > stagedBytes && s.stagingMemory.halfUsed() {
-			return s.streamAfter(ctx, request, data, b) // Slow ones must leave room for small writes.
-		}
-		if err := s.stagingMemory.take(ctx, s.rt, most-b.reserved); err != nil {
-			return err
-		}
-		b.reserved = most
-		b.buffer = s.buffers.Get(int(most))
-		buffer := *b.buffer
-		read, err := fill(buffer[copy(buffer, data):], request.Body)
-		if err != nil {
-			return brokenBody(err)
-		}
-		if data = buffer[:len(data)+len(read)]; request.Length >= 0 || len(data) < len(buffer) {
-			break
+	b.memory = buffer{pool: &s.buffers, claim: s.stagingMemory.Claim(request.sender.FlowKey())}
+	most := request.Length
+	if most < 0 {
+		most = stagedBytes + 1
+		if s.stagingMemory.HalfFull() {
+			most = smallBytes // It is probably a long one, which can do without this memory.
 		}
 	}
+	data, err := b.memory.gather(ctx, request.Body, most)
 	switch {
+	case err != nil:
+		return err
 	case int64(len(data)) < request.Length:
 		return brokenBody(io.ErrUnexpectedEOF)
-	case len(data) > stagedBytes:
-		return s.streamAfter(ctx, request, data, b)
+	case request.Length < 0 && int64(len(data)) == most:
+		return s.stream(ctx, request, io.MultiReader(bytes.NewReader(data), onReaching(b.memory.release), request.Body), b)
 	}
 	b.small, b.hash = data, xxhash.Sum64(data)
 	return nil
 }
 
-// streamAfter streams a body whose start has been read. A stream takes that in at
-// once, so its memory is given back.
-func (s *Service) streamAfter(ctx context.Context, request *Request, start []byte, b *body) error {
-	s.stagingMemory.give(b.reserved)
-	b.reserved, b.buffer = 0, nil
-	return s.stream(ctx, request, io.MultiReader(bytes.NewReader(start), request.Body), b)
+// onReaching is an empty reader that does something when it is read.
+type onReaching func()
+
+func (do onReaching) Read([]byte) (int, error) {
+	do()
+	return 0, io.EOF
 }

@@ -44,7 +44,7 @@ type Request struct {
 
 	// assembly makes a rename the completion of an upload.
 	assembly *catalog.Assembly
-	// sender is the key that the request came with, if that is one of the roster's.
+	// sender is the key that the request came with, or nil for the cluster's own.
 	sender *keyring.Key
 }
 

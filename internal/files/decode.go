@@ -12,7 +12,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"fernhill.example/quarry/internal/flow"
-	"fernhill.example/quarry/internal/keyring"
 )
 
 // Encodings lists the values of Content-Encoding that Decode takes.
@@ -25,8 +24,6 @@ const (
 	// shorter, so they hold the decoder's memory only for as long as decoding takes.
 	prefetchBytes = 64 << 10
 )
-
-var decodingLimit = flow.Config{Capacity: 256 << 20, Queue: flow.Unbounded, Wait: budgetPatience}
 
 // decoder is a decompressor that can be used again.
 type decoder interface {
@@ -59,7 +56,7 @@ func (s *Service) Decode(ctx context.Context, name string, body io.Reader) (io.R
 	if e == nil {
 		return nil, fmt.Errorf("%w: the gateway decodes %s, but not %.80q", ErrUnsupportedEncoding, Encodings, name)
 	}
-	memory, err := s.decodingMemory.Acquire(ctx, flow.Key(keyring.From(ctx).Namespace()), prefetchBytes)
+	memory, err := s.decodingMemory.Acquire(ctx, shareholder(ctx), prefetchBytes)
 	if err != nil {
 		return nil, ErrOverloaded
 	}

@@ -6,6 +6,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/meta"
 )
@@ -27,7 +28,7 @@ var (
 	ErrTooLarge            = errors.New("too large")
 	ErrUnsupportedEncoding = errors.New("unsupported Content-Encoding")
 	ErrEncodedFile         = errors.New("the file is stored with a Content-Encoding, so decoded bytes cannot be appended; to append encoded ones, leave the header out")
-	ErrOverloaded          = errors.New("the cluster is overloaded")
+	ErrOverloaded          = flow.ErrOverloaded
 )
 
 var errOtherBucket = fmt.Errorf("%w: the name is a link to a file of another bucket, which only a key for all buckets may use", keyring.ErrForbidden)

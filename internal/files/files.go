@@ -8,7 +8,6 @@ import (
 
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/disk"
-	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/rpc"
@@ -20,6 +19,9 @@ const (
 	MaxKeyBytes = 1024
 	// MaxAppendBytes bounds one append.
 	MaxAppendBytes = 64 << 20
+	// MaxScratchFiles bounds the temporary files that are open at once. One for an
+	// upload has up to 8 MiB.
+	MaxScratchFiles = 2048
 
 	// patience bounds the rounds that one request makes between shards.
 	patience = 20 * time.Second
@@ -36,24 +38,16 @@ type Service struct {
 
 	smallWrites, mediumWrites *task.Batcher[*parcel]
 	rightOfWay                rightOfWay
-	// Each kind of request has memory of its own, so that none can starve another.
-	stagingMemory, batchMemory, streamMemory, readMemory budget
-	// No request depends on streamMemory or readAheadMemory: they only make it faster.
-	readAheadMemory, streamDisk budget
-	draining                    *flow.Limit
-	decodingMemory              *flow.Limit
-	buffers                     rpc.BufferPool
+	watches                   watches
+	buffers                   rpc.BufferPool
+	limits
 }
 
 // NewService returns a Service that keeps temporary files in scratch.
 func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, scratch disk.Dir) (*Service, error) {
-	s := &Service{rt: rt, meta: metadata, session: session, chunks: data, scratch: scratch}
+	s := &Service{rt: rt, meta: metadata, session: session, chunks: data, scratch: scratch, limits: newLimits(rt, metadata.Shards())}
 	paced := smallLimits
 	paced.Pace = s.smallPace
 	s.smallWrites, s.mediumWrites = s.newStager(paced), s.newStager(mediumLimits)
-	s.stagingMemory.limit, s.batchMemory.limit, s.readAheadMemory.limit = 256<<20, 256<<20, 256<<20
-	s.streamMemory.limit, s.readMemory.limit, s.streamDisk.limit = 512<<20, 512<<20, 16<<30
-	s.draining = flow.NewSemaphore(rt, drainedAtOnce)
-	s.decodingMemory = flow.NewLimit(rt, decodingLimit)
 	return s, removeScratchFiles(scratch)
 }

@@ -8,7 +8,6 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -28,19 +27,17 @@ const (
 // commits. It calls begin once the file is found. It stays with the file through
 // renames, and ends when the name is deleted or bytes already there may have changed.
 func (s *Service) Follow(ctx context.Context, name string, from int64, begin func(*catalog.Info) error, w io.Writer) (FollowEnd, error) {
+	place, err := s.follows.Acquire(ctx, shareholder(ctx), 1)
+	if err != nil {
+		return "", err
+	}
+	defer place.Release()
 	r, err := s.Open(ctx, name, Range{from, entry.MaxSize})
 	if err != nil {
 		return "", err
 	}
 	last := r.Info
 	target := &catalog.Target{Pointer: &catalog.Pointer{File: last.File}, Origin: r.version.first.Origin}
-	watch := func(ctx context.Context, _ uint32, look *catalog.Look) (*catalog.Answer, error) {
-		if err := keyring.From(ctx).Check(ctx); err != nil {
-			return nil, err
-		}
-		look.ConfinedTo = confinement(ctx, name)
-		return s.meta.Watch(ctx, look, last.Version)
-	}
 	if err := begin(last); err != nil {
 		r.Close()
 		return "", err
@@ -51,7 +48,7 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 		if err != nil {
 			return "", err
 		}
-		r, err = s.openPatiently(ctx, target, Range{r.Range.To, entry.MaxSize}, watch)
+		r, err = s.openNext(ctx, target, Range{r.Range.To, entry.MaxSize}, watchID{last.File, last.Version, confinement(ctx, name)})
 		switch {
 		case errors.Is(err, ErrNotFound):
 			return s.whyGone(ctx, last), nil

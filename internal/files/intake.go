@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/chunks"
-	"fernhill.example/quarry/internal/flow"
 )
 
 const (
@@ -17,8 +16,6 @@ const (
 	slowClient = 2 * time.Second
 	// dripBytes is all the memory that a body has while it goes by way of the disk.
 	dripBytes = 64 << 10
-	// drainedAtOnce is how many chunks from the disk are in memory, on their way to the stores.
-	drainedAtOnce = 16
 )
 
 // errBodyEnded is not io.EOF, which a damaged temporary file would give too.
@@ -41,8 +38,9 @@ type arrival struct {
 	release func()
 }
 
-func (s *Service) newIntake(from io.Reader, chunkLength int64) *intake {
-	return &intake{Service: s, from: bufio.NewReaderSize(from, 1), chunkLength: chunkLength, onDisk: s.newScratchFile()}
+func (s *Service) newIntake(ctx context.Context, from io.Reader, chunkLength int64) (*intake, error) {
+	onDisk, err := s.newScratchFile(ctx)
+	return &intake{Service: s, from: bufio.NewReaderSize(from, 1), chunkLength: chunkLength, onDisk: onDisk}, err
 }
 
 // next returns errBodyEnded at the end of the body.
@@ -53,15 +51,15 @@ func (in *intake) next(ctx context.Context) (arrival, error) {
 		return arrival{}, brokenBody(err)
 	}
 	began := in.rt.Elapsed()
-	reserved := 2 * in.chunkLength // The chunk, and its frames.
-	if in.slow || !in.streamMemory.tryTake(reserved) {
+	memory := in.streamMemory.Claim(shareholder(ctx))
+	if in.slow || !memory.TryGrow(2*in.chunkLength) { // The chunk, and its frames.
 		length, err := in.gatherOnDisk()
 		if in.slow = in.rt.Elapsed()-began > slowClient; err != nil {
 			return arrival{}, err
 		}
 		return in.drain(ctx, length)
 	}
-	a := in.newArrival(func() { in.streamMemory.give(reserved) })
+	a := in.newArrival(memory.Release)
 	var err error
 	if a.data, err = fill(a.data, in.from); err != nil {
 		a.release()
@@ -101,7 +99,7 @@ func (in *intake) gatherOnDisk() (length int64, err error) {
 
 // drain waits only for chunks that the stores are taking, never for a client.
 func (in *intake) drain(ctx context.Context, length int64) (arrival, error) {
-	turn, err := in.draining.Acquire(ctx, flow.NoKey, 1)
+	turn, err := in.draining.Acquire(ctx, shareholder(ctx), 1)
 	if err != nil {
 		return arrival{}, err
 	}

@@ -20,6 +20,11 @@ func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.I
 	if err := s.checkName(ctx, name); err != nil {
 		return nil, err
 	}
+	turn, err := s.layouts.Acquire(ctx, shareholder(ctx), 1)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.Release()
 	v, err := s.find(ctx, &catalog.Look{Target: &catalog.Target{Name: name}, Limit: catalog.MaxPage, To: entry.MaxSize, Detail: true}, s.ask)
 	if err != nil {
 		return nil, err

@@ -57,6 +57,11 @@ func (s *Service) checkListing(ctx context.Context, l Listing) error {
 
 // list pages through the names that are a root and a key, from after a name on.
 func (s *Service) list(ctx context.Context, l Listing, root, after string) (listed []Listed, more bool, err error) {
+	turn, err := s.listings.Acquire(ctx, shareholder(ctx), listingWeight(l.Limit))
+	if err != nil {
+		return nil, false, err
+	}
+	defer turn.Release()
 	limit, query := min(l.Limit, MaxListed), &catalog.List{Prefix: root + l.Prefix, Delimiter: l.Delimiter}
 	ctx = keyring.Without(ctx) // A link to a file of another bucket is listed like any name.
 	// Each round that finds dead candidates takes more spare ones, so that a long run of them costs few rounds.

@@ -82,6 +82,11 @@ func (s *Service) FindUpload(ctx context.Context, name, id string, after int64, 
 	if err != nil {
 		return Upload{}, err
 	}
+	turn, err := s.listings.Acquire(ctx, shareholder(ctx), listingWeight(limit))
+	if err != nil {
+		return Upload{}, err
+	}
+	defer turn.Release()
 	parts := &catalog.ListParts{Name: name, After: min(after, catalog.MaxParts), Limit: int32(min(limit, catalog.MaxParts))}
 	v, err := s.find(ctx, &catalog.Look{Target: &catalog.Target{Name: name}}, func(ctx context.Context, shard uint32, _ *catalog.Look) (*catalog.Answer, error) {
 		return s.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Parts{Parts: parts}})

@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/codec"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/keyring"
 )
 
@@ -19,8 +20,6 @@ const (
 	// Those are borrowed. A read's own memory is one small window, with which it goes on
 	// when its client is slow or stalled readers have all the rest.
 	ownWindowBytes = windowBytes / 4
-	// extentBytes is about what a layout takes in memory for each extent beyond the first few.
-	extentBytes, fewExtents = 192, 16
 	// startsOver is how often a read begins again whose version was reclaimed under it.
 	startsOver = 3
 )
@@ -32,19 +31,18 @@ type Reader struct {
 	// Range is what will be read. It is empty if the one asked for lies past the end.
 	Range Range
 
-	service  *Service
-	version  *version
-	ctx      context.Context
-	cancel   context.CancelFunc
-	reserved int64
+	service *Service
+	version *version
+	ctx     context.Context
+	cancel  context.CancelFunc
 
 	nextPage func() (*catalog.Answer, error)
 	// extents and offset are where the next window begins.
 	extents []*entry.Extent
 	offset  int64
 	windows []window
-	// borrowed counts the windows that are not yet given back; ownInUse is for the other one.
-	borrowed int64
+	// borrowed is for the windows that are not yet given back; ownInUse is for the other one.
+	borrowed flow.Claim
 	ownInUse bool
 	slow     bool
 }
@@ -66,6 +64,7 @@ func (s *Service) open(ctx context.Context, target *catalog.Target, part Range, 
 		r := &Reader{Info: v.first.Result.Info, service: s, version: v, nextPage: v.pages(), offset: v.first.From}
 		r.Range = Range{v.first.From, max(v.first.To, v.first.From)}
 		r.ctx, r.cancel = context.WithCancel(ctx)
+		r.borrowed = s.readAheadMemory.Claim(shareholder(ctx))
 		if err = r.start(); err == nil {
 			return r, nil
 		}
@@ -77,15 +76,13 @@ func (s *Service) open(ctx context.Context, target *catalog.Target, part Range, 
 }
 
 func (r *Reader) start() error {
-	s, reserved := r.service, min(r.Range.To-r.Range.From, ownWindowBytes)
+	reserved := min(r.Range.To-r.Range.From, ownWindowBytes)
 	if extents := r.version.first.Extents; len(extents) > 0 && extents[0].Chunk.Compression != nil {
 		reserved = max(reserved, min(extents[0].Chunk.Length, codec.MaxStoredBlockBytes)) // Even one byte takes its block.
 	}
-	reserved += int64(max(len(r.version.first.Extents)-fewExtents, 0)) * extentBytes
-	if err := s.readMemory.take(r.ctx, s.rt, reserved); err != nil {
+	if err := r.version.memory.Grow(r.ctx, reserved); err != nil {
 		return err
 	}
-	r.reserved = reserved
 	if err := r.fetchAhead(); err != nil || len(r.windows) == 0 {
 		return err
 	}
@@ -126,6 +123,5 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 func (r *Reader) Close() {
 	r.cancel()
 	r.version.close()
-	r.service.readMemory.give(r.reserved)
-	r.service.readAheadMemory.give(r.borrowed * windowBytes)
+	r.borrowed.Release()
 }

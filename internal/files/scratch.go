@@ -1,24 +1,28 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/flow"
 )
 
 const scratchPrefix = "spool-"
 
-// scratchFile is a temporary file, which the first write makes.
+// scratchFile is a temporary file, which the first write makes. It must be removed.
 type scratchFile struct {
-	dir  disk.Dir
-	name string
-	file disk.File
+	dir   disk.Dir
+	name  string
+	file  disk.File
+	claim flow.Claim
 }
 
-func (s *Service) newScratchFile() scratchFile {
-	return scratchFile{dir: s.scratch, name: fmt.Sprintf("%s%016x", scratchPrefix, s.rt.Random())}
+func (s *Service) newScratchFile(ctx context.Context) (scratchFile, error) {
+	claim, err := s.scratchFiles.Acquire(ctx, shareholder(ctx), 1)
+	return scratchFile{dir: s.scratch, name: fmt.Sprintf("%s%016x", scratchPrefix, s.rt.Random()), claim: claim}, err
 }
 
 func (f *scratchFile) writeAt(data []byte, offset int64) (err error) {
@@ -36,6 +40,7 @@ func (f *scratchFile) remove() {
 		// A file that stays is removed at the next start.
 		_ = errors.Join(f.file.Close(), f.dir.Remove(f.name))
 	}
+	f.claim.Release()
 }
 
 func removeScratchFiles(dir disk.Dir) error {

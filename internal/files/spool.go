@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"fmt"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -14,8 +15,9 @@ type spool struct {
 	ends []int64
 }
 
-func (s *Service) newSpool() *spool {
-	return &spool{scratchFile: s.newScratchFile(), ends: []int64{0}}
+func (s *Service) newSpool(ctx context.Context) (*spool, error) {
+	file, err := s.newScratchFile(ctx)
+	return &spool{scratchFile: file, ends: []int64{0}}, err
 }
 
 func (s *spool) add(page *catalog.Answer) error {

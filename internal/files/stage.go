@@ -21,7 +21,7 @@ const (
 
 var (
 	smallLimits  = task.BatchLimits{Workers: 3, BatchWeight: 4 << 20, QueueWeight: 32 << 20}
-	mediumLimits = task.BatchLimits{Workers: 4, BatchWeight: 4 << 20, QueueWeight: 256 << 20}
+	mediumLimits = task.BatchLimits{Workers: 4, BatchWeight: 4 << 20, QueueWeight: 512 << 20}
 )
 
 // smallPace spaces batches further apart as they grow. Whatever its size, a batch
@@ -67,13 +67,17 @@ func (s *Service) stageAndCommit(writes ...*write) {
 			commandBytes += field.SizeVT()
 		}
 	}
-	stager := s.smallWrites
+	// One limit stands for two queues: the small writes', and a shard's, which is an eighth
+	// as long. Medium writes are bounded by their memory.
+	stager, weight := s.smallWrites, 8*commandBytes+bytes
 	if bytes > smallBytes {
-		stager = s.mediumWrites
+		stager, weight = s.mediumWrites, 8*commandBytes
 	}
+	turn, err := s.staging.Acquire(context.Background(), writes[0].request.sender.FlowKey(), int64(min(weight, smallLimits.QueueWeight/8)))
+	defer turn.Release()
 	p := &parcel{writes: writes, done: make(chan struct{})}
 	p.unanswered.Store(int32(len(writes)))
-	if !stager.Add(p, bytes+commandBytes) {
+	if err != nil || !stager.Add(p, bytes+commandBytes) {
 		for _, w := range writes {
 			w.reply = commitReply{Err: ErrOverloaded}
 		}

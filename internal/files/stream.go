@@ -59,11 +59,10 @@ func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, 
 	if request.Length >= 0 && request.Length <= 2*chunkLength {
 		chunkLength, lanes = min(chunkLength, request.Length), lanes[:1]
 	}
-	if err := s.streamDisk.take(ctx, s.rt, chunkLength); err != nil {
+	in, err := s.newIntake(ctx, from, chunkLength)
+	if err != nil {
 		return err
 	}
-	defer s.streamDisk.give(chunkLength)
-	in := s.newIntake(from, chunkLength)
 	defer in.onDisk.remove()
 	for i := range lanes {
 		lanes[i].Lane = s.chunks.NewLane(catalog.SlabKind_SLAB_KIND_UPLOAD, 0)

@@ -7,9 +7,18 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
+)
+
+const (
+	// shortLayout is how many extents a read asks for at first. Nobody knows beforehand
+	// how long a layout is, so this bounds what any read can cost before it has had its turn.
+	shortLayout = 512
+	// extentBytes is about what a layout takes in memory for each extent beyond the first few.
+	extentBytes, fewExtents = 192, 16
 )
 
 // version is the layout of a range at one moment, with its slabs kept alive.
@@ -18,11 +27,14 @@ type version struct {
 	first *catalog.Answer
 	rest  *spool
 	cover *lease.Read
+	// memory is for the layout, and for whatever its reader adds.
+	memory flow.Claim
 }
 
 func (v *version) close() {
 	v.cover.End()
 	v.rest.close()
+	v.memory.Release()
 }
 
 // pages returns a function that returns one page after another, and then nil.
@@ -40,6 +52,11 @@ func (v *version) pages() func() (*catalog.Answer, error) {
 type asker func(ctx context.Context, shard uint32, look *catalog.Look) (*catalog.Answer, error)
 
 func (s *Service) ask(ctx context.Context, shard uint32, look *catalog.Look) (*catalog.Answer, error) {
+	turn, err := s.lookups[shard].Acquire(ctx, shareholder(ctx), 1)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.Release()
 	return s.meta.Ask(ctx, shard, look.Query())
 }
 
@@ -54,17 +71,18 @@ func confinement(ctx context.Context, name string) string {
 
 // find follows a look to its file, and fetches all of the layout that it asks for.
 func (s *Service) find(ctx context.Context, look *catalog.Look, ask asker) (*version, error) {
-	r, confinedTo := s.newRoute(look.Target), confinement(ctx, look.Target.Name)
+	r, confinedTo, limit := s.newRoute(look.Target), confinement(ctx, look.Target.Name), min(look.Limit, shortLayout)
 	for {
-		look = &catalog.Look{Target: r.target, Reader: s.session.Holder(), Limit: look.Limit, From: look.From, To: look.To, Detail: look.Detail}
+		look = &catalog.Look{Target: r.target, Reader: s.session.Holder(), Limit: limit, From: look.From, To: look.To, Detail: look.Detail}
 		look.ConfinedTo = confinedTo
 		shard := s.shardOf(r.target)
-		v := &version{cover: s.session.BeginRead(shard)}
+		v := &version{cover: s.session.BeginRead(shard), memory: s.readMemory.Claim(shareholder(ctx))}
 		var err error
 		if v.first, err = ask(ctx, shard, look); err == nil && v.first.More {
 			err = s.fetchPages(ctx, shard, look, v)
 		} else if err == nil {
 			v.cover.Needs(entry.Slabs(v.first.Extents))
+			err = v.memory.Grow(ctx, layoutBytes(len(v.first.Extents)))
 		}
 		if err == nil && v.first.Outcome() == catalog.Outcome_OUTCOME_DONE {
 			return v, nil
@@ -87,21 +105,33 @@ func (s *Service) find(ctx context.Context, look *catalog.Look, ask asker) (*ver
 // fetchPages takes a long layout from the shard at once, so that a slow client
 // keeps no view open there, and a change of leader cannot break its read.
 func (s *Service) fetchPages(ctx context.Context, shard uint32, look *catalog.Look, v *version) error {
+	v.first, look.Limit = nil, catalog.MaxPage
+	turn, err := s.scans.Acquire(ctx, shareholder(ctx), 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
 	var slabs []uint64
-	v.first, v.rest = nil, s.newSpool()
-	err := s.meta.Scan(ctx, shard, look, func(page *catalog.Answer) error {
+	err = s.meta.Scan(ctx, shard, look, func(page *catalog.Answer) error {
 		slabs = append(slabs, entry.Slabs(page.Extents)...)
 		slices.Sort(slabs)
 		slabs = slices.Compact(slabs)
-		if v.first == nil {
-			v.first = page
-			return nil
+		if v.first != nil {
+			return v.rest.add(page)
 		}
-		return v.rest.add(page)
+		if v.first = page; !page.More {
+			return v.memory.Grow(ctx, layoutBytes(len(page.Extents)))
+		}
+		if v.rest, err = s.newSpool(ctx); err != nil {
+			return err
+		}
+		return v.memory.Grow(ctx, 2*layoutBytes(len(page.Extents))) // The first page stays while a later one is read.
 	})
 	v.cover.Needs(slabs)
 	return err
 }
+
+func layoutBytes(extents int) int64 { return int64(max(extents-fewExtents, 0)) * extentBytes }
 
 // Stat describes a file's current version.
 func (s *Service) Stat(ctx context.Context, name string) (*catalog.Info, error) {

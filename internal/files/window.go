@@ -18,8 +18,7 @@ type window struct {
 // reserve finds memory for the next window, and returns its length or zero.
 func (r *Reader) reserve() int64 {
 	switch {
-	case r.Range.To-r.offset > ownWindowBytes && !r.slow && r.service.readAheadMemory.tryTake(windowBytes):
-		r.borrowed++
+	case r.Range.To-r.offset > ownWindowBytes && !r.slow && r.borrowed.TryGrow(windowBytes):
 		return windowBytes
 	case !r.ownInUse:
 		r.ownInUse = true
@@ -32,8 +31,7 @@ func (r *Reader) reserve() int64 {
 func (r *Reader) release(w window) {
 	r.service.buffers.Put(w.buffer)
 	if w.borrowed {
-		r.borrowed--
-		r.service.readAheadMemory.give(windowBytes)
+		r.borrowed.Shrink(windowBytes)
 	} else {
 		r.ownInUse = false
 	}
@@ -59,6 +57,11 @@ func (r *Reader) fetchAhead() error {
 			if wait > 0 && !task.Sleep(r.ctx, s.rt, wait) {
 				return nil, r.ctx.Err()
 			}
+			turn, err := s.fetches.Acquire(r.ctx, shareholder(r.ctx), fetchWeight(len(parts), len(data)))
+			if err != nil {
+				return nil, err
+			}
+			defer turn.Release()
 			return data, s.chunks.Read(r.ctx, parts)
 		})})
 	}

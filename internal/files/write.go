@@ -57,11 +57,20 @@ func (w *write) explain(err error) error {
 }
 
 func (s *Service) attempt(ctx context.Context, w *write) (*catalog.Result, error) {
-	if len(w.body.small) > 0 && w.body.written == nil {
+	shard, weight := s.shardOf(w.route.target), changeWeight(w.request.Verb)
+	staged := len(w.body.small) > 0 && w.body.written == nil
+	if !staged || weight > 1 {
+		turn, err := s.changes[shard].Acquire(ctx, w.request.sender.FlowKey(), weight)
+		if err != nil {
+			return nil, err
+		}
+		defer turn.Release()
+	}
+	if staged {
 		s.stageAndCommit(w)
 		return w.take(w.reply)
 	}
-	return w.take(s.meta.Commit(ctx, s.shardOf(w.route.target), w.command(s.session.Holder())))
+	return w.take(s.meta.Commit(ctx, shard, w.command(s.session.Holder())))
 }
 
 func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {

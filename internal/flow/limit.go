@@ -69,6 +69,9 @@ type Limit struct {
 	spare *account
 	// waiting has the accounts with waiters, the one that was served longest ago first.
 	waiting []*account
+
+	refusals    int64
+	lastRefused Key
 }
 
 // holding is the weight of some claims.
@@ -130,17 +133,28 @@ func (l *Limit) TryAcquire(key Key, weight int64) (Claim, bool) {
 type Usage struct {
 	Capacity, Held int64
 	Waiting        int
+	// Refusals counts how often Grow or Acquire has failed with ErrOverloaded.
+	Refusals int64
+	// LastRefused is the key that it failed for last. As a rule that is the one which holds the most.
+	LastRefused Key
 }
 
 // Usage is for metrics and tests.
 func (l *Limit) Usage() Usage {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	usage := Usage{Capacity: l.config.Capacity, Held: l.total.held}
+	usage := Usage{Capacity: l.config.Capacity, Held: l.total.held, Refusals: l.refusals, LastRefused: l.lastRefused}
 	for _, a := range l.waiting {
 		usage.Waiting += len(a.waiters)
 	}
 	return usage
+}
+
+// HalfFull reports whether more than half of the Limit is held.
+func (l *Limit) HalfFull() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.total.held > l.config.Capacity/2
 }
 
 // Held is the claim's weight.
@@ -152,7 +166,14 @@ func (c *Claim) Held() int64 { return c.held }
 // Claims that grow step by step cannot deadlock. If all that is held belongs to claims
 // which wait for more, the largest goes on. So a Limit may be exceeded by one claim.
 func (c *Claim) Grow(ctx context.Context, weight int64) error {
-	return c.GrowWithin(ctx, weight, c.limit.config.Wait)
+	err := c.GrowWithin(ctx, weight, c.limit.config.Wait)
+	if errors.Is(err, ErrOverloaded) {
+		c.limit.mu.Lock()
+		c.limit.refusals++
+		c.limit.lastRefused = c.key
+		c.limit.mu.Unlock()
+	}
+	return err
 }
 
 // TryGrow is Grow that never waits.

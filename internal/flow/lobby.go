@@ -3,7 +3,7 @@ package flow
 import (
 	"container/heap"
 	"io"
-	"net"
+	"math/bits"
 	"net/netip"
 	"sync"
 )
@@ -11,7 +11,9 @@ import (
 // Lobby bounds the connections of a server. A Limit cannot do that: nobody knows whose a
 // new connection is until it has been let in, so refusing it might refuse the operator.
 // A Lobby therefore admits every connection, and makes room by closing another: the one
-// that has been idle longest, of the key whose idle connections weigh the most.
+// that has been idle longest, of the party whose idle connections weigh the most. A party
+// is the connections of one key that weigh about the same. So a flood of heavy connections
+// pushes out only its own kind, even if all clients have one address.
 //
 // A connection is idle unless it is pinned, which is for as long as it carries work
 // that a Limit has admitted. That Limit must be smaller than the Lobby.
@@ -20,14 +22,19 @@ type Lobby struct {
 
 	mu      sync.Mutex
 	held    int64
-	parties map[Key]*party
+	parties map[partyID]*party
 	// heaviest is a heap of the parties.
 	heaviest partyHeap
 }
 
-// party is the seats of one key.
+type partyID struct {
+	key Key
+	// sizeClass is the logarithm of the seats' weight.
+	sizeClass int
+}
+
 type party struct {
-	key   Key
+	id    partyID
 	seats int
 	// idle is the weight of the seats that are not pinned. They form a ring around
 	// root, in which the oldest comes next after it.
@@ -48,11 +55,13 @@ type Seat struct {
 }
 
 // NewLobby returns an empty Lobby.
-func NewLobby(capacity int64) *Lobby { return &Lobby{capacity: capacity, parties: map[Key]*party{}} }
+func NewLobby(capacity int64) *Lobby {
+	return &Lobby{capacity: capacity, parties: map[partyID]*party{}}
+}
 
 // AddressKey is the key of a peer that has not shown one: its IPv4 address, or its IPv6 network.
-func AddressKey(peer net.Addr) Key {
-	parsed, _ := netip.ParseAddrPort(peer.String()) // All that cannot be parsed share one key.
+func AddressKey(hostPort string) Key {
+	parsed, _ := netip.ParseAddrPort(hostPort) // All that cannot be parsed share one key.
 	address := parsed.Addr().Unmap()
 	network, _ := address.Prefix(min(address.BitLen(), 64))
 	return Key(network.String())
@@ -62,7 +71,7 @@ func AddressKey(peer net.Addr) Key {
 func (l *Lobby) Enter(key Key, weight int64, conn io.Closer) *Seat {
 	s := &Seat{lobby: l, conn: conn}
 	l.mu.Lock()
-	s.join(key)
+	s.join(partyID{key: key})
 	s.link()
 	l.mu.Unlock()
 	s.Resize(weight)
@@ -75,10 +84,13 @@ func (s *Seat) Resize(weight int64) {
 	l := s.lobby
 	l.mu.Lock()
 	if s.party != nil {
-		if s.next != nil {
-			l.weigh(s.party, weight-s.weight)
-		}
+		idle := s.next != nil
+		s.unlink()
 		l.held, s.weight = l.held+weight-s.weight, weight
+		s.move(partyID{s.party.id.key, bits.Len64(uint64(weight))})
+		if idle {
+			s.link()
+		}
 	}
 	var evicted []io.Closer
 	for l.held > l.capacity && l.heaviest[0].idle > 0 {
@@ -101,14 +113,11 @@ func (s *Seat) Pin(key Key) bool {
 		return false
 	}
 	s.unlink()
-	if s.party.key != key {
-		s.part()
-		s.join(key)
-	}
+	s.move(partyID{key, s.party.id.sizeClass})
 	return true
 }
 
-// Unpin makes a connection the youngest of its key's idle ones.
+// Unpin makes a connection the youngest of its party's idle ones.
 func (s *Seat) Unpin() {
 	s.lobby.mu.Lock()
 	defer s.lobby.mu.Unlock()
@@ -132,12 +141,20 @@ func (s *Seat) remove() {
 	s.lobby.held -= s.weight
 }
 
-func (s *Seat) join(key Key) {
-	p := s.lobby.parties[key]
+// move takes a seat that is not linked to another party.
+func (s *Seat) move(id partyID) {
+	if s.party.id != id {
+		s.part()
+		s.join(id)
+	}
+}
+
+func (s *Seat) join(id partyID) {
+	p := s.lobby.parties[id]
 	if p == nil {
-		p = &party{key: key}
+		p = &party{id: id}
 		p.root.previous, p.root.next = &p.root, &p.root
-		s.lobby.parties[key] = p
+		s.lobby.parties[id] = p
 		heap.Push(&s.lobby.heaviest, p)
 	}
 	s.party = p
@@ -146,7 +163,7 @@ func (s *Seat) join(key Key) {
 
 func (s *Seat) part() {
 	if s.party.seats--; s.party.seats == 0 {
-		delete(s.lobby.parties, s.party.key)
+		delete(s.lobby.parties, s.party.id)
 		heap.Remove(&s.lobby.heaviest, s.party.heapIndex)
 	}
 	s.party = nil

@@ -62,13 +62,14 @@ func TestAConnectionThatGrowsPaysForItself(t *testing.T) {
 	returning := g.enter("address", "returning")
 	returning.Pin("key")
 	returning.Unpin()
+	g.enter("address", "small")
 	g.enter("address", "growing").Resize(7)
 	g.want(t, "growing")
 }
 
 func TestPeersAreKeyedByAddressOrNetwork(t *testing.T) {
 	key := func(ip string, port int) flow.Key {
-		return flow.AddressKey(&net.TCPAddr{IP: net.ParseIP(ip), Port: port})
+		return flow.AddressKey((&net.TCPAddr{IP: net.ParseIP(ip), Port: port}).String())
 	}
 	if key("10.0.0.1", 1) != key("10.0.0.1", 2) || key("10.0.0.1", 1) == key("10.0.0.2", 1) {
 		t.Error("an IPv4 peer is not known by its address")

@@ -18,9 +18,7 @@ func (x *exchange) authenticate() (err error) {
 	if x.caller, err = x.Keys.ByToken(x.r.Context(), token); err != nil {
 		return err
 	}
-	if ctx := keyring.With(x.r.Context(), x.caller); ctx != x.r.Context() {
-		x.r = x.r.WithContext(ctx)
-	}
+	x.r = x.r.WithContext(keyring.With(x.r.Context(), x.caller))
 	return nil
 }
 

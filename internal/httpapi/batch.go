@@ -1,12 +1,17 @@
 package httpapi
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"time"
 
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/patient"
 )
+
+// batchResultBytes is about the memory that the result of one append takes, with its JSON.
+const batchResultBytes = 512
 
 // batchResult is the status and headers, or the error, that a single append would get.
 type batchResult struct {
@@ -43,7 +48,7 @@ func (x *exchange) appendBatch(body io.Reader, length int64) error {
 		for i := range appends {
 			appends[i].Decoded = x.encoding() != ""
 		}
-		return appends, err
+		return appends, cmp.Or(err, patient.Reserve(x.r, int64(len(appends))*batchResultBytes))
 	})
 	if err != nil {
 		return err

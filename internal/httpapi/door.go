@@ -6,9 +6,12 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/members"
@@ -28,10 +31,7 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-type door struct {
-	Config
-	crowd patient.Crowd
-}
+type door struct{ Config }
 
 // New returns the handler of everything under /v1/.
 func New(c Config) http.Handler {
@@ -86,11 +86,22 @@ func (x *exchange) serve() (operation string, err error) {
 	if err := route.allow(x.caller, x.name); err != nil {
 		return route.name, err
 	}
-	if !x.crowd.Enter() {
-		return route.name, files.ErrOverloaded
+	if err := x.admit(); err != nil {
+		return route.name, err
 	}
-	defer x.crowd.Leave()
 	return route.name, route.serve(x)
+}
+
+// operatorPaths begin the requests by which an operator finds out what is wrong, and mends it.
+var operatorPaths = []string{"/v1/status", "/v1/keys", "/v1/nodes", "/v1/replicas", "/v1/repack/"}
+
+// admit counts an allowed request against its key's share. The operator has room beyond that.
+func (x *exchange) admit() error {
+	err := patient.Admit(x.r, x.caller.FlowKey(), x.caller)
+	if err != nil && slices.ContainsFunc(operatorPaths, func(path string) bool { return strings.HasPrefix(x.r.URL.Path, path) }) {
+		return patient.Admit(x.r, flow.Operator, x.caller)
+	}
+	return err
 }
 
 // number returns a parameter that is a whole number, or otherwise if it is absent.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -14,7 +15,7 @@ func (x *exchange) readJSON(value any, mostBytes int64) error {
 	decoder := json.NewDecoder(io.LimitReader(patient.Body(x.r), mostBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil && !errors.Is(err, io.EOF) {
-		return invalid("the body cannot be read: %v", err)
+		return cmp.Or(x.caller.Revocation(), invalid("the body cannot be read: %v", err))
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return invalid("the body must be one JSON value")

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/patient"
 )
 
 const usualPage = 1000
@@ -32,6 +33,9 @@ func (x *exchange) list() error {
 		Bucket: bucket, Prefix: x.query.Get("prefix"), After: x.query.Get("after"), Limit: int(min(limit, files.MaxListed)),
 	})
 	if err != nil {
+		return err
+	}
+	if err := patient.Reserve(x.r, files.ListedBytes(listed)); err != nil {
 		return err
 	}
 	page := pageJSON{Files: make([]listedJSON, len(listed))}

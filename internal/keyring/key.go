@@ -6,11 +6,13 @@
 package keyring
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/roster"
 )
 
@@ -108,16 +110,31 @@ func (k *Key) Namespace() string {
 	return k.id
 }
 
+// FlowKey is the name under which the key gets its share of a gateway.
+func (k *Key) FlowKey() flow.Key {
+	if k == nil {
+		return flow.NoKey
+	}
+	return flow.Key(cmp.Or(k.name, k.id))
+}
+
+// Revocation returns ErrUnknown if the gateway has heard that the key is revoked. Unlike
+// Check it never blocks, and so it knows nothing while the gateway is cut off.
+func (k *Key) Revocation() error {
+	if k != nil && k.ring != nil && k.ring.current().byID[k.id] == nil {
+		return ErrUnknown
+	}
+	return nil
+}
+
 // Check returns ErrUnknown once the key is revoked or rotated. It is cheap, and for work
 // that may last much longer than a revocation may take.
 func (k *Key) Check(ctx context.Context) error {
 	if k == nil || k.ring == nil {
 		return nil
 	}
-	if k.name != "" && k.ring.current().byID[k.id] == nil {
-		return ErrUnknown
-	} else if k.name != "" {
-		return nil
+	if k.name != "" {
+		return k.Revocation()
 	}
 	_, err := k.ring.find(ctx, k.id)
 	return err
@@ -127,14 +144,14 @@ type contextKey struct{}
 
 // With returns a context whose work is done for a key.
 func With(ctx context.Context, key *Key) context.Context {
-	if key.ring == nil {
-		return ctx // It is neither scoped nor revocable, so nothing needs to know.
-	}
 	return context.WithValue(ctx, contextKey{}, key)
 }
 
-// Without returns a context whose work is the cluster's own.
-func Without(ctx context.Context) context.Context { return context.WithValue(ctx, contextKey{}, nil) }
+// Without returns a context whose work is not confined to its key's buckets. It still
+// counts against that key's share of the gateway.
+func Without(ctx context.Context) context.Context {
+	return With(ctx, &Key{id: string(From(ctx).FlowKey())})
+}
 
 // From returns the key that With recorded, or nil.
 func From(ctx context.Context) *Key {

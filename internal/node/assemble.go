@@ -74,6 +74,7 @@ func assembleGateway(w World, path string, registry prometheus.Registerer) (*Nod
 	if err != nil {
 		return nil, doors{}, err
 	}
+	g.limits = append(g.limits, g.Files.Limits)
 	requests := g.measureRequests(registry)
 	return g.Node, doors{
 		native: httpapi.New(httpapi.Config{

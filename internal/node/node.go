@@ -13,6 +13,7 @@ import (
 	"fernhill.example/quarry/internal/census"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/policy"
@@ -51,6 +52,8 @@ type Node struct {
 	timeline func(shard uint32) uint64
 	// collectors are a role's metrics, which only a real process registers.
 	collectors []prometheus.Collector
+	// limits visit, by name, the limits that a real process shows.
+	limits []func(visit func(name string, limit *flow.Limit))
 }
 
 func newNode(w World) *Node {

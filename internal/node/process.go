@@ -13,6 +13,7 @@ import (
 
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/metrics"
 	"fernhill.example/quarry/internal/patient"
 	"fernhill.example/quarry/internal/protocol"
@@ -58,11 +59,16 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
 		return rpc.Serve(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Handlers()))
 	})
+	admission := patient.NewAdmission(n.Runtime, httpConnections(c.Role))
+	if c.Role == config.Gateway {
+		n.limits = append(n.limits, func(visit func(string, *flow.Limit)) { visit("requests", admission.Requests()) })
+		n.watchLimits(registry)
+	}
 	for address, handler := range map[string]http.Handler{c.HTTPListen: n.withPages(doors.native, registry), c.S3Listen: doors.s3} {
 		if address == "" {
 			continue
 		}
-		public, err := patient.Listen(address)
+		public, err := admission.Listen(address)
 		if err != nil {
 			return err
 		}

@@ -22,13 +22,18 @@ func withConn(ctx context.Context, c net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, belowTLS(c))
 }
 
+// connOf returns nil for a request that another server has received.
+func connOf(r *http.Request) *conn {
+	c, _ := r.Context().Value(connKey{}).(*conn)
+	return c
+}
+
 // connWithBody returns nil for a request that has no body.
 func connWithBody(r *http.Request) *conn {
 	if r.ContentLength == 0 {
 		return nil
 	}
-	c, _ := r.Context().Value(connKey{}).(*conn)
-	return c
+	return connOf(r)
 }
 
 // awaitBody gives the client its time for the next byte. It fails only on a closed connection, as the read then does.

@@ -3,6 +3,7 @@
 package patient
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"fernhill.example/quarry/internal/flow"
 )
 
 const (
@@ -17,18 +20,19 @@ const (
 	readerStall = 5 * time.Minute
 	// writerStall is how long it may send no byte of a body.
 	writerStall = 2 * time.Minute
-	// check is how often a blocked read or write looks at the time.
-	check = 10 * time.Second
+	// check is how often a blocked read or write looks at the time, and at its caller's rights.
+	check = 5 * time.Second
 )
 
 // Listen returns a listener of patient connections.
-func Listen(address string) (net.Listener, error) {
+func (a *Admission) Listen(address string) (net.Listener, error) {
 	inner, err := net.Listen("tcp", address)
-	return listener{inner, check, writerStall}, err
+	return listener{inner, a, check, writerStall}, err
 }
 
 type listener struct {
 	net.Listener
+	admission          *Admission
 	check, writerStall time.Duration
 }
 
@@ -39,8 +43,12 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 	// Should this fail, so does the first read.
 	_ = accepted.SetDeadline(time.Now().Add(l.check))
+	seat := l.admission.lobby.Enter(flow.AddressKey(accepted.RemoteAddr().String()), connBytes, accepted)
 	holding := &holdingSocket{socket: accepted.(socket)}
-	return &conn{socket: holding, holding: holding, check: l.check, writerStall: l.writerStall}, nil
+	return &conn{
+		socket: holding, holding: holding, check: l.check, writerStall: l.writerStall,
+		admission: l.admission, seat: seat, weight: connBytes,
+	}, nil
 }
 
 // socket is a TCP connection without ReadFrom and WriteTo, which would go around a conn's rules.
@@ -65,11 +73,24 @@ type conn struct {
 	// up, and with it the pipelined writes that have arrived behind this one.
 	answerOptional atomic.Bool
 
+	admission *Admission
+	seat      *flow.Seat
+	phase     atomic.Int32
+	received  atomic.Int64
+	// weight and request belong to the goroutine that serves the connection.
+	weight  int64
+	request flow.Claim
+
 	mu     sync.Mutex
 	readBy time.Time
+	caller Caller
 }
 
 func (c *conn) SetReadDeadline(deadline time.Time) error {
+	if deadline.IsZero() {
+		// net/http lifts the idle timeout when the next head begins, and tells of that in no other way.
+		c.phase.CompareAndSwap(int32(idle), int32(readingHead))
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.readBy = deadline; c.readOverdue() {
@@ -91,10 +112,15 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	if c.watch.dismisses(buffer) {
 		return 0, nil
 	}
+	c.beforeRead()
 	for {
 		count, err := c.socket.Read(buffer)
-		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !c.readOn() {
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.received.Add(int64(count))
 			return count, err
+		}
+		if revoked := c.revocation(); revoked != nil || !c.readOn() {
+			return 0, cmp.Or(revoked, err)
 		}
 	}
 }
@@ -106,11 +132,15 @@ func (*conn) SetWriteDeadline(time.Time) error { return nil }
 // a slow reader an hour.
 func (c *conn) Write(data []byte) (written int, err error) {
 	c.watch.allow()
-	for stalled := -c.check; stalled < readerStall; stalled += c.check {
+	for stalled, waited := -c.check, false; stalled < readerStall; stalled, waited = stalled+c.check, true {
 		var count int
 		count, err = c.socket.Write(data[written:])
 		if written += count; !errors.Is(err, os.ErrDeadlineExceeded) {
 			break
+		}
+		// The first deadline may have passed long ago, and a revoked caller is still to get its refusal.
+		if revoked := c.revocation(); revoked != nil && waited {
+			return written, revoked
 		}
 		if count > 0 {
 			stalled = -c.check

@@ -13,6 +13,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/task"
 )
 
 func listen(t *testing.T) (listener, net.Conn) {
@@ -25,7 +27,7 @@ func listen(t *testing.T) (listener, net.Conn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = inner.Close(), client.Close() })
-	return listener{inner, time.Millisecond, writerStall}, client
+	return listener{inner, NewAdmission(task.System(), 256), time.Millisecond, writerStall}, client
 }
 
 func TestAReadEndsAtItsDeadlineAndAtNoCheckBefore(t *testing.T) {

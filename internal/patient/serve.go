@@ -50,7 +50,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 // newServer returns a server for a patient listener, which may be wrapped in TLS.
 func newServer(handler http.Handler) *http.Server {
 	timed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := r.Context().Value(connKey{}).(*conn)
+		c := connOf(r)
+		c.beginRequest(r)
+		defer c.endRequest()
 		c.answerOptional.Store(!onlyReads(r))
 		c.holding.wanted.Store(mayBePipelined(r))
 		c.arrival.begin(r)
@@ -65,9 +67,11 @@ func newServer(handler http.Handler) *http.Server {
 	noteState := func(c net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew: // This is called in the order of acceptance.
-			address := flow.AddressKey(c.RemoteAddr())
+			address := flow.AddressKey(c.RemoteAddr().String())
 			belowTLS(c).arrival = accepted.add(address)
 			belowTLS(c).holding.memory = heldAnswers.Claim(address)
+		case http.StateIdle:
+			belowTLS(c).becomeIdle()
 		case http.StateClosed:
 			belowTLS(c).arrival.leave()
 		}

@@ -37,9 +37,11 @@ type Repacker struct {
 	rounds  *flow.Limit
 	// reserves is held by the one shard that is being served in a full cluster.
 	reserves *flow.Limit
-	throttle *throttle
-	lanes    lanes
-	buffers  rpc.BufferPool
+	// requested shares the repacks that users ask for between their keys.
+	requested *flow.Limit
+	throttle  *throttle
+	lanes     lanes
+	buffers   rpc.BufferPool
 }
 
 // New returns a Repacker that writes under the session's leases.
@@ -47,5 +49,6 @@ func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *c
 	return &Repacker{
 		rt: rt, meta: metadata, session: session, chunks: data, logger: logger,
 		rounds: flow.NewSemaphore(rt, roundsAtOnce), reserves: flow.NewSemaphore(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
+		requested: flow.NewSemaphore(rt, requestedAtOnce),
 	}
 }

@@ -7,13 +7,22 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/placement"
 )
 
+// requestedAtOnce bounds the repacks that users have asked for and that are under way.
+const requestedAtOnce = 8
+
 // File repacks all that a file holds now, whether or not repacking is paused.
 func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 	const mostSetbacks = 16
+	turn, err := r.requested.Acquire(ctx, keyring.From(ctx).FlowKey(), 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
 	shard, setbacks := entry.ShardOf(info.File), 0
 	var planned *entry.Entry // The file as it was when this window was last planned.
 	for from := int64(0); ; {

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"google.golang.org/grpc/credentials"
+
+	"fernhill.example/quarry/internal/flow"
 )
 
 // tlsRecordBytes is the most that TLS encrypts at once. crypto/tls makes a
@@ -17,10 +19,12 @@ const tlsRecordBytes = 16 << 10
 type corkedTLS struct {
 	credentials.TransportCredentials
 	buffers *BufferPool
+	// handshakes bounds a server's connections whose peers have not yet shown a certificate.
+	handshakes *flow.Lobby
 }
 
 func (c corkedTLS) Clone() credentials.TransportCredentials {
-	return corkedTLS{c.TransportCredentials.Clone(), c.buffers}
+	return corkedTLS{c.TransportCredentials.Clone(), c.buffers, c.handshakes}
 }
 
 func (c corkedTLS) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -33,6 +37,7 @@ func (c corkedTLS) ClientHandshake(ctx context.Context, authority string, raw ne
 }
 
 func (c corkedTLS) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	defer c.handshakes.Enter(flow.AddressKey(raw.RemoteAddr().String()), 1, raw).Leave()
 	below := &cork{Conn: raw}
 	secure, info, err := c.TransportCredentials.ServerHandshake(below)
 	if err != nil {

@@ -3,9 +3,11 @@ package rpc
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
+
+	"fernhill.example/quarry/internal/flow"
+	"fernhill.example/quarry/internal/task"
 )
 
 // These bound one peer's calls in progress, long polls among them. Further
@@ -17,10 +19,10 @@ const (
 
 // caller is the server's end of one Express stream.
 type caller struct {
-	server       *server
-	ctx          context.Context
-	outbox       *outbox
-	calls, bytes atomic.Int64
+	server *server
+	ctx    context.Context
+	outbox *outbox
+	calls  *flow.Limit
 }
 
 func (s *server) serveExpress(_ any, stream grpc.ServerStream) error {
@@ -29,7 +31,7 @@ func (s *server) serveExpress(_ any, stream grpc.ServerStream) error {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	c := &caller{server: s, ctx: ctx, outbox: newOutbox(&s.buffers)}
+	c := &caller{server: s, ctx: ctx, outbox: newOutbox(&s.buffers), calls: flow.NewLimit(task.System(), flow.Config{Capacity: maxExpressBytes})}
 	context.AfterFunc(ctx, func() { c.outbox.close() })
 	var sender sync.WaitGroup
 	sender.Go(func() { c.outbox.sendAll(stream) })
@@ -44,12 +46,12 @@ func (c *caller) take(record incoming) error {
 		_, _ = c.server.handle(c.ctx, record) // Nobody waits to hear of a failure.
 	case record.kind != kindCall:
 		return errMalformed
-	case c.calls.Load() >= maxExpressCalls || c.bytes.Load() >= maxExpressBytes:
-		c.outbox.put(outgoing{kind: kindBusy, id: record.id})
 	default:
-		c.calls.Add(1)
-		c.bytes.Add(int64(len(record.body)))
-		c.server.workers.start(expressCall{caller: c, record: record})
+		if claim, ok := c.calls.TryAcquire(flow.NoKey, int64(max(len(record.body), maxExpressBytes/maxExpressCalls))); ok {
+			c.server.workers.start(expressCall{caller: c, record: record, claim: claim})
+		} else {
+			c.outbox.put(outgoing{kind: kindBusy, id: record.id})
+		}
 	}
 	return nil
 }
@@ -57,6 +59,7 @@ func (c *caller) take(record incoming) error {
 type expressCall struct {
 	caller *caller
 	record incoming
+	claim  flow.Claim
 }
 
 func (e expressCall) serve() {
@@ -66,6 +69,5 @@ func (e expressCall) serve() {
 		c.outbox.put(reply)
 	}
 	reply.recycle()
-	c.calls.Add(-1)
-	c.bytes.Add(-int64(len(e.record.body)))
+	e.claim.Release()
 }

@@ -8,6 +8,9 @@ import (
 	"net"
 
 	"google.golang.org/grpc"
+
+	"fernhill.example/quarry/internal/flow"
+	"fernhill.example/quarry/internal/task"
 )
 
 // maxBulkCalls bounds the bulk calls that a server holds in memory. Others wait
@@ -18,14 +21,14 @@ type server struct {
 	mux       Mux
 	buffers   BufferPool
 	workers   workers
-	bulkSlots chan struct{}
+	bulkCalls *flow.Limit
 }
 
 // Serve answers the peers that config accepts until ctx ends, which is no
 // error, or the listener fails. It closes the listener, ends the handlers'
 // contexts, and returns once they all have.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux) error {
-	s := &server{mux: mux, bulkSlots: make(chan struct{}, maxBulkCalls)}
+	s := &server{mux: mux, bulkCalls: flow.NewSemaphore(task.System(), maxBulkCalls)}
 	transport := grpc.NewServer(serverOptions(config, &s.buffers)...)
 	transport.RegisterService(&grpc.ServiceDesc{
 		ServiceName: serviceName,
@@ -55,12 +58,11 @@ func (s *server) serveBulk(_ any, stream grpc.ServerStream) error {
 	if err != nil {
 		return err
 	}
-	select {
-	case s.bulkSlots <- struct{}{}:
-		defer func() { <-s.bulkSlots }()
-	case <-ctx.Done():
-		return ctx.Err()
+	turn, err := s.bulkCalls.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return err
 	}
+	defer turn.Release()
 	var packet pooledPacket
 	if err := stream.RecvMsg(&packet); err != nil {
 		return err

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
+
+	"fernhill.example/quarry/internal/flow"
 )
 
 const (
@@ -23,6 +25,7 @@ const (
 	connectionWindowBytes = 64 << 20
 	writeBufferBytes      = 256 << 10
 	maxCallsPerConnection = 128
+	maxHandshakes         = 1024
 
 	dialTimeout = 3 * time.Second
 	// A connection that has been silent for pingInterval, which gRPC lets be no
@@ -35,7 +38,7 @@ const (
 
 func dialOptions(config *tls.Config, buffers *BufferPool) []grpc.DialOption {
 	return []grpc.DialOption{
-		grpc.WithTransportCredentials(corkedTLS{credentials.NewTLS(config), buffers}),
+		grpc.WithTransportCredentials(corkedTLS{credentials.NewTLS(config), buffers, nil}),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithDisableServiceConfig(),
@@ -56,7 +59,7 @@ func dialOptions(config *tls.Config, buffers *BufferPool) []grpc.DialOption {
 
 func serverOptions(config *tls.Config, buffers *BufferPool) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.Creds(corkedTLS{credentials.NewTLS(config), buffers}),
+		grpc.Creds(corkedTLS{credentials.NewTLS(config), buffers, flow.NewLobby(maxHandshakes)}),
 		grpc.ConnectionTimeout(dialTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingInterval, Timeout: silenceTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingInterval / 2, PermitWithoutStream: true}),

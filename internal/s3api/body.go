@@ -15,6 +15,7 @@ import (
 
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/patient"
 	"fernhill.example/quarry/internal/problem"
 )
@@ -162,12 +163,12 @@ func (b *body) explain(err error) error {
 	return err
 }
 
-// sentBody is a request's body, whose failures are the client's.
+// sentBody is a request's body, whose failures are the client's, unless its key was revoked.
 type sentBody struct{ io.Reader }
 
 func (b sentBody) Read(buffer []byte) (int, error) {
 	count, err := b.Reader.Read(buffer)
-	if err != nil && err != io.EOF {
+	if err != nil && err != io.EOF && !errors.Is(err, keyring.ErrUnknown) {
 		err = errIncompleteBody
 	}
 	return count, err

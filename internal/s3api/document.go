@@ -7,14 +7,13 @@ import (
 	"io"
 	"net/http"
 	"time"
-
-	"fernhill.example/quarry/internal/files"
 )
 
 const (
 	namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
 	// maxDocumentBytes is room for 10,000 parts with their checksums.
-	maxDocumentBytes = 4 << 20
+	maxDocumentBytes   = 4 << 20
+	firstDocumentBytes = 4 << 10
 	// markBytes is what a tag or an attribute may take once it is decoded, though it is sent in four bytes.
 	markBytes = 96
 )
@@ -28,12 +27,16 @@ func (x *exchange) readDocument(value any) error {
 	if b.length > maxDocumentBytes {
 		return badRequest("MaxMessageLengthExceeded", "this request's body has at most %d bytes", maxDocumentBytes)
 	}
-	if err := x.reserve(b.length); err != nil {
-		return err
-	}
-	text := make([]byte, b.length)
-	if _, err := io.ReadFull(b, text); err != nil {
-		return err
+	var text []byte
+	for int64(len(text)) < b.length { // The memory grows as the bytes arrive.
+		arrived, more := len(text), min(b.length-int64(len(text)), int64(firstDocumentBytes+len(text)))
+		if err := x.reserve(more); err != nil {
+			return err
+		}
+		text = append(make([]byte, 0, int64(arrived)+more), text...)[:int64(arrived)+more]
+		if _, err := io.ReadFull(b, text[arrived:]); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(b.verify(), x.caller.Check(x.ctx)); err != nil || len(text) == 0 {
 		return err
@@ -41,6 +44,11 @@ func (x *exchange) readDocument(value any) error {
 	if err := x.reserve(markBytes * int64(bytes.Count(text, []byte("<"))+bytes.Count(text, []byte("=")))); err != nil {
 		return err
 	}
+	turn, err := x.decoding.Acquire(x.ctx, x.caller.FlowKey(), 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
 	if err := xml.Unmarshal(text, value); err != nil {
 		return malformedXML("the body cannot be read: %v", err)
 	}
@@ -49,14 +57,10 @@ func (x *exchange) readDocument(value any) error {
 
 // reserve takes some of the documents' memory until the request ends.
 func (x *exchange) reserve(memory int64) error {
-	if x.reserved+memory > documentMemory {
+	if x.document.Held()+memory > documentMemory/2 {
 		return malformedXML("the body has too many elements")
 	}
-	if !x.documents.TryAcquire(memory) {
-		return files.ErrOverloaded
-	}
-	x.reserved += memory
-	return nil
+	return x.document.Grow(x.ctx, memory)
 }
 
 // unknown collects the elements that a struct has no field for, as they may change its meaning.

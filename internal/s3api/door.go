@@ -11,16 +11,19 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/keyring"
 	"fernhill.example/quarry/internal/metrics"
 	"fernhill.example/quarry/internal/patient"
+	"fernhill.example/quarry/internal/task"
 )
 
-// documentMemory bounds the XML bodies that are in memory at once, and what they are decoded into.
-const documentMemory = 128 << 20
+const (
+	// documentMemory bounds the XML bodies that are in memory at once, and what they are decoded into.
+	documentMemory = 128 << 20
+	decodedAtOnce  = 4
+)
 
 // Config is what the door leads to.
 type Config struct {
@@ -33,13 +36,18 @@ type Config struct {
 
 type door struct {
 	Config
-	crowd     patient.Crowd
-	documents *semaphore.Weighted
+	// documents bounds the memory of XML bodies, and decoding the cores that they keep busy.
+	documents, decoding *flow.Limit
 }
 
 // New returns the handler of a port that serves nothing but S3.
 func New(c Config) http.Handler {
-	return &door{Config: c, documents: semaphore.NewWeighted(documentMemory)}
+	rt := task.System()
+	return &door{
+		Config:    c,
+		documents: flow.NewLimit(rt, flow.Config{Capacity: documentMemory}),
+		decoding:  flow.NewSemaphore(rt, decodedAtOnce),
+	}
 }
 
 // exchange is one request and its answer.
@@ -54,8 +62,8 @@ type exchange struct {
 
 	caller    *keyring.Key
 	signature *signature
-	// reserved is its share of the documents' memory.
-	reserved int64
+	// document is its share of the documents' memory.
+	document flow.Claim
 	// status is set once the status line is out, and an error can only break the connection.
 	status int
 }
@@ -108,15 +116,11 @@ func (x *exchange) serve() (operation string, err error) {
 	if err := x.understand(route); err != nil {
 		return route.name, err
 	}
-	if !x.crowd.Enter() {
-		return route.name, files.ErrOverloaded
+	if err := patient.Admit(x.r, x.caller.FlowKey(), x.caller); err != nil {
+		return route.name, err
 	}
-	defer func() {
-		x.crowd.Leave()
-		if x.reserved > 0 {
-			x.documents.Release(x.reserved)
-		}
-	}()
+	x.document = x.documents.Claim(x.caller.FlowKey())
+	defer x.document.Release()
 	return route.name, route.serve(x)
 }
 

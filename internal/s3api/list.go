@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/patient"
 )
 
 // maxPage bounds the objects, uploads or parts in one answer.
@@ -52,6 +53,7 @@ func (x *exchange) browse(limitParameter, after string, browse func(files.Listin
 		return p, x.Files.FindBucket(x.ctx, x.bucket)
 	}
 	listed, more, err := browse(l)
+	err = cmp.Or(err, patient.Reserve(x.r, files.ListedBytes(listed)))
 	for _, item := range listed {
 		if p.EncodingType == "" && strings.ContainsFunc(item.Key, foreignToXML) {
 			return nil, invalidArgument("XML cannot carry the key %q: ask for encoding-type=url", item.Key)

@@ -1,0 +1,163 @@
+package patient
+
+import (
+	"context"
+	"net/http"
+
+	"fernhill.example/quarry/internal/flow"
+	"fernhill.example/quarry/internal/task"
+)
+
+const (
+	// connBytes is about the memory of a connection and an ordinary request on it. No
+	// connection counts for less, so one limit bounds both memory and file descriptors.
+	connBytes = 32 << 10
+	// headFactor is how much memory a byte of a request's head can take once it is parsed.
+	headFactor = 20
+	// operatorRequests is how many requests the operator can make of a server that is full.
+	operatorRequests = 32
+)
+
+// Admission bounds the connections and the requests of all of a process's HTTP ports.
+//
+// A connection is safe only while it carries an admitted request. At any other time it may
+// be closed to make room for a new one: while it shakes hands, sends its head, is idle, or
+// is served without a key. Requests can take only seven eighths of the room, so there is
+// always a connection to close, and the operator can always connect.
+type Admission struct {
+	lobby    *flow.Lobby
+	requests *flow.Limit
+}
+
+// NewAdmission returns room for a number of ordinary connections.
+func NewAdmission(rt task.Runtime, connections int) *Admission {
+	capacity, operatorRoom := int64(connections)*connBytes, int64(min(operatorRequests, connections/16))*connBytes
+	return &Admission{
+		lobby:    flow.NewLobby(capacity),
+		requests: flow.NewLimit(rt, flow.Config{Capacity: capacity / 8 * 7, OperatorRoom: operatorRoom}),
+	}
+}
+
+// Requests is the limit on the memory of the requests in progress, for metrics.
+func (a *Admission) Requests() *flow.Limit { return a.requests }
+
+// Caller is whoever sent a request.
+type Caller interface {
+	// Revocation returns an error once the caller has lost its rights. It must not block.
+	Revocation() error
+}
+
+// Admit lets a request in under a key, until its handler returns, or fails with
+// flow.ErrOverloaded. Soon after the caller is revoked, the request's body and answer
+// fail with the caller's error, even if the client stands still.
+func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
+	c := connOf(r)
+	if c == nil {
+		return nil
+	}
+	if c.request, err = c.admission.requests.Acquire(context.Background(), key, c.weight); err != nil {
+		return err
+	}
+	if !c.seat.Pin(key) {
+		c.request.Release()
+		return flow.ErrOverloaded
+	}
+	c.setCaller(caller)
+	return nil
+}
+
+// Reserve charges a request for memory that it will hold while its client takes the
+// answer, or fails with flow.ErrOverloaded.
+func Reserve(r *http.Request, bytes int64) error {
+	c := connOf(r)
+	if c == nil {
+		return nil
+	}
+	if c.request.Held() > 0 {
+		if err := c.request.Grow(context.Background(), bytes); err != nil {
+			return err
+		}
+	}
+	c.weigh(c.weight + bytes)
+	return nil
+}
+
+// phase is where a connection is between two requests.
+type phase int32
+
+const (
+	// readingHead includes the TLS handshake.
+	readingHead phase = iota
+	serving
+	idle
+)
+
+// weigh sets what the connection counts for.
+func (c *conn) weigh(bytes int64) {
+	if bytes = max(bytes, connBytes); bytes != c.weight {
+		c.weight = bytes
+		c.seat.Resize(bytes)
+	}
+}
+
+// beforeRead charges for a head that is not yet complete. Where in the stream it began
+// cannot be seen from here, so all that the connection has received may be part of it.
+// A head that comes in one piece never gets here.
+func (c *conn) beforeRead() {
+	if phase(c.phase.Load()) == readingHead {
+		c.weigh(headFactor * min(c.received.Load(), maxHeaderBytes))
+	}
+}
+
+// beginRequest charges for a head that has been parsed.
+func (c *conn) beginRequest(r *http.Request) {
+	const separatorBytes = 2
+	bytes := len(r.RequestURI)
+	for _, header := range [...]http.Header{r.Header, r.Trailer} {
+		for name, values := range header {
+			bytes += len(name)
+			for _, value := range values {
+				bytes += len(value) + separatorBytes
+			}
+		}
+	}
+	c.phase.Store(int32(serving))
+	c.weigh(headFactor * int64(bytes))
+}
+
+// endRequest follows the handler. What net/http does from here on, it does at its own risk.
+func (c *conn) endRequest() {
+	if c.request.Held() > 0 {
+		c.seat.Unpin()
+		c.request.Release()
+	}
+}
+
+// becomeIdle follows the last byte of an answer.
+func (c *conn) becomeIdle() {
+	c.setCaller(nil)
+	c.phase.Store(int32(idle))
+	c.weigh(connBytes)
+}
+
+func (c *conn) setCaller(caller Caller) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.caller = caller
+}
+
+func (c *conn) revocation() error {
+	c.mu.Lock()
+	caller := c.caller
+	c.mu.Unlock()
+	if caller == nil {
+		return nil
+	}
+	return caller.Revocation()
+}
+
+// Close may be called from any goroutine.
+func (c *conn) Close() error {
+	c.seat.Leave()
+	return c.socket.Close()
+}
