@@ -38,7 +38,7 @@ Without a scenario, this is "bench appends".
 	cmd.PersistentFlags().BoolVar(&b.keep, "keep", false, "do not delete the files afterwards")
 	cmd.AddCommand(b.appendsCommand(), b.hotFileCommand(), b.repackCommand(), b.readCommand(), b.largeCommand(), b.coldCommand(),
 		b.followCommand(), b.mediaCommand(), b.churnCommand(), b.expiryCommand(), b.agingCommand(), b.entriesCommand(),
-		b.mergeCommand(), b.limitsCommand(), nullServerCommand())
+		b.attacksCommand(), b.mergeCommand(), b.limitsCommand(), nullServerCommand())
 	return cmd
 }
 

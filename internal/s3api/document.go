@@ -27,6 +27,7 @@ func (x *exchange) readDocument(value any) error {
 	if b.length > maxDocumentBytes {
 		return badRequest("MaxMessageLengthExceeded", "this request's body has at most %d bytes", maxDocumentBytes)
 	}
+	x.document = x.documents.Claim(x.caller.FlowKey())
 	var text []byte
 	for int64(len(text)) < b.length { // The memory grows as the bytes arrive.
 		arrived, more := len(text), min(b.length-int64(len(text)), int64(firstDocumentBytes+len(text)))

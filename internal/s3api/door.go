@@ -119,7 +119,6 @@ func (x *exchange) serve() (operation string, err error) {
 	if err := patient.Admit(x.r, x.caller.FlowKey(), x.caller); err != nil {
 		return route.name, err
 	}
-	x.document = x.documents.Claim(x.caller.FlowKey())
 	defer x.document.Release()
 	return route.name, route.serve(x)
 }
