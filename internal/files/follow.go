@@ -48,7 +48,7 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 		if err != nil {
 			return "", err
 		}
-		r, err = s.openNext(ctx, target, Range{r.Range.To, entry.MaxSize}, watchID{last.File, last.Version, confinement(ctx, name)})
+		r, err = s.openNext(ctx, target, Range{r.Range.To, entry.MaxSize}, watchID{last.File, target.Origin, last.Version, confinement(ctx, name)})
 		switch {
 		case errors.Is(err, ErrNotFound):
 			return s.whyGone(ctx, last), nil

@@ -19,8 +19,8 @@ type watches struct {
 
 // watchID is all that a shard's answer to "has it changed?" depends on.
 type watchID struct {
-	file, version uint64
-	confinedTo    string
+	file, origin, version uint64
+	confinedTo            string
 }
 
 // watch is one such call.

@@ -148,12 +148,11 @@ func (c *conn) setCaller(caller Caller) {
 
 func (c *conn) revocation() error {
 	c.mu.Lock()
-	caller := c.caller
-	c.mu.Unlock()
-	if caller == nil {
+	defer c.mu.Unlock()
+	if c.caller == nil {
 		return nil
 	}
-	return caller.Revocation()
+	return c.caller.Revocation()
 }
 
 // Close may be called from any goroutine.

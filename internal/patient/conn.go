@@ -3,7 +3,6 @@
 package patient
 
 import (
-	"cmp"
 	"errors"
 	"net"
 	"os"
@@ -84,6 +83,8 @@ type conn struct {
 	mu     sync.Mutex
 	readBy time.Time
 	caller Caller
+	// cutOff is set once a read has failed because its caller was revoked.
+	cutOff error
 }
 
 func (c *conn) SetReadDeadline(deadline time.Time) error {
@@ -101,11 +102,22 @@ func (c *conn) SetReadDeadline(deadline time.Time) error {
 
 func (c *conn) readOverdue() bool { return !c.readBy.IsZero() && time.Until(c.readBy) <= 0 }
 
-// readOn sets the socket's deadline anew, unless the one that was asked for has passed.
-func (c *conn) readOn() bool {
+// readOn sets the socket's deadline anew, unless the one that was asked for has passed
+// or the caller is revoked. Then the socket's stays in the past, and so each later read
+// comes here too: net/http does not recover from a failed read, but would go on reading.
+func (c *conn) readOn(timeout error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.readOverdue() && c.socket.SetReadDeadline(time.Now().Add(c.check)) == nil
+	if c.readOverdue() {
+		return timeout
+	}
+	if c.cutOff == nil && c.caller != nil {
+		c.cutOff = c.caller.Revocation()
+	}
+	if c.cutOff != nil {
+		return c.cutOff
+	}
+	return c.socket.SetReadDeadline(time.Now().Add(c.check))
 }
 
 func (c *conn) Read(buffer []byte) (int, error) {
@@ -119,8 +131,8 @@ func (c *conn) Read(buffer []byte) (int, error) {
 			c.received.Add(int64(count))
 			return count, err
 		}
-		if revoked := c.revocation(); revoked != nil || !c.readOn() {
-			return 0, cmp.Or(revoked, err)
+		if err := c.readOn(err); err != nil {
+			return 0, err
 		}
 	}
 }
