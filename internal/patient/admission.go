@@ -3,6 +3,7 @@ package patient
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/task"
@@ -89,6 +90,7 @@ const (
 	// readingHead includes the TLS handshake.
 	readingHead phase = iota
 	serving
+	answered
 	idle
 )
 
@@ -136,8 +138,20 @@ func (c *conn) endRequest() {
 // becomeIdle follows the last byte of an answer.
 func (c *conn) becomeIdle() {
 	c.setCaller(nil)
-	c.phase.Store(int32(idle))
+	c.phase.Store(int32(answered))
 	c.weigh(connBytes)
+}
+
+// noteDeadline follows the phases between two requests, which net/http tells of in no other
+// way. It sets one read deadline for being idle and another when a head or a handshake
+// begins, and lifts that when it is complete.
+func (c *conn) noteDeadline(deadline time.Time) {
+	switch now := phase(c.phase.Load()); {
+	case now == answered, now == readingHead && deadline.IsZero():
+		c.phase.Store(int32(idle))
+	case now == idle && !deadline.IsZero():
+		c.phase.Store(int32(readingHead))
+	}
 }
 
 func (c *conn) setCaller(caller Caller) {

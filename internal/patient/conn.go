@@ -88,10 +88,7 @@ type conn struct {
 }
 
 func (c *conn) SetReadDeadline(deadline time.Time) error {
-	if deadline.IsZero() {
-		// net/http lifts the idle timeout when the next head begins, and tells of that in no other way.
-		c.phase.CompareAndSwap(int32(idle), int32(readingHead))
-	}
+	c.noteDeadline(deadline)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.readBy = deadline; c.readOverdue() {

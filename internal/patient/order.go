@@ -102,7 +102,7 @@ func (a *arrival) obstacle() (changed <-chan struct{}, until time.Time) {
 // AwaitTurn returns once the one-off uploads that must precede a request have ended. For
 // any other kind of request that is at once.
 func AwaitTurn(r *http.Request) {
-	c, _ := r.Context().Value(connKey{}).(*conn)
+	c := connOf(r)
 	if c == nil || c.arrival.place == nil {
 		return
 	}

@@ -60,7 +60,9 @@ func newServer(handler http.Handler) *http.Server {
 		if r.ContentLength != 0 {
 			c.awaitBody() // net/http itself reads what a handler leaves, such as the body of a refused request.
 		}
-		handler.ServeHTTP(w, detach(r))
+		if r.Method != http.MethodOptions || r.RequestURI != "*" { // That one asks for nothing but a 200.
+			handler.ServeHTTP(w, detach(r))
+		}
 	})
 	accepted := &arrivals{byAddress: map[flow.Key]*list.List{}}
 	heldAnswers := flow.NewLimit(task.System(), flow.Config{Capacity: allHeldBytes})
@@ -76,5 +78,8 @@ func newServer(handler http.Handler) *http.Server {
 			belowTLS(c).arrival.leave()
 		}
 	}
-	return &http.Server{Handler: timed, ConnContext: withConn, ConnState: noteState, IdleTimeout: readerStall, ReadHeaderTimeout: time.Minute}
+	return &http.Server{
+		Handler: timed, ConnContext: withConn, ConnState: noteState, IdleTimeout: readerStall, ReadHeaderTimeout: time.Minute,
+		DisableGeneralOptionsHandler: true, // It would serve requests whose heads nobody is charged for.
+	}
 }
