@@ -47,7 +47,7 @@ func OpenPebble(path string, seams Seams, logger *slog.Logger) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the key-value store in %s: %w", path, err)
 	}
-	return &pebbleStore{pebbleReader{db}, db}, nil
+	return &pebbleStore{pebbleReader{db, startCompactor(db, logger)}, db}, nil
 }
 
 func must(err error) {
@@ -56,7 +56,10 @@ func must(err error) {
 	}
 }
 
-type pebbleReader struct{ reader pebble.Reader }
+type pebbleReader struct {
+	reader    pebble.Reader
+	compactor *compactor
+}
 
 func (p pebbleReader) Get(key []byte, use func(value []byte)) bool {
 	value, closer, err := p.reader.Get(key)
@@ -79,7 +82,8 @@ func (p pebbleReader) SkipScan(from, to []byte, visit func(key, value []byte) ([
 	}
 	iterator, err := p.reader.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	must(err)
-	for valid := iterator.First(); valid; {
+	visited := uint64(0)
+	for valid := iterator.First(); valid; visited++ {
 		value, err := iterator.ValueAndErr()
 		must(err)
 		switch skipTo, more := visit(iterator.Key(), value); {
@@ -91,6 +95,7 @@ func (p pebbleReader) SkipScan(from, to []byte, visit func(key, value []byte) ([
 			valid = iterator.Next()
 		}
 	}
+	p.compactor.noteScan(iterator, from, to, visited)
 	must(iterator.Close())
 }
 
@@ -101,14 +106,19 @@ type pebbleStore struct {
 
 func (p *pebbleStore) NewBatch() Batch {
 	batch := p.db.NewIndexedBatch()
-	return pebbleBatch{pebbleReader{batch}, batch}
+	return pebbleBatch{pebbleReader{batch, p.compactor}, batch}
 }
 
-func (p *pebbleStore) NewSnapshot() Snapshot { return pebbleSnapshot{pebbleReader{p.db.NewSnapshot()}} }
+func (p *pebbleStore) NewSnapshot() Snapshot {
+	return pebbleSnapshot{pebbleReader{p.db.NewSnapshot(), p.compactor}}
+}
 
 func (p *pebbleStore) Flush() { must(p.db.Flush()) }
 
-func (p *pebbleStore) Close() error { return p.db.Close() }
+func (p *pebbleStore) Close() error {
+	p.compactor.stop()
+	return p.db.Close()
+}
 
 type pebbleSnapshot struct{ pebbleReader }
 
