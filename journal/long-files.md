@@ -1,5 +1,7 @@
 # One request to a long file stalled its shard
 
+What this entry left unbounded has [since been bounded](bounded-commands.md), and the raise in steps is gone.
+
 A truncation, a move of the horizon and the completion of an upload each walked a file's extents in one commit.
 `go test ./internal/catalog -run - -bench LongestCommit -benchtime 1x` gives the longest commit of each, on Pebble, with
 nothing cached by the shard. A "log" has pieces of 100 B, 1,000 to a slab; an "upload" has pieces of 8 MiB, 16 to a slab.

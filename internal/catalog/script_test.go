@@ -106,6 +106,11 @@ func (s *script) play(verb, subject string, o options) string {
 		s.do(&Command_Sweep{&Sweep{}})
 	case "restart":
 		s.restart()
+	case "budget": // A file of so many extents is a long one, and each has a page of its own.
+		s.withLimits(Limits{Budget: int(parseNumber(subject)), FreeExtents: 1, PageBytes: 1})
+	case "continue":
+		e, _ := s.file(subject)
+		return outcome(s.do(&Command_ContinueEdit{e.Id}))
 	case "mark":
 		s.marks[subject] = s.index
 	case "renew":
@@ -182,6 +187,9 @@ func (s *script) playChange(verb Verb, name string, o options) string {
 	if length := o.number("bytes"); length > 0 {
 		slab := s.slabs[cmp.Or(o["into"], "stage")]
 		c.Writer, c.Chunks = slab.Writer, []*NewChunk{s.chunk(slab, int64(length))}
+	}
+	if _, once := o["once"]; once { // Its gateway neither tries again, nor continues an edit.
+		return outcome(s.do(&Command_Change{c}))
 	}
 	result := s.change(c)
 	if o["key"] != "" && result.Info != nil {

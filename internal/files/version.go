@@ -93,8 +93,9 @@ func (s *Service) find(ctx context.Context, look *catalog.Look, ask asker) (*ver
 			err = s.detour(ctx, &r, v.first.Result)
 		case errors.Is(err, meta.ErrScanLost) && s.rt.Elapsed() < r.deadline:
 			err = nil
-		case errors.Is(err, meta.ErrOverloaded):
-			err = ErrOverloaded
+		}
+		if errors.Is(err, meta.ErrOverloaded) {
+			return nil, ErrOverloaded
 		}
 		if err != nil {
 			return nil, err
