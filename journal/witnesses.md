@@ -38,6 +38,8 @@ a single store with a foreign folder keeps a restarted cluster from starting unt
 - I first judged each group alone. While writing the simulation's scenario I saw that a copy of a *running* cluster is current for every group in which nothing has changed since,
   the root group above all. Such a group would start, take writes and begin a timeline, and the right folders would then be the outdated ones. Now no group starts while
   the meta nodes know of an outdated one, and idle groups commit an empty entry each minute. The planted bug "an idle group starts from a backup" keeps this.
+- The first version of that rule waited only if a whole quorum of some group was known to be outdated. It passed the 67 seeds of an ordinary run, and failed 9 of the next 500:
+  with one meta node late or one call lost, the root group started. Now one outdated replica is enough unless a current one answers too, and every voter must have answered.
 - I expected running nodes to follow the right metadata after wrong metadata had run (the case of the empty stores). They do not, because they have seen higher
   versions of the roster. The stores go back into service by themselves, but the status now advises a restart of all nodes.
 - A restarted store makes callers wait up to a second for its first roster, which needs the root group, which now needs the store. The question to a witness is exempt from that wait.

@@ -10,12 +10,21 @@ import (
 )
 
 // Objections returns, for each group that the stores keep from starting, the report with the gravest objection.
+// If one group is outdated, so are those that only wait for it.
 func Objections(reports []*Report) map[uint32]*GroupReport {
 	objections, leaders := map[uint32]*GroupReport{}, Leaders(reports)
 	for _, report := range reports {
 		for _, group := range report.GetGroups() {
 			if leaders[group.Group] == nil && group.Objection > objections[group.Group].GetObjection() {
 				objections[group.Group] = group
+			}
+		}
+	}
+	outdated := func(report *GroupReport) bool { return report.Objection == timeline.Objection_OBJECTION_OUTDATED }
+	if slices.ContainsFunc(slices.Collect(maps.Values(objections)), outdated) {
+		for group, report := range objections {
+			if report.Objection == timeline.Objection_OBJECTION_OTHER_GROUP {
+				objections[group] = &GroupReport{Group: group, Objection: timeline.Objection_OBJECTION_OUTDATED}
 			}
 		}
 	}
@@ -40,8 +49,10 @@ func (o observation) objectionProblems() (problems []Problem) {
 	add(foreign, "the meta nodes' folders are new or of another founding, and know nothing of the data on "+stores[foreign],
 		"Stop all meta nodes, check that their disks are mounted, and start them on their own folders. If only that store has the wrong folder, stop it. "+
 			"To begin a new cluster and give up all data, empty the stores' folders.")
-	add(outdated, "the meta nodes' folders are an old copy, which is behind the stores ("+cmp.Or(stores[outdated], "one")+" has seen later changes)",
+	add(outdated, "the meta nodes' folders are an old copy, which is behind the stores ("+stores[outdated]+" has seen later changes)",
 		`Stop all meta nodes, then start them on their newest folders, and nothing is lost. Only if those are gone for good, see "quarry recover".`)
+	add(timeline.Objection_OBJECTION_OTHER_GROUP, "in another group, all replicas that answer are behind the stores, so their own folders may be an old copy too",
+		`Start the meta nodes that are down. Only if they are gone for good, see "quarry recover".`)
 	add(timeline.Objection_OBJECTION_TOO_FEW_STORES, "fewer than half of the stores answer, so they cannot tell whether the meta nodes' folders are current",
 		`Start the stores. Only if they are gone for good, see "quarry recover".`)
 	return problems

@@ -73,7 +73,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 	status.Healthy, status.Cold = len(status.Problems) == 0, newColdStatus(seen.roster)
 	status.Buckets = seen.roster.Buckets
 	for _, report := range Objections(seen.reports) {
-		if report.Objection != timeline.Objection_OBJECTION_TOO_FEW_STORES {
+		if report.Objection >= timeline.Objection_OBJECTION_OUTDATED {
 			status.OutdatedGroups++
 		}
 	}

@@ -44,7 +44,8 @@ func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.Testimony) {
 		}
 	})
 	t.Witnesses = slices.DeleteFunc(t.Witnesses, func(w raftgroup.Witness) bool { return w.Seen == nil })
-	t.Enough, t.Outdated = 2*len(t.Witnesses) >= len(stores), s.anyGroupOutdated(ctx, furthestPoints(t.Witnesses))
+	t.Enough = 2*len(t.Witnesses) >= len(stores)
+	t.Outdated, t.Unheard = s.compareReplicas(ctx, furthestPoints(t.Witnesses))
 	return t
 }
 
@@ -63,12 +64,11 @@ func furthestPoints(witnesses []raftgroup.Witness) (points []*timeline.Point) {
 	return points
 }
 
-// anyGroupOutdated asks the meta nodes whether, in some group, no replica holds the points
-// although enough are there to elect a leader.
-func (s *Server) anyGroupOutdated(ctx context.Context, points []*timeline.Point) bool {
+// compareReplicas asks the meta nodes whether some group has replicas that are behind the points, and none that holds them.
+func (s *Server) compareReplicas(ctx context.Context, points []*timeline.Point) (anyOutdated bool, unheard []uint64) {
 	known := s.client.Roster()
 	if current, _ := s.host.Compare(points); len(current) == len(known.Groups) {
-		return false
+		return false, nil
 	}
 	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
@@ -79,22 +79,18 @@ func (s *Server) anyGroupOutdated(ctx context.Context, points []*timeline.Point)
 			answers[i] = answer
 		}
 	})
-	current, outdated := map[uint32]bool{}, map[uint32]int{}
-	for _, answer := range answers {
+	var outdated []uint32
+	current := map[uint32]bool{}
+	for i, answer := range answers {
+		if answer == nil {
+			unheard = append(unheard, metas[i].Id)
+		}
+		outdated = append(outdated, answer.GetOutdated()...)
 		for _, group := range answer.GetCurrent() {
 			current[group] = true
 		}
-		for _, group := range answer.GetOutdated() {
-			outdated[group]++
-		}
 	}
-	for group, members := range known.Groups {
-		// Restarted replicas are a quorum with one more than a majority, or with all.
-		if replicas := len(members.Replicas); !current[uint32(group)] && outdated[uint32(group)] >= min(replicas, replicas/2+2) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(outdated, func(group uint32) bool { return !current[group] }), unheard
 }
 
 func (s *Server) compare(_ context.Context, request *CompareRequest) (*Comparison, error) {

@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -31,9 +30,12 @@ type Testimony struct {
 	Witnesses []Witness
 	// Enough is set if enough of them have answered.
 	Enough bool
-	// Outdated is set if some group is known to be outdated. The others then wait too, as
-	// they probably come from the same backup, even if nothing has changed in them since.
+	// Outdated is set if, in some group, the replicas that answer are all behind the witnesses.
+	// The other groups then wait too. They may come from the same backup, and only
+	// have had no change since; if they started, the right disks would be the outdated ones.
 	Outdated bool
+	// Unheard are the hosts that were asked about their replicas, and did not answer.
+	Unheard []uint64
 }
 
 // Witness is one witness's answer.
@@ -64,10 +66,8 @@ type acceptance struct {
 // runTestimonies asks the witnesses whenever an election waits for them.
 func (h *Host) runTestimonies(ctx context.Context) {
 	for h.rt.Wait(ctx, h.wantTestimony, task.Forever) && ctx.Err() == nil {
-		if t := h.freshTestimony(); t != nil && t.Enough {
-			continue
-		}
 		h.askWitnesses(ctx)
+		h.rt.Wait(ctx, h.wantTestimony, 0) // Those who came meanwhile get this answer too.
 		for _, g := range h.allGroups() {
 			g.do(g.countVotes)
 		}
@@ -95,13 +95,14 @@ func (g *group) witnessesAllow() bool {
 		return true
 	}
 	t := g.host.freshTestimony()
-	if t == nil || !t.Enough {
+	if t == nil || slices.ContainsFunc(g.election.grants, func(held grant) bool { return slices.Contains(t.Unheard, held.vote.GetFrom()) }) {
 		g.host.wantTestimony.Notify()
-	}
-	if t == nil {
 		return false
 	}
 	objection := g.objectionIn(*t)
+	if objection.Kind != timeline.Objection_OBJECTION_NONE && objection.Witness == "" {
+		g.host.wantTestimony.Notify() // Those who are missing may be just starting.
+	}
 	if objection.Witness != "" && objection.Kind != g.election.objection.Kind {
 		g.logger.Error("this replica may not lead: " + objection.String())
 	}
@@ -123,7 +124,7 @@ func (g *group) objectionIn(t Testimony) (objection Objection) {
 		objection.Kind = timeline.Objection_OBJECTION_TOO_FEW_STORES
 	}
 	if t.Outdated {
-		objection.Kind = timeline.Objection_OBJECTION_OUTDATED
+		objection.Kind = timeline.Objection_OBJECTION_OTHER_GROUP
 	}
 	for _, witness := range t.Witnesses {
 		switch seen := witness.Seen.Of(g.id); {
@@ -165,9 +166,11 @@ func (h *Host) Compare(points []*timeline.Point) (current, outdated []uint32) {
 func (o Objection) String() string {
 	switch o.Kind {
 	case timeline.Objection_OBJECTION_OUTDATED:
-		return cmp.Or(o.Witness, "a store") + " has seen later changes than the meta nodes' folders hold"
+		return o.Witness + " has seen later changes than the meta nodes' folders hold"
 	case timeline.Objection_OBJECTION_OTHER_FOUNDING:
 		return o.Witness + " holds data that the meta nodes' folders know nothing of"
+	case timeline.Objection_OBJECTION_OTHER_GROUP:
+		return "in another group, all replicas that answer are behind the stores"
 	default:
 		return "fewer than half of the stores answer, so it cannot tell whether the meta nodes' folders are current"
 	}

@@ -28,10 +28,12 @@ const (
 	Objection_OBJECTION_NONE Objection = 0
 	// Too few stores have answered to tell whether the metadata is current.
 	Objection_OBJECTION_TOO_FEW_STORES Objection = 1
+	// This group's disks are not behind, but they may come from the same backup as those of a group that is.
+	Objection_OBJECTION_OTHER_GROUP Objection = 2
 	// A store has seen the group go further than these disks have.
-	Objection_OBJECTION_OUTDATED Objection = 2
+	Objection_OBJECTION_OUTDATED Objection = 3
 	// A store holds the data of another founding of the cluster.
-	Objection_OBJECTION_OTHER_FOUNDING Objection = 3
+	Objection_OBJECTION_OTHER_FOUNDING Objection = 4
 )
 
 // Enum value maps for Objection.
@@ -39,14 +41,16 @@ var (
 	Objection_name = map[int32]string{
 		0: "OBJECTION_NONE",
 		1: "OBJECTION_TOO_FEW_STORES",
-		2: "OBJECTION_OUTDATED",
-		3: "OBJECTION_OTHER_FOUNDING",
+		2: "OBJECTION_OTHER_GROUP",
+		3: "OBJECTION_OUTDATED",
+		4: "OBJECTION_OTHER_FOUNDING",
 	}
 	Objection_value = map[string]int32{
 		"OBJECTION_NONE":           0,
 		"OBJECTION_TOO_FEW_STORES": 1,
-		"OBJECTION_OUTDATED":       2,
-		"OBJECTION_OTHER_FOUNDING": 3,
+		"OBJECTION_OTHER_GROUP":    2,
+		"OBJECTION_OUTDATED":       3,
+		"OBJECTION_OTHER_FOUNDING": 4,
 	}
 )
 
@@ -464,12 +468,13 @@ const file_internal_timeline_timeline_proto_rawDesc = "" +
 	"\x06Update\x12.\n" +
 	"\x06latest\x18\x01 \x01(\v2\x16.quarry.timeline.PointR\x06latest\x120\n" +
 	"\achecked\x18\x02 \x01(\v2\x16.quarry.timeline.PointR\achecked\x12#\n" +
-	"\rlacks_checked\x18\x03 \x01(\bR\flacksChecked*s\n" +
+	"\rlacks_checked\x18\x03 \x01(\bR\flacksChecked*\x8e\x01\n" +
 	"\tObjection\x12\x12\n" +
 	"\x0eOBJECTION_NONE\x10\x00\x12\x1c\n" +
-	"\x18OBJECTION_TOO_FEW_STORES\x10\x01\x12\x16\n" +
-	"\x12OBJECTION_OUTDATED\x10\x02\x12\x1c\n" +
-	"\x18OBJECTION_OTHER_FOUNDING\x10\x03B+Z)fernhill.example/quarry/internal/timelineb\x06proto3"
+	"\x18OBJECTION_TOO_FEW_STORES\x10\x01\x12\x19\n" +
+	"\x15OBJECTION_OTHER_GROUP\x10\x02\x12\x16\n" +
+	"\x12OBJECTION_OUTDATED\x10\x03\x12\x1c\n" +
+	"\x18OBJECTION_OTHER_FOUNDING\x10\x04B+Z)fernhill.example/quarry/internal/timelineb\x06proto3"
 
 var (
 	file_internal_timeline_timeline_proto_rawDescOnce sync.Once
