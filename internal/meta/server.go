@@ -120,6 +120,9 @@ func handle[R any, Request interface {
 	rpc.Message
 }](s *Server, mux rpc.Mux, route rpc.Route, serve func(context.Context, Request) (*Response, error)) {
 	rpc.Handle(mux, route, func(ctx context.Context, request Request) (*Response, error) {
+		if callOf(request) != 0 {
+			ctx = context.WithoutCancel(ctx) // Its sender may give up this attempt, and ask again.
+		}
 		ctx, cancel := s.rt.WithTimeout(ctx, longestCall)
 		defer cancel()
 		return s.inProgress.once(ctx, s.rt, callOf(request), func() *Response { return respond(serve(ctx, request)) }), nil
