@@ -5,6 +5,7 @@
 #   scripts/bench.sh appends --rate 5000 --size 4KiB
 #
 # UP_FLAGS goes to "quarry up". The data lies under TMPDIR, which must be a real disk.
+# QUARRY is the program to measure, and DRIVER another one to measure it with.
 set -eu
 quarry=${QUARRY:-$(dirname "$0")/../bin/quarry}
 dir=$(mktemp -d)
@@ -24,4 +25,4 @@ until grep -q '^ready' "$dir/up.log"; do
 	kill -0 $up 2>/dev/null || { cat "$dir/up.log" >&2; exit 1; }
 	sleep 0.2
 done
-$driver "$quarry" --cluster "$dir/cluster/cluster.json" bench "$@"
+$driver "${DRIVER:-$quarry}" --cluster "$dir/cluster/cluster.json" bench "$@"
