@@ -12,7 +12,7 @@ TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone
 # On a small machine the packages take turns: side by side, their clusters starve each other.
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
 
-.PHONY: build demo test test-tools race lint models simulation generate clean
+.PHONY: build demo test test-tools race lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
 build:
@@ -47,6 +47,14 @@ generate:
 	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go
 	GOBIN=$(TOOLS) go install github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@$$(go list -m -f '{{.Version}}' github.com/planetscale/vtprotobuf)
 	PATH=$(TOOLS):$$PATH buf generate
+
+# After a change to a .proto file: record it under a protocol.Version that you have raised,
+# or under the present one if that was never released.
+protocol:
+	go test -count 1 ./internal/policy -run TestTheProtocolChangesOnlyWithItsVersion -record
+
+protocol-amend:
+	go test -count 1 ./internal/policy -run TestTheProtocolChangesOnlyWithItsVersion -amend
 
 clean:
 	rm -rf bin

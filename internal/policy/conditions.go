@@ -62,9 +62,16 @@ func (c *call) hasShard(shard uint64) bool {
 	return shard >= 1 && shard <= uint64(c.self.Cluster.Shards)
 }
 
-var watchesAFile = within("look", within("target", within("pointer", number("file", "a file", func(c *call, file uint64) bool {
-	return c.hasShard(uint64(entry.ShardOf(file)))
-}))))
+// isID keeps out an id whose shard does not exist. Every node that later met it would go looking there.
+func isID(name string) condition { return number(name, "an id of some shard", (*call).isID) }
+
+func isIDOrAbsent(name string) condition {
+	return number(name, "an id of some shard", func(c *call, id uint64) bool { return id == 0 || c.isID(id) })
+}
+
+func (c *call) isID(id uint64) bool { return c.hasShard(uint64(entry.ShardOf(id))) }
+
+var watchesAFile = within("look", within("target", within("pointer", isID("file"))))
 
 // within applies a condition to the message in a field.
 func within(name string, inner condition) condition {
@@ -72,6 +79,19 @@ func within(name string, inner condition) condition {
 		field := fieldOf(message, name)
 		number, check := field.Number(), inner(field.Message())
 		return func(c *call, encoded protocol.Field) error { return check(c, protocol.Find(encoded.Bytes, number)) }
+	}
+}
+
+// ifPresent is within, for a message that may be absent.
+func ifPresent(name string, inner condition) condition {
+	return func(message protoreflect.MessageDescriptor) check {
+		number, check := fieldOf(message, name).Number(), within(name, inner)(message)
+		return func(c *call, encoded protocol.Field) error {
+			if protocol.Find(encoded.Bytes, number).Number == 0 {
+				return nil
+			}
+			return check(c, encoded)
+		}
 	}
 }
 

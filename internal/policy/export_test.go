@@ -3,6 +3,9 @@ package policy
 import (
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
 // RuledRoutes returns the names of the calls that have a rule.
@@ -18,4 +21,13 @@ func UnruledKinds() (names []string) {
 		}
 	}
 	return names
+}
+
+// NewRequest returns an empty request of a call.
+func NewRequest(route string) proto.Message {
+	requestType, err := protoregistry.GlobalTypes.FindMessageByName(routes[route].request.FullName())
+	if err != nil {
+		panic(err)
+	}
+	return requestType.New().Interface()
 }

@@ -119,11 +119,11 @@ func (g *Guard) checkMembership(who rpc.Identity) *rpc.Refusal {
 	}
 }
 
-// withholdKeys takes the list of keys out of a roster for a node that serves no users.
+// withholdKeys takes the lists of keys out of a roster for a node that serves no users.
 func (c *call) withholdKeys(message rpc.Message) {
-	if response, ok := message.(*meta.Response); ok && c.role&(stores|repackers) != 0 && len(response.GetRoster().GetKeys()) > 0 {
+	if response, ok := message.(*meta.Response); ok && c.role&(stores|repackers) != 0 && response.GetRoster() != nil {
 		response.Roster = response.Roster.WithNodes(response.Roster.Nodes)
-		response.Roster.Keys = nil
+		response.Roster.Keys, response.Roster.ClusterKeys = nil, nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"iter"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -12,8 +13,6 @@ type Field struct {
 	// Value is that of a number. Bytes are those of a string, a message or a packed list.
 	Value uint64
 	Bytes []byte
-
-	wireType protowire.Type
 }
 
 // Fields goes through a message that has passed its Schema's check. It serves those who
@@ -21,11 +20,11 @@ type Field struct {
 func Fields(encoded []byte) iter.Seq[Field] {
 	return func(yield func(Field) bool) {
 		for rest := encoded; len(rest) > 0; {
-			f, size := cutField(rest)
-			if size < 0 || !yield(f) {
+			tag, afterTag := cutVarint(rest)
+			value, bytes, after := cutValue(protowire.Type(tag&7), afterTag)
+			if rest = after; after == nil || !yield(Field{protowire.Number(tag >> 3), value, bytes}) {
 				return
 			}
-			rest = rest[size:]
 		}
 	}
 }
@@ -40,33 +39,31 @@ func Find(encoded []byte, number protowire.Number) Field {
 	return Field{}
 }
 
-// cutField returns a message's first field and its size, which is negative if it is malformed.
-func cutField(encoded []byte) (f Field, size int) {
-	var tagSize int
-	if f.Number, f.wireType, tagSize = protowire.ConsumeTag(encoded); tagSize < 0 {
-		return f, -1
+// cutVarint and cutValue split a value off what follows it. That is nil if the value is
+// malformed, and otherwise not, even if it is empty.
+func cutVarint(encoded []byte) (value uint64, rest []byte) {
+	if len(encoded) > 0 && encoded[0] < 0x80 {
+		return uint64(encoded[0]), encoded[1:]
 	}
-	if f.wireType == protowire.BytesType {
-		f.Bytes, size = protowire.ConsumeBytes(encoded[tagSize:])
-	} else {
-		f.Value, size = cutNumber(f.wireType, encoded[tagSize:])
-	}
+	value, size := protowire.ConsumeVarint(encoded)
 	if size < 0 {
-		return f, -1
+		return 0, nil
 	}
-	return f, tagSize + size
+	return value, encoded[size:]
 }
 
-func cutNumber(wireType protowire.Type, encoded []byte) (value uint64, size int) {
-	switch wireType {
-	case protowire.VarintType:
-		return protowire.ConsumeVarint(encoded)
-	case protowire.Fixed64Type:
-		return protowire.ConsumeFixed64(encoded)
-	case protowire.Fixed32Type:
-		short, size := protowire.ConsumeFixed32(encoded)
-		return uint64(short), size
-	default:
-		return 0, -1
+func cutValue(wireType protowire.Type, encoded []byte) (value uint64, bytes, rest []byte) {
+	switch {
+	case wireType == protowire.VarintType:
+		value, rest = cutVarint(encoded)
+	case wireType == protowire.BytesType:
+		if length, after := cutVarint(encoded); length <= uint64(len(after)) {
+			bytes, rest = after[:length], after[length:]
+		}
+	case wireType == protowire.Fixed64Type && len(encoded) >= 8:
+		value, rest = binary.LittleEndian.Uint64(encoded), encoded[8:]
+	case wireType == protowire.Fixed32Type && len(encoded) >= 4:
+		value, rest = uint64(binary.LittleEndian.Uint32(encoded)), encoded[4:]
 	}
+	return value, bytes, rest
 }

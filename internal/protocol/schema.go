@@ -99,29 +99,30 @@ func (s *Schema) Check(encoded []byte) error { return s.check(encoded, maxDepth)
 func (s *Schema) check(encoded []byte, depth int) error {
 	var seen uint64
 	for len(encoded) > 0 {
-		found, size := cutField(encoded)
-		if size < 0 || depth == 0 {
+		tag, afterTag := cutVarint(encoded)
+		number, wireType := tag>>3, protowire.Type(tag&7)
+		value, bytes, rest := cutValue(wireType, afterTag)
+		if encoded = rest; rest == nil || depth == 0 {
 			return notUnderstood("%s is malformed", s.name)
 		}
-		encoded = encoded[size:]
-		if int(found.Number) >= len(s.fields) || s.fields[found.Number] == nil {
-			return notUnderstood("%s has an unknown field %d", s.name, found.Number)
+		if number >= uint64(len(s.fields)) || s.fields[number] == nil {
+			return notUnderstood("%s has an unknown field %d", s.name, number)
 		}
-		f := s.fields[found.Number]
+		f := s.fields[number]
 		if seen&f.once != 0 {
 			return notUnderstood("%s occurs twice, or beside another choice", f.name)
 		}
 		seen |= f.once
 		var err error
 		switch {
-		case f.packable && found.wireType == protowire.BytesType:
-			err = f.checkPacked(found.Bytes)
-		case found.wireType != f.wireType:
+		case f.packable && wireType == protowire.BytesType:
+			err = f.checkPacked(bytes)
+		case wireType != f.wireType:
 			err = notUnderstood("%s has another type", f.name)
 		case f.message != nil:
-			err = f.message.check(found.Bytes, depth-1)
+			err = f.message.check(bytes, depth-1)
 		case f.enum != nil:
-			err = f.checkEnum(found.Value)
+			err = f.checkEnum(value)
 		}
 		if err != nil {
 			return err
@@ -132,11 +133,11 @@ func (s *Schema) check(encoded []byte, depth int) error {
 
 func (f *field) checkPacked(numbers []byte) error {
 	for len(numbers) > 0 {
-		value, size := cutNumber(f.wireType, numbers)
-		if size < 0 {
+		value, _, rest := cutValue(f.wireType, numbers)
+		if rest == nil {
 			return notUnderstood("%s is malformed", f.name)
 		}
-		if numbers = numbers[size:]; f.enum != nil {
+		if numbers = rest; f.enum != nil {
 			if err := f.checkEnum(value); err != nil {
 				return err
 			}

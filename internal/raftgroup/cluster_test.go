@@ -51,6 +51,8 @@ type node struct {
 	// machines counts those made in this boot: one at Open, one for each snapshot.
 	machines int
 	mayVote  func(group uint32) bool
+	// understands, if set, is asked of each command, in the log or in a snapshot.
+	understands func(command []byte) error
 }
 
 func address(id uint64) string { return fmt.Sprint("node", id) }
@@ -133,7 +135,14 @@ func (c *cluster) open(n *node, founding map[uint32][]uint64) (err error) {
 }
 
 func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config {
+	check := func(_ uint32, command []byte) error {
+		if n.understands == nil {
+			return nil
+		}
+		return n.understands(command)
+	}
 	return raftgroup.Config{
+		CheckCommand: check, CheckRecord: func(group uint32, _, value []byte) error { return check(group, value) },
 		ID: n.id, Runtime: n.process, Network: tapped{c.network.From(n.process, address(n.id)), c, address(n.id)},
 		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Logger: slog.New(slog.DiscardHandler),
 		Address: address, Name: address, Founding: founding, MayVote: n.mayVote, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,

@@ -74,6 +74,12 @@ func (c *Cluster) As(identity rpc.Identity) rpc.Network {
 	return c.network.From(c.Processes["gateway-1"], address)
 }
 
+// Impersonate ends a node, and has other handlers answer at its address with its certificate.
+func (c *Cluster) Impersonate(name string, mux rpc.Mux) {
+	c.CutPower(name)
+	c.network.Serve(c.world.NewProcess(name), name, mux)
+}
+
 // Identity returns that of a founder.
 func (c *Cluster) Identity(name string) rpc.Identity { return c.machines[name].identity.Certified() }
 

@@ -33,6 +33,16 @@ func (c *Cluster) Logs() string {
 	return report.String()
 }
 
+// Log returns all that one node has logged.
+func (c *Cluster) Log(node string) (log string) {
+	c.eachLog(func(name string, text []byte) {
+		if base := filepath.Base(name); base == node+".log" || base == node+"-restarted.log" {
+			log += string(text)
+		}
+	})
+	return log
+}
+
 // crashes returns the first race report or panic of each log.
 func (c *Cluster) crashes() (err error) {
 	c.eachLog(func(name string, text []byte) {

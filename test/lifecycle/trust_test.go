@@ -1,0 +1,264 @@
+package lifecycle_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/protocol"
+	"fernhill.example/quarry/internal/raftgroup"
+	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/test/testcluster"
+)
+
+// thief talks to a cluster's nodes with a certificate that it has copied from one of them.
+type thief struct {
+	*testing.T
+	identity *config.Identity
+	cluster  *testcluster.Cluster
+	network  *rpc.Client
+}
+
+func steal(t *testing.T, cluster *testcluster.Cluster, name string) thief {
+	t.Helper()
+	identity, err := config.Load(config.IdentityDir(cluster.Dir, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	network := rpc.NewClient(identity.PeerTLS())
+	t.Cleanup(network.Close)
+	return thief{t, identity, cluster, network}
+}
+
+func (t thief) target(name string) string {
+	authority, err := config.LoadAuthority(t.cluster.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return authority.Member(name).Target()
+}
+
+// call returns the node's answer, which is nil or a refusal. It tries again after any other error.
+func (t thief) call(name, route string, request, response rpc.Message) (err error) {
+	t.Helper()
+	testcluster.Eventually(t, testcluster.Patience, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if err = t.network.Call(ctx, t.target(name), rpc.Route{Name: route}, request, response); rpc.ReasonOf(err) != 0 {
+			return nil
+		}
+		return err
+	})
+	return err
+}
+
+// copies lists the copies of all stores, with the certificate of a gateway.
+func (t thief) copies() map[string][]*store.CopyID {
+	held := map[string][]*store.CopyID{}
+	for _, node := range t.cluster.Role("store") {
+		var list store.CopyInfoList
+		if err := t.call(node.Name, "store.List", &store.ListRequest{}, &list); err != nil {
+			t.Fatal(err)
+		}
+		for _, info := range list.Copies {
+			held[node.Name] = append(held[node.Name], info.Id)
+		}
+	}
+	return held
+}
+
+// attack reads and deletes every copy, and makes a key an admin's. All of it must be refused for one reason.
+func (t thief) attack(held map[string][]*store.CopyID, keyID string, want rpc.Reason) {
+	t.Helper()
+	refused := func(what, node string, err error) {
+		t.Helper()
+		if rpc.ReasonOf(err) != want {
+			t.Errorf("%s tried to %s on %s, and got: %v", t.identity.Name, what, node, err)
+		}
+	}
+	for name, ids := range held {
+		read := &store.ReadRequest{Id: ids[0], Offsets: []int64{0}, Lengths: []int64{1}}
+		refused("read a user's bytes", name, t.call(name, "store.Read", read, &store.ReadResponse{}))
+		refused("delete every copy", name, t.call(name, "store.Delete", &store.CopyList{Ids: ids}, &store.Ack{}))
+	}
+	add := &roster.AddKey{Key: &roster.Key{Id: keyID, Right: roster.Right_RIGHT_ADMIN}, Revocations: 1}
+	request := &meta.ProposeRequest{Command: rpc.Marshal(&roster.Command{Kind: &roster.Command_AddKey{AddKey: add}})}
+	for _, node := range t.cluster.Role("meta") {
+		refused("bring back a revoked key", node.Name, t.call(node.Name, "meta.propose", request, &meta.Response{}))
+	}
+}
+
+// awaitShunned waits until every node refuses the thief as one that is no member.
+func (t thief) awaitShunned() {
+	t.Helper()
+	for _, node := range t.cluster.Nodes {
+		testcluster.Eventually(t, testcluster.Patience, func() error {
+			if err := t.call(node.Name, "node.report", &inspect.ReportRequest{}, &inspect.Report{}); rpc.ReasonOf(err) != rpc.Removed {
+				return fmt.Errorf("%s answers %s with: %w", node.Name, t.identity.Name, err)
+			}
+			return nil
+		})
+	}
+}
+
+func awaitEnd(t *testing.T, node *testcluster.Node) {
+	t.Helper()
+	testcluster.Eventually(t, testcluster.Patience, func() error {
+		if node.Running() {
+			return fmt.Errorf("%s still runs", node.Name)
+		}
+		return nil
+	})
+}
+
+func wantLogged(t *testing.T, cluster *testcluster.Cluster, node, text string) {
+	t.Helper()
+	testcluster.Eventually(t, testcluster.Patience, func() error {
+		if log := cluster.Log(node); !strings.Contains(log, text) {
+			return fmt.Errorf("%s has not logged %q:\n%s", node, text, log)
+		}
+		return nil
+	})
+}
+
+func TestStolenCertificatesHarmNothingUnderLoad(t *testing.T) {
+	cluster := start(t, testcluster.Options{Stores: 4, Gateways: 3})
+	files := writeSample(t, cluster, "before")
+	var key struct{ ID, Token string }
+	cluster.Admin(0).Do(t, "POST", "/v1/keys", []byte(`{"name": "old", "right": "read"}`)).Want(t, 200).Decode(t, &key)
+	cluster.Admin(0).Do(t, "DELETE", "/v1/keys/"+key.ID, nil).Want(t, 204)
+	formerStore, formerGateway := steal(t, cluster, "store-4"), steal(t, cluster, "gateway-3")
+	process := cluster.Node("store-4")
+
+	// The attacks also open the connections that the later ones use.
+	formerStore.attack(formerGateway.copies(), key.ID, rpc.Forbidden)
+	cluster.ChangeNodes(t, "remove", "gateway-3")
+	cluster.Gateways = cluster.Gateways[:2]
+	load := startLoad(t, cluster, 300, logs...)
+	process.Kill(t)
+	cluster.ChangeNodes(t, "remove", "store-4")
+	held := steal(t, cluster, "gateway-1").copies()
+	for _, thief := range []thief{formerStore, formerGateway} {
+		thief.awaitShunned()
+		thief.attack(held, key.ID, rpc.Removed)
+	}
+	load.awaitMore(100)
+	load.finish(nil)
+
+	for _, node := range cluster.Nodes {
+		node.Kill(t)
+	}
+	for _, node := range slices.Concat(cluster.Role("store"), cluster.Role("meta"), cluster.Role("gateway"), cluster.Role("repacker")) {
+		node.Restart(t)
+	}
+	formerStore.attack(held, key.ID, rpc.Removed)
+	formerGateway.attack(held, key.ID, rpc.Removed)
+	process.Restart(t)
+	awaitEnd(t, process)
+	wantLogged(t, cluster, "store-4", "was removed from its cluster")
+
+	cluster.WaitHealthy(t)
+	files.want(t, cluster)
+	load.finish(nil)
+	testcluster.Endpoint{URL: cluster.Gateways[0], Token: key.Token}.Do(t, "GET", "/v1/keys", nil).WantError(t, 401, "unauthorized")
+}
+
+func TestTheOldCertificateOfARevivedNodeIsRefused(t *testing.T) {
+	cluster := start(t, testcluster.Options{})
+	files := writeSample(t, cluster, "before")
+	old, lost := steal(t, cluster, "meta-3"), cluster.Node("meta-3")
+	lost.Kill(t)
+	if err := os.RemoveAll(lost.Dir); err != nil {
+		t.Fatal(err)
+	}
+	cluster.ChangeNodes(t, "revive", "meta-3", "--accept-loss")
+	cluster.WaitHealthy(t)
+	old.awaitShunned()
+	old.attack(steal(t, cluster, "gateway-1").copies(), "key", rpc.Removed)
+	files.want(t, cluster)
+}
+
+func TestAMetaNodeHaltsAtARecordThatItDoesNotUnderstand(t *testing.T) {
+	cluster := start(t, testcluster.Options{})
+	files := writeSample(t, cluster, "before")
+	// The test plays a meta node whose rosters have a field 1,000.
+	newer, halting := steal(t, cluster, "meta-1"), cluster.Node("meta-2")
+	page := &raftgroup.Page{From: newer.identity.ID, Term: 1000, Transfer: 1, Pairs: []*raftgroup.Pair{{Key: []byte("roster"), Value: []byte{0xc0, 0x3e, 1}}}}
+	testcluster.Eventually(t, testcluster.Patience, func() error {
+		if err := newer.network.Call(t.Context(), newer.target(halting.Name), rpc.Route{Name: "raft.page"}, page, &raftgroup.PageReceipt{}); halting.Running() {
+			return fmt.Errorf("it goes on: %w", err)
+		}
+		return nil
+	})
+	wantLogged(t, cluster, halting.Name, "quarry.roster.Roster has an unknown field 1000")
+	halting.Restart(t)
+	cluster.WaitHealthy(t)
+	files.want(t, cluster)
+}
+
+// buildNextVersion builds the program as it is, but for the version that it speaks.
+func buildNextVersion(t *testing.T) string {
+	t.Helper()
+	dir := t.TempDir()
+	original, pathErr := filepath.Abs("../../internal/protocol/version.go")
+	overlay, jsonErr := json.Marshal(map[string]any{"Replace": map[string]string{original: filepath.Join(dir, "version.go")}})
+	if err := errors.Join(pathErr, jsonErr,
+		os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600),
+		os.WriteFile(filepath.Join(dir, "version.go"), fmt.Append(nil, "package protocol\nconst Version = ", protocol.Version+1), 0o600),
+	); err != nil {
+		t.Fatal(err)
+	}
+	program := filepath.Join(dir, "quarry")
+	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, "../../cmd/quarry")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return program
+}
+
+func TestNodesOfDifferentVersionsRefuseEachOtherAndSaySo(t *testing.T) {
+	next := buildNextVersion(t)
+	cluster := start(t, testcluster.Options{Stores: 4})
+	files := writeSample(t, cluster, "before")
+	odd := []*testcluster.Node{cluster.Node("gateway-2"), cluster.Node("meta-3"), cluster.Node("store-4")}
+	usual := odd[0].Argv[0]
+	for _, node := range odd {
+		node.Argv[0] = next
+		node.Restart(t)
+	}
+	versions := func(node string) string { return fmt.Sprint(node, " speaks version ", protocol.Version+1) }
+	for gateway, want := range []string{"cannot work with gateway-2, meta-3, store-4", "cannot work with gateway-1, meta-1, meta-2,"} {
+		testcluster.Eventually(t, testcluster.Patience, func() error {
+			answer, err := cluster.Admin(gateway).Try(t.Context(), "GET", "/v1/status", nil)
+			if !bytes.Contains(answer.Body, []byte(want)) || bytes.Contains(answer.Body, []byte(`quarry node replace`)) {
+				return errors.Join(err, fmt.Errorf("the status is %s", answer.Body))
+			}
+			return nil
+		})
+	}
+	wantLogged(t, cluster, "meta-1", versions("meta-3"))
+	wantLogged(t, cluster, "store-4", versions("store-4"))
+	maps.Copy(files, writeSample(t, cluster, "meanwhile"))
+
+	for _, node := range odd {
+		node.Argv[0] = usual
+		node.Restart(t)
+	}
+	cluster.WaitHealthy(t)
+	files.want(t, cluster)
+}
