@@ -86,6 +86,9 @@ linters:
             - pkg: fernhill.example/quarry/internal/flow
             - {pkg: net/http, desc: admission is the same for every protocol}
             - {pkg: google.golang.org/grpc, desc: admission is the same for every protocol}
+        protocol:
+          files: ["**/internal/protocol/*", "!$test"]
+          deny: [{pkg: fernhill.example/quarry/, desc: it knows messages only by their descriptors}]
         client:
           files: ["**/client/*.go", "!$test"]
           deny: [{pkg: fernhill.example/quarry/internal/, desc: the public client knows only the HTTP contract}]

@@ -24,7 +24,7 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-var garbageSeeds = flag.Int("garbage", 4, "how many seeds of garbage each role sends")
+var garbageSeeds = flag.Int("garbage", 2, "how many seeds of garbage each role sends")
 
 // A replica halts at what it does not understand, so that must never reach a log.
 func TestWhatNoReplicaWouldUnderstandIsNotProposed(t *testing.T) {

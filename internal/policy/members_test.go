@@ -85,7 +85,7 @@ func TestAStoreCannotLieToThoseWhoCallIt(t *testing.T) {
 			return nil, &rpc.Refusal{Reason: rpc.Removed}
 		},
 		"that it is a meta node": func(*roster.Roster) (rpc.Message, error) {
-			return &meta.Directions{Targets: []string{"meta/meta-9/0@store-1", "meta/store-1/0@store-1", "store/store-1/1@store-1"}}, nil
+			return &meta.Directions{Targets: []string{"meta/meta-9/0@store-1", "meta/store-1/0@store-1", "store/store-1/0@elsewhere"}}, nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -100,7 +100,7 @@ func TestAStoreCannotLieToThoseWhoCallIt(t *testing.T) {
 					}
 				}
 				c.CutPower("meta-1")
-				c.Impersonate("store-1", mux)
+				c.Impersonate("store-1", mux, "store-1", "elsewhere")
 				c.Sleep(5 * time.Minute) // The rig fails if a node ends.
 				c.Check(len(asked) == 1 && asked["node.directions"] > 0, "the store was asked %v", asked)
 				c.Check(!c.Meta.Roster().HasKey("forged"), "the gateway has taken the forged roster")

@@ -1,7 +1,6 @@
 package raftgroup_test
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -13,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/protocol"
 	"fernhill.example/quarry/internal/raftgroup"
 	"fernhill.example/quarry/internal/rpc"
@@ -46,7 +46,7 @@ func TestAReplicaHaltsAtACommandThatItDoesNotKnowAndGoesOnOnceItDoes(t *testing.
 		c.save(leader, 2, 10)
 		for range 2 {
 			c.awaitHalt(old, errTooLong.Error())
-			c.check(len(old.list()) <= 2, "it has applied %d commands", len(old.list()))
+			c.check(old.machines == 1 && len(old.list()) <= 2, "it has applied %d commands", len(old.list()))
 			c.crash(old)
 			c.start(old)
 		}
@@ -57,14 +57,9 @@ func TestAReplicaHaltsAtACommandThatItDoesNotKnowAndGoesOnOnceItDoes(t *testing.
 	})
 }
 
-// list returns the commands in a node's store.
-func (n *node) list() (commands []string) {
-	prefix := binary.BigEndian.AppendUint32([]byte{'d'}, theGroup)
-	n.store.Scan(prefix, append(bytes.Clone(prefix), 0xff), func(_, value []byte) bool {
-		commands = append(commands, string(value))
-		return true
-	})
-	return commands
+// list returns the commands in the store of a node that has installed no snapshot.
+func (n *node) list() []string {
+	return readList(kv.ReaderWithin(n.store, []byte{'d', 0, 0, 0, theGroup, 0, 0, 0, 0}))
 }
 
 func TestALeaderProposesNothingThatItDoesNotKnow(t *testing.T) {

@@ -74,10 +74,13 @@ func (c *Cluster) As(identity rpc.Identity) rpc.Network {
 	return c.network.From(c.Processes["gateway-1"], address)
 }
 
-// Impersonate ends a node, and has other handlers answer at its address with its certificate.
-func (c *Cluster) Impersonate(name string, mux rpc.Mux) {
+// Impersonate ends a node, and has other handlers answer at some addresses with its certificate.
+func (c *Cluster) Impersonate(name string, mux rpc.Mux, addresses ...string) {
 	c.CutPower(name)
-	c.network.Serve(c.world.NewProcess(name), name, mux)
+	for _, address := range addresses {
+		c.network.Certify(address, c.Identity(name))
+		c.network.Serve(c.world.NewProcess(address), address, mux)
+	}
 }
 
 // Identity returns that of a founder.
