@@ -126,6 +126,20 @@ func awaitEnd(t *testing.T, node *testcluster.Node) {
 	})
 }
 
+// awaitKeptRemoval waits for the roster in a node's identity, which follows the one in its memory within a second.
+func awaitKeptRemoval(t *testing.T, cluster *testcluster.Cluster, node *testcluster.Node, removed string) {
+	t.Helper()
+	const checksumBytes = 8
+	testcluster.Eventually(t, testcluster.Patience, func() error {
+		kept := &roster.Roster{}
+		content, err := os.ReadFile(filepath.Join(config.IdentityDir(cluster.Dir, node.Name), "roster"))
+		if err != nil || kept.UnmarshalVT(content[checksumBytes:]) != nil || !kept.WasRemoved(removed) {
+			return errors.Join(err, fmt.Errorf("%s has not noted the removal of %s", node.Name, removed))
+		}
+		return nil
+	})
+}
+
 func wantLogged(t *testing.T, cluster *testcluster.Cluster, node, text string) {
 	t.Helper()
 	testcluster.Eventually(t, testcluster.Patience, func() error {
@@ -160,6 +174,9 @@ func TestStolenCertificatesHarmNothingUnderLoad(t *testing.T) {
 	load.awaitMore(100)
 	load.finish(nil)
 
+	for _, node := range cluster.Nodes {
+		awaitKeptRemoval(t, cluster, node, "store-4")
+	}
 	for _, node := range cluster.Nodes {
 		node.Kill(t)
 	}
