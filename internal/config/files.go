@@ -27,7 +27,7 @@ type format struct {
 }
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	nodeKind      = "Quarry node"
 	authorityKind = "Quarry authority"
 )
