@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/bench/ledger"
@@ -32,7 +34,9 @@ var Attacks = []Attack{
 	{"listings", "clients list pages of 10,000 names without a pause", 200, makeManyFiles, (*attacker).list},
 	{"unfinished-headers", "connections without a token send 30 KiB of headers and never end them", 3000, nil, (*attacker).sendHeaders},
 	{"idle-connections", "connections without a token make one request and stay", 18_000, nil, (*attacker).idle},
-	{"expiry-flips", "clients flip the expiry of one file of very many pieces between 28 s and a year", 2000, makeLongFile, (*attacker).flipExpiry},
+	{"append-flood", "clients append 100 bytes without a pause", 8000, nil, (*attacker).floodAppends},
+	{"batch-flood", "clients send batches of 1,024 appends without a pause", 200, nil, (*attacker).floodBatches},
+	{"expiry-flips", "clients flip the expiry of one file of very many pieces between 28 s and far off", 2000, makeLongFile, (*attacker).flipExpiry},
 	{"layouts", "clients fetch the layout of that file without a pause", 200, makeLongFile, (*attacker).fetchLayout},
 }
 
@@ -43,6 +47,7 @@ type attacker struct {
 	token string
 	// target is the path of the file that is attacked.
 	target string
+	flips  atomic.Int64
 }
 
 const attackMiB = 1 << 20
@@ -105,10 +110,24 @@ func (a *attacker) idle(c *mob.Client) {
 	_ = c.Ask([]byte("GET /healthz HTTP/1.1\r\nHost: quarry\r\n\r\n")) && c.Linger(time.Hour)
 }
 
+func (a *attacker) floodAppends(c *mob.Client) {
+	for request := append(a.appendHead(100), filler[:100]...); c.Ask(request); {
+	}
+}
+
+func (a *attacker) floodBatches(c *mob.Client) {
+	batch := bytes.Repeat([]byte(strings.TrimPrefix(a.target, "/v1/files/")+" 1\n\nx"), 1024)
+	for c.Ask(a.head(http.MethodPost, "/v1/appends", fmt.Sprintf("Content-Length: %d\r\n", len(batch))), batch) {
+	}
+}
+
 func (a *attacker) flipExpiry(c *mob.Client) {
-	lives := [...]time.Duration{28 * time.Second, 365 * 24 * time.Hour}
 	for turn, going := c.Number, true; going; turn++ {
-		end := time.Now().Add(lives[turn%2]).UTC().Format(time.RFC3339)
+		life := 28 * time.Second
+		if turn%2 == 0 { // Only an expiry beyond all earlier ones makes a shard look at the pieces.
+			life = 24*time.Hour + time.Duration(a.flips.Add(1)%500_000)*2*time.Hour
+		}
+		end := time.Now().Add(life).UTC().Format(time.RFC3339)
 		going = c.Ask(a.head(http.MethodPost, a.target+"?expiry", "Quarry-Expires-At: "+end+"\r\n"))
 	}
 }
@@ -118,8 +137,8 @@ func (a *attacker) fetchLayout(c *mob.Client) {
 	}
 }
 
-func (a *attacker) put(ctx context.Context, content []byte) error {
-	_, err := a.insist(ctx, &wire.Request{Method: http.MethodPut, Path: a.target, Body: content}, nil)
+func (a *attacker) put(ctx context.Context, content []byte, headers ...string) error {
+	_, err := a.insist(ctx, &wire.Request{Method: http.MethodPut, Path: a.target, Body: content, Headers: headers}, nil)
 	return err
 }
 
@@ -138,7 +157,7 @@ func makeManyFiles(ctx context.Context, a *attacker) error {
 // makeLongFile writes single bytes so far apart that no repack can join them.
 func makeLongFile(ctx context.Context, a *attacker) error {
 	const apart, writers = 2 << 20, 512
-	if err := a.put(ctx, nil); err != nil {
+	if err := a.put(ctx, nil, "Quarry-TTL: 86400"); err != nil {
 		return err
 	}
 	return each(ctx, a.Pieces, writers, func(ctx context.Context, i int) error {

@@ -112,6 +112,7 @@ func (a *attacker) measure(ctx context.Context, attack Attack) error {
 	operator.askForStatus(ctx, a) // Memory is slow to be returned, so this shows it if the operator was locked out.
 
 	a.publish(attack.Name, appends.total(), reads.total(), &operator, &tally)
+	a.report.figure(figurePrefix(attack.Name)+latenessFigure, appends.lateness.percentile(99))
 	if err := a.remove(ctx, a.target); err != nil {
 		return err
 	}
@@ -175,8 +176,10 @@ func (o *operatorView) askForStatus(ctx context.Context, a *attacker) {
 	}
 }
 
+func figurePrefix(attack string) string { return strings.ReplaceAll(attack, "-", "_") + "_" }
+
 func (a *attacker) publish(name string, appends, reads Interval, operator *operatorView, tally *mob.Tally) {
-	r, prefix := a.report, strings.ReplaceAll(name, "-", "_")+"_"
+	r, prefix := a.report, figurePrefix(name)
 	r.figure(prefix+"connections", float64(tally.Connections.Load()))
 	r.figure(prefix+"served", float64(tally.Served.Load()))
 	r.figure(prefix+"append_p99_ms", appends.P99)

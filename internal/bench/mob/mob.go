@@ -12,8 +12,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -53,7 +55,7 @@ func (m Mob) Run(ctx context.Context, tally *Tally) {
 }
 
 func (m Mob) visit(c *Client) {
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(c.ctx, "tcp", m.Address)
+	socket, err := (&net.Dialer{Timeout: dialTimeout, Control: useAllPorts}).DialContext(c.ctx, "tcp", m.Address)
 	if err != nil {
 		return
 	}
@@ -69,6 +71,19 @@ func (m Mob) visit(c *Client) {
 	c.answers = bufio.NewReaderSize(c.conn, 512)
 	c.tally.Connections.Add(1)
 	m.Act(c)
+}
+
+// useAllPorts keeps the attacker from starving itself. Linux looks for a free port among the even
+// ones first, which takes long once some 14,000 are in use, unless it is given a range.
+func useAllPorts(_, _ string, socket syscall.RawConn) error {
+	const localPortRange, lowest = 51, 1024
+	if runtime.GOOS != "linux" {
+		return nil
+	}
+	return socket.Control(func(fd uintptr) {
+		// The system's own range still applies, and an old kernel does without.
+		_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, localPortRange, lowest)
+	})
 }
 
 // Client is one of a mob. Its methods report whether it can go on.
