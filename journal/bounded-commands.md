@@ -75,6 +75,8 @@ of that entry's receipts for each of its commands. `budget_test.go` counts recor
 - Storing a long entry's receipts in sections made it 31 writes dearer, and `TestAStarvedShardWorksAtItsOwnSpeedAndShedsTheRest` failed. It had passed
   by luck. The leader's refusals kept the gateway's queue empty, so the queue never began to shed, and gathered another entry of 2,000 commands as soon as they
   ended. A refusal now starts the shedding. The test is unchanged.
+- Reading the change over, I found an older bug beside it. If a page ended at the largest size that a file can have, appends after a truncation were stored where no read
+  looked. My first test of it passed without the fix, because its tiny pages closed at once; the second fails without it.
 
 ## What is left
 

@@ -22,6 +22,7 @@ func (s *Shard) truncate(e *entry.Entry, size int64) {
 		s.beginEdit(e, s.detachLayout(e), &Edit{Moves: []*Move{{To: size}}})
 	default:
 		s.replace(e, size, entry.MaxSize, nil)
+		readyLastPage(e)
 	}
 }
 

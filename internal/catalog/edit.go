@@ -76,7 +76,7 @@ func (s *Shard) advance(e *entry.Entry, edit *Edit) {
 		return
 	}
 	s.endEdit(e)
-	e.LastPageFrom = min(e.LastPageFrom, e.Size) // The last step of a truncation began behind the file's end.
+	readyLastPage(e)
 }
 
 // move makes as much of a move as the log entry can afford, and leaves the rest in it.

@@ -130,6 +130,13 @@ func (s *Shard) closeLastPage(e *entry.Entry, end int64) {
 	e.LastPage, e.LastPageFrom = e.LastPage[:0], end
 }
 
+// readyLastPage has the last page begin where the next append will, or before, once a truncation is complete.
+func readyLastPage(e *entry.Entry) {
+	if !e.EditPending() {
+		e.LastPageFrom = min(e.LastPageFrom, e.Size)
+	}
+}
+
 // closePages leaves all of a layout in closed pages, so that it can be detached.
 func (s *Shard) closePages(e *entry.Entry) {
 	if len(e.LastPage) > 0 {

@@ -77,3 +77,17 @@ func TestPagesReadAsOneList(t *testing.T) {
 		})
 	})
 }
+
+// With one of these numbers of pieces before it, the file's last possible byte closes a page.
+func TestAnAppendIsFoundAfterAFileOfTheLargestSizeWasCut(t *testing.T) {
+	for pieces := 1; pieces < 50; pieces++ {
+		m := newMetered()
+		m.grow("f", pieces)
+		m.change(m.request(Verb_VERB_OVERWRITE, "f", entry.MaxSize-1, m.pieces(1, 1)...))
+		m.change(m.request(Verb_VERB_TRUNCATE, "f", int64(pieces)))
+		m.grow("f", 1)
+		if _, extents := m.file("f"); len(extents) != pieces+1 {
+			t.Fatalf("%d of %d pieces are found", len(extents), pieces+1)
+		}
+	}
+}
