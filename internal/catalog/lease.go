@@ -13,8 +13,11 @@ func (s *state) isOpen(writer, serial uint64) bool {
 	return lease != nil && (serial >= lease.NextSerial || excepted)
 }
 
+// admits is false of a slab that is fenced here. One that excludes this shard is so from the start.
 func (s *state) admits(writer uint64, chunks []*NewChunk) bool {
-	return !slices.ContainsFunc(chunks, func(c *NewChunk) bool { return !s.isOpen(writer, c.Serial) })
+	excluded := func(c *NewChunk) bool { return slices.Contains(c.ExcludedShards, s.Shard) }
+	fenced := func(c *NewChunk) bool { return !s.isOpen(writer, c.Serial) }
+	return !slices.ContainsFunc(chunks, excluded) && !slices.ContainsFunc(chunks, fenced)
 }
 
 func (s *Shard) renew(c *Renew) *Result {

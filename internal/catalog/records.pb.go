@@ -25,9 +25,9 @@ const (
 type SlabKind int32
 
 const (
-	// Small writes of many files. Every shard may name it.
+	// Small writes of many files. Every shard that is not excluded may name it.
 	SlabKind_SLAB_KIND_STAGING SlabKind = 0
-	// Part of one large write. Every shard may name it, as the file may be renamed meanwhile.
+	// Part of one large write. The same shards may name it, as the file may be renamed meanwhile.
 	SlabKind_SLAB_KIND_UPLOAD SlabKind = 1
 	// A repacker's output. Only its home shard may name it.
 	SlabKind_SLAB_KIND_PACK SlabKind = 2
@@ -1693,9 +1693,11 @@ type Slab struct {
 	Holders  []uint32 `protobuf:"varint,11,rep,packed,name=holders,proto3" json:"holders,omitempty"`
 	Released []uint32 `protobuf:"varint,12,rep,packed,name=released,proto3" json:"released,omitempty"`
 	// In a striped slab the i'th copy holds the i'th fragment of each chunk. Length and gaps are those of each copy.
-	Code          entry.Code `protobuf:"varint,13,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Code entry.Code `protobuf:"varint,13,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	// The shards that were down when it was opened. They refuse its chunks, and so it closes without them.
+	ExcludedShards []uint32 `protobuf:"varint,30,rep,packed,name=excluded_shards,json=excludedShards,proto3" json:"excluded_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Slab) Reset() {
@@ -1819,6 +1821,13 @@ func (x *Slab) GetCode() entry.Code {
 	return entry.Code(0)
 }
 
+func (x *Slab) GetExcludedShards() []uint32 {
+	if x != nil {
+		return x.ExcludedShards
+	}
+	return nil
+}
+
 // Tally holds the sums of an entry.Tally: what one store should have.
 type Tally struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1871,9 +1880,11 @@ type NewChunk struct {
 	// The slab's serial under the writer's lease.
 	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Where the chunk's last frame ends in the slab.
-	End           int64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	End int64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// As in the slab's record.
+	ExcludedShards []uint32 `protobuf:"varint,10,rep,packed,name=excluded_shards,json=excludedShards,proto3" json:"excluded_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NewChunk) Reset() {
@@ -1925,6 +1936,13 @@ func (x *NewChunk) GetEnd() int64 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *NewChunk) GetExcludedShards() []uint32 {
+	if x != nil {
+		return x.ExcludedShards
+	}
+	return nil
 }
 
 // BarredStores are those on which a shard records no further copy.
@@ -2134,7 +2152,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"5\n" +
 	"\x03Gap\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"\xbf\x03\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\xe8\x03\n" +
 	"\x04Slab\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.quarry.catalog.SlabKindR\x04kind\x12/\n" +
@@ -2149,13 +2167,16 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	" \x03(\v2\x13.quarry.catalog.GapR\x04gaps\x12\x18\n" +
 	"\aholders\x18\v \x03(\rR\aholders\x12\x1a\n" +
 	"\breleased\x18\f \x03(\rR\breleased\x12&\n" +
-	"\x04code\x18\r \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"\x1b\n" +
+	"\x04code\x18\r \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12'\n" +
+	"\x0fexcluded_shards\x18\x1e \x03(\rR\x0eexcludedShards\"\x1b\n" +
 	"\x05Tally\x12\x12\n" +
-	"\x04sums\x18\x01 \x03(\x06R\x04sums\"_\n" +
+	"\x04sums\x18\x01 \x03(\x06R\x04sums\"\x88\x01\n" +
 	"\bNewChunk\x12)\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x13.quarry.entry.ChunkR\x05chunk\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"M\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\x12'\n" +
+	"\x0fexcluded_shards\x18\n" +
+	" \x03(\rR\x0eexcludedShards\"M\n" +
 	"\fBarredStores\x12%\n" +
 	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores*K\n" +

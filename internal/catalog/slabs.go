@@ -12,11 +12,13 @@ func (slab *Slab) Namers(shards int) []uint32 {
 	if slab.Kind == SlabKind_SLAB_KIND_PACK {
 		return []uint32{entry.ShardOf(slab.Id)}
 	}
-	all := make([]uint32, shards)
-	for i := range all {
-		all[i] = uint32(i + 1)
+	namers := make([]uint32, 0, shards)
+	for shard := uint32(1); int(shard) <= shards; shard++ {
+		if !slices.Contains(slab.ExcludedShards, shard) {
+			namers = append(namers, shard)
+		}
 	}
-	return all
+	return namers
 }
 
 // Final reports whether the slab's length is known and its bytes are still wanted.
@@ -63,7 +65,7 @@ func (s *Shard) createSlab(c *Slab) *Result {
 	if !c.Code.Known() || c.Code.Striped() && (c.Kind != SlabKind_SLAB_KIND_PACK || len(c.Copies) != c.Code.Width()) {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
-	slab := &Slab{Id: s.newID(), Kind: c.Kind, Code: c.Code, Writer: c.Writer, Serial: c.Serial}
+	slab := &Slab{Id: s.newID(), Kind: c.Kind, Code: c.Code, Writer: c.Writer, Serial: c.Serial, ExcludedShards: c.ExcludedShards}
 	for i, place := range c.Copies {
 		slab.Copies = append(slab.Copies, &Copy{Store: place.GetStore(), Id: slab.Code.CopyID(i, slab.NextCopy)})
 		slab.NextCopy++

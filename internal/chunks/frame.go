@@ -17,7 +17,7 @@ func layOut(record *catalog.Slab, offset int64, payloads [][]byte) []*catalog.Ne
 			Checksum: slab.Checksum(0, payload), Staged: record.Kind == catalog.SlabKind_SLAB_KIND_STAGING,
 		}
 		offset += slab.StoredLength(record.Code.Share(chunk.Length))
-		chunks[i] = &catalog.NewChunk{Chunk: chunk, Serial: record.Serial, End: offset}
+		chunks[i] = &catalog.NewChunk{Chunk: chunk, Serial: record.Serial, End: offset, ExcludedShards: record.ExcludedShards}
 	}
 	return chunks
 }

@@ -29,6 +29,8 @@ type Lane struct {
 	kind   catalog.SlabKind
 	code   entry.Code
 	home   uint32
+	// destination is the shard that an upload is expected to be committed in.
+	destination uint32
 
 	turn    *flow.Limit
 	current *openSlab
@@ -47,6 +49,28 @@ func (c *Client) NewPackLane(code entry.Code, home uint32) *Lane {
 	lane := c.NewLane(catalog.SlabKind_SLAB_KIND_PACK, home)
 	lane.code = code
 	return lane
+}
+
+// NewUploadLane returns a lane for a long body that will probably be committed in the given shard.
+func (c *Client) NewUploadLane(destination uint32) *Lane {
+	lane := c.NewLane(catalog.SlabKind_SLAB_KIND_UPLOAD, 0)
+	lane.destination = destination
+	return lane
+}
+
+// excludedShards returns the shards that may not name a new slab: those that are down. A slab
+// is repaired and deleted only once all others have fenced it, and should not wait for these.
+// An upload cannot be written again, so it keeps its destination, which may be back in time.
+func (l *Lane) excludedShards() (shards []uint32) {
+	if l.kind == catalog.SlabKind_SLAB_KIND_PACK {
+		return nil // Only its home shard may name it anyway.
+	}
+	for shard := uint32(1); int(shard) <= l.client.meta.Shards(); shard++ {
+		if shard != l.destination && l.client.meta.IsDown(shard) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 // Written is a chunk that is durable on all of its slab's stores.
@@ -108,7 +132,9 @@ func (l *Lane) Close() {
 func (l *Lane) worn(slab *openSlab) bool {
 	picker := l.client.picker
 	troubled := func(held *catalog.Copy) bool { return !picker.Responsive(held.Store) }
+	isBack := func(shard uint32) bool { return !l.client.meta.IsDown(shard) }
 	return slab.length*int64(l.code.Needed()) >= fullSlabBytes || l.client.session.Outdated(slab.record.Serial) ||
+		slices.ContainsFunc(slab.record.ExcludedShards, isBack) ||
 		l.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= fullSlabChunks ||
 		slices.ContainsFunc(slab.record.Copies, troubled) && picker.Pick(l.code, l.code.Width()) != nil
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/lease"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/task"
@@ -35,9 +34,10 @@ func (s *openSlab) release() {
 // open records a new slab in its home shard, before any byte of it is written.
 // With home zero any shard will do, and the first to answer decides. One that is late may be
 // electing a leader, so another is asked; but it is not given up, as all may be as slow.
-func (c *Client) open(ctx context.Context, kind catalog.SlabKind, code entry.Code, home uint32, stores []string) (slab *openSlab, err error) {
-	if home != 0 {
-		return c.openIn(ctx, kind, code, home, stores)
+func (l *Lane) open(ctx context.Context, stores []string) (slab *openSlab, err error) {
+	c := l.client
+	if l.home != 0 {
+		return l.openIn(ctx, l.home, stores)
 	}
 	const shortestWait, longestWait = 50 * time.Millisecond, 2 * time.Second
 	ctx, end := c.rt.WithTimeout(ctx, patience)
@@ -49,7 +49,7 @@ func (c *Client) open(ctx context.Context, kind catalog.SlabKind, code entry.Cod
 		shard := uint32((first+len(tries))%shards) + 1
 		tries = append(tries, task.Start(c.rt, func() (*openSlab, error) {
 			defer end()
-			return c.openIn(ctx, kind, code, shard, stores)
+			return l.openIn(ctx, shard, stores)
 		}))
 		if !task.Sleep(ctx, c.rt, min(wait, longestWait)) {
 			break
@@ -71,11 +71,12 @@ func (c *Client) open(ctx context.Context, kind catalog.SlabKind, code entry.Cod
 	return slab, nil
 }
 
-func (c *Client) openIn(ctx context.Context, kind catalog.SlabKind, code entry.Code, home uint32, stores []string) (*openSlab, error) {
+func (l *Lane) openIn(ctx context.Context, home uint32, stores []string) (*openSlab, error) {
+	c := l.client
 	if err := c.session.Ensure(ctx, home); err != nil {
 		return nil, err
 	}
-	wanted := &catalog.Slab{Kind: kind, Code: code, Writer: c.session.Holder(), Serial: c.session.OpenSerial()}
+	wanted := &catalog.Slab{Kind: l.kind, Code: l.code, Writer: c.session.Holder(), Serial: c.session.OpenSerial(), ExcludedShards: l.excludedShards()}
 	for _, name := range stores {
 		wanted.Copies = append(wanted.Copies, &catalog.Copy{Store: name})
 	}

@@ -78,7 +78,7 @@ func (r *race) run(ctx context.Context) (*flight, error) {
 		if stores == nil || !r.mayAdd(stores) {
 			continue
 		}
-		if to, err := c.open(ctx, r.kind, r.code, r.home, stores); err == nil {
+		if to, err := r.open(ctx, stores); err == nil {
 			r.flights = append(r.flights, c.launch(ctx, to, r.payloads, r.pace, over))
 		} else {
 			r.failure = err

@@ -65,7 +65,7 @@ func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, 
 	}
 	defer in.onDisk.remove()
 	for i := range lanes {
-		lanes[i].Lane = s.chunks.NewLane(catalog.SlabKind_SLAB_KIND_UPLOAD, 0)
+		lanes[i].Lane = s.chunks.NewUploadLane(s.shardOf(&catalog.Target{Name: request.Name}))
 		defer lanes[i].Close()
 	}
 	turn, hash := 0, xxhash.New()

@@ -99,7 +99,7 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 		}
 		if result.Outcome == catalog.Outcome_OUTCOME_FENCED {
 			if w.body.small == nil {
-				return nil, errors.New("the gateway lost its lease while the body was arriving")
+				return nil, errors.New("the gateway lost its lease, or the file's shard was down, while the body was arriving")
 			}
 			w.body.releaseChunks()
 		}

@@ -144,7 +144,7 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 			c.borrowRoster(ctx, c.address(node)) // Whoever names a leader knows where it is.
 		}
 		c.groups[group].missedAt.CompareAndSwap(0, int64(c.rt.Elapsed()))
-		if c.missedFor(group) > longOutage {
+		if c.IsDown(group) {
 			backoff.Longest = outagePause
 		}
 		if ctx.Err() == nil {
@@ -190,5 +190,8 @@ func (c *Client) missedFor(group uint32) time.Duration {
 	}
 	return 0
 }
+
+// IsDown reports whether a shard has not answered this process for longer than any election takes.
+func (c *Client) IsDown(shard uint32) bool { return c.missedFor(shard) > longOutage }
 
 func unavailable(group uint32) error { return fmt.Errorf("%w for shard %d", ErrUnavailable, group) }

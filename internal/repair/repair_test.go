@@ -13,7 +13,7 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-// Any shard may name a staging slab, so none closes while one shard is down.
+// The staging slab was opened before the shard was known to be down, and so cannot close.
 func TestAShardThatIsDownHoldsUpNoOtherShardsRepairs(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 4}, func(c *rig.Cluster) {
 		file := c.NameIn(1)

@@ -49,6 +49,9 @@ func plantedBugs() []plantedBug {
 		{"deletion without a fence", lostBytes, []edit{
 			{"catalog/lease.go", "return !s.isOpen(writer, c.Serial)", "return false"},
 		}},
+		{"an excluded shard names a slab", lostBytes, []edit{
+			{"catalog/lease.go", "return slices.Contains(c.ExcludedShards, s.Shard)", "return false"},
+		}},
 		{"cleanup after an unknown commit", lostBytes, []edit{
 			{"chunks/open.go", "// openSlab is", `func (c *Client) CleanUp(w Written) {
 				for _, held := range w.slab.record.Copies {
