@@ -42,6 +42,7 @@ type Client struct {
 	network  rpc.Network
 	groups   []groupClient
 	silent   silences
+	alarms   alarms
 	lateness *lateness
 
 	adopting sync.Mutex

@@ -46,16 +46,20 @@ func (c *Client) withProbes(ctx context.Context, node uint64, request rpc.Messag
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	began := c.rt.Elapsed()
-	c.rt.Go(func() {
+	deadline := began + timeout
+	disarm := c.alarms.set(c.rt, deadline-probeTime, func() {
 		defer cancel()
-		deadline := began + timeout
-		for pause := timeout - probeTime; task.Sleep(ctx, c.rt, min(pause, deadline-c.rt.Elapsed())) && c.rt.Elapsed() < deadline; pause = probePause {
+		for next := deadline - probeTime; task.Sleep(ctx, c.rt, next-c.rt.Elapsed()) && c.rt.Elapsed() < deadline; {
 			if c.probe(ctx, node, call, deadline-c.rt.Elapsed()) {
 				deadline = min(c.rt.Elapsed()+attemptTimeout, began+longestCall)
 			}
+			next = min(c.rt.Elapsed()+probePause, deadline)
 		}
 	})
-	return ctx, cancel
+	return ctx, func() {
+		disarm()
+		cancel()
+	}
 }
 
 func (c *Client) probe(ctx context.Context, node, call uint64, timeout time.Duration) (working bool) {
