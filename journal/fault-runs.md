@@ -348,7 +348,7 @@ Reading the tests with real processes for more of the kind found these. None had
 | Chromium had 20 s to start | not measured | the usual three minutes |
 
 Then the packages were run again and again, at a load of 50 to 350. One test failed once, in a form that CI does not run: `TestARepackOfALongLayoutCanBeWatched` with the race detector,
-on eight cores that some 350 processes shared. One batch of 1,000 appends got 503 for three minutes. **That is a weakness of the product, and is not mended.** A gateway proposes again after
+on eight cores that some 350 processes shared. One batch of 1,000 appends got 503 for three minutes. **That is a weakness of the product, and is not mended** (it was [later](slow-shards.md)). A gateway proposes again after
 1.5 s without an answer, so once a shard needs longer than that for an entry, its queue only grows. Three meta nodes with the race detector, held to a thirtieth of a core, showed the same:
 seven batches in a row got 503 with no election, while the unapplied entries rose from 18 to 345. With its cores back the shard answered after 9 s. The test is unchanged.
 

@@ -49,6 +49,9 @@ type Server struct {
 	host    *raftgroup.Host
 	// workLimits bound each log entry of a shard.
 	workLimits catalog.Limits
+	// lifetime ends when Run does.
+	lifetime context.Context
+	stop     context.CancelFunc
 	// applied is the roster as this node's replica of the root group has it.
 	applied atomic.Pointer[news]
 
@@ -74,6 +77,7 @@ type Server struct {
 // Open recovers a meta node from its disk.
 func Open(c Config) (*Server, error) {
 	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, workLimits: c.Limits, rt: c.Runtime, client: c.Client, logger: c.Logger}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.limits = newQueryLimits(s.rt)
 	s.witnesses, s.changedAt = c.Witnesses, make([]atomic.Uint64, entry.MaxShards+1)
 	s.merger = s.newMerger()
@@ -121,7 +125,7 @@ func handle[R any, Request interface {
 }](s *Server, mux rpc.Mux, route rpc.Route, serve func(context.Context, Request) (*Response, error)) {
 	rpc.Handle(mux, route, func(ctx context.Context, request Request) (*Response, error) {
 		if callOf(request) != 0 {
-			ctx = context.WithoutCancel(ctx) // Its sender may give up this attempt, and ask again.
+			ctx = s.lifetime // The work goes on if its caller times out, because the caller will ask again.
 		}
 		ctx, cancel := s.rt.WithTimeout(ctx, longestCall)
 		defer cancel()
@@ -166,6 +170,7 @@ func (s *Server) Run(ctx context.Context) (err error) {
 	}, func() {
 		task.Every(ctx, s.rt, idleCommitPause, func() { s.commitInIdleGroups(ctx) })
 	})
+	s.stop()
 	s.scans.closeAll()
 	return err
 }
