@@ -197,6 +197,10 @@ history, and each of the write's two commits may queue behind another's fsync of
 24 times now, and 5 of 24 on e03f0e1, where it was written. So it passed by luck. It now runs all 24, holds their mean to the same 900 ms, and each to 1,250,
 which is both commits queueing once. With the bug put back, the fastest of the 24 takes 1,303 ms.
 
+It failed again, with 1,478 ms in one history, when the probes of meta nodes were changed. A trace of the gateway's commits showed that the timed write had come just as its
+staging slab turned ten seconds old. It opened the next one (548 ms), which included the paused store, went around that (443 ms), and committed (442 ms). The first commit
+would have been paid without any fault. Such a history now makes one more append before the fault. The limits and the other histories are unchanged.
+
 ## fa6c9fb, the proxy names all waiting callers by one search: accepted
 
 It stalled both trials on two cores ([fault-runs.md](fault-runs.md#all-of-make-test-on-two-cores)). A caller is still named by a search that began after

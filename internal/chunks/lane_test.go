@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/test/rig"
@@ -121,7 +123,18 @@ func TestADetourOnABusyClusterCostsOneCommit(t *testing.T) {
 				disk.ShortestSync, disk.LongestSync = commit, commit
 			}
 			const file = "default/log"
+			var openedAt time.Duration
+			c.Overhear = func(from string, _, response rpc.Message) {
+				opened := func(r *catalog.Result) bool { return r.Slab != nil }
+				if r, ok := response.(*meta.Response); ok && from == "gateway-1" && slices.ContainsFunc(r.Results, opened) {
+					openedAt = c.Runtime.Elapsed()
+				}
+			}
 			slowestAppend(c, file, 100+history)
+			// A write that finds its slab too old first pays a commit for the next one, which is no part of a detour.
+			for c.Runtime.Elapsed()-openedAt >= chunks.StagingSlabAge {
+				slowestAppend(c, file, 1)
+			}
 			c.Processes[c.Stores(file)[0]].Pause()
 			took := slowestAppend(c, file, 1)
 			c.Check(took < 4*commit+50*time.Millisecond, "a write waited %v of simulated time", took)

@@ -1,0 +1,4 @@
+package chunks
+
+// StagingSlabAge is how long a lane writes one staging slab.
+const StagingSlabAge = stagingSlabAge
