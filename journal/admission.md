@@ -1,0 +1,49 @@
+# Admission
+
+**The problem.** A gateway had six kinds of limit, and none knew about keys. 256 appends that announced 1 MiB and sent a byte a minute
+gave every other key 429, also after their key was revoked. 16,500 idle follows locked the operator out. Nothing bounded listings, or
+connections without a token. All of that was reproduced before the change, with the benchmark below.
+
+## Sharing without taking back
+
+One key must be able to use most of a gateway, because most clusters have one busy key. Yet a second key must get in at once, while the
+first sits on what it has. Only the last of these options was built; the others were judged on paper.
+
+- *Equal fixed shares* waste most of a gateway when there is one busy key.
+- *A fair queue alone* helps only if the holder gives something back, and a stalled client never does.
+- *Breaking off the hog's requests* gives exact shares. But it turns a 429, after which nothing has changed, into a broken connection with an unknown outcome.
+- *A dynamic threshold*, as in the shared buffers of switches (Choudhury and Hahne): a key may hold four times what is free. Each further key
+  leaves a fifth of the rest, so four would leave 0.2 %. The last eighth is therefore kept for keys that hold under 1/256. The first key gets 70 %, the
+  second 14 %, and over 30 get something. An uncontended claim and its release take 57 ns and allocate nothing.
+
+The price is that one key now gets 10,000 requests in progress, where it had 16,384 on each API, and 180 MiB of each 256.
+
+**Bodies grow as they arrive**, from 17 KiB by factors of four. Half-arrived bodies can then hold everything and all wait for more. Refusing a
+body that cannot grow would end that, but would refuse bursts that fit within the 2 s wait. Instead a limit counts how much belongs to waiting claims,
+and when that is all of it, the largest goes on. So a limit can be exceeded by one body.
+
+## Connections
+
+A new connection has no key, so a limit that refuses it would refuse the operator too. Every connection is accepted, and an idle one is closed: the oldest
+of whoever has the most. Connections of different weights are kept apart, because where all clients have one address, heavy unfinished
+headers would otherwise push out the operator's new connection within some 800 arrivals.
+
+A head of 30 KiB in tiny lines took about 20 times that in net/http's maps. Counting the bytes since the last request is not enough, as the next head
+may have come along with that request, in a buffer of net/http or of TLS. So a head that needs a second read is charged for all that its connection has received, up to 32 KiB.
+
+## What went wrong
+
+- I took the lifting of the idle deadline as the sign that the next head had begun. This Go sets the header's deadline there instead, so such heads
+  were not charged. The test that was written for it failed.
+- A revoked key first failed *any* interrupted read, including the one that net/http itself interrupts after each request. The connection lived on with a cancelled
+  context, and another key's follow on it got 503. `TestALinkCarriesNoRightToAnotherBucket` showed that in about one run of seven.
+- The log first named the key that held the most when the line was written. By then the attack was over, and it named the bystander.
+- With limits alone, 8,000 followers of one growing file gave the other key a p99 of 344 ms, and 8,600 idle ones took a meta node to 630 MiB. With one
+  waiting call for each file, that became 103 ms and 98 MiB (both on a busy machine).
+- My first `expiry-flips` did not hurt the old servers at all: 4 million flips, and a p99 of 30 ms. The file began as permanent, so no flip had a hold to raise. Now it
+  begins with an expiry, and each far expiry is later than all before.
+- `idle-connections` first showed a p99 of 434 ms, and 235 ms on the old servers. That was the driver: past 14,000 sockets Linux searches long for a port. With
+  a port range set on the attacker's sockets, the driver's own lateness fell from 222 ms to 8 ms.
+
+## The runs
+
