@@ -73,7 +73,7 @@ func (s *Service) stageAndCommit(writes ...*write) {
 	if bytes > smallBytes {
 		stager, weight = s.mediumWrites, 8*commandBytes
 	}
-	turn, err := s.staging.Acquire(context.Background(), writes[0].request.sender.FlowKey(), int64(min(weight, smallLimits.QueueWeight/8)))
+	turn, err := s.staging.Acquire(context.Background(), writes[0].request.sender.FlowKey(), int64(min(weight, smallLimits.QueueWeight/2)))
 	defer turn.Release()
 	p := &parcel{writes: writes, done: make(chan struct{})}
 	p.unanswered.Store(int32(len(writes)))
