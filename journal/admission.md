@@ -47,3 +47,23 @@ may have come along with that request, in a buffer of net/http or of TLS. So a h
 
 ## The runs
 
+`scripts/bench.sh attacks --keep --attack NAME --duration 20s` (30 s for `layouts`), each on a fresh cluster, on an otherwise idle machine of 32 cores. `QUARRY` was
+the old or the new program, and `DRIVER` the new one. One run each. The other key sends 1,000 appends and 1,000 reads a second, 40,000 requests in 20 s; the p99 is the
+worse of the two kinds, counted from when a request was due. Memory is the most that the status showed, sampled each second, in MiB.
+"After" also has the bounded commands, cheaper listings and load shedding that were built at the same time.
+
+| attack | failed, eca90d5 | after | p99 ms, eca90d5 | after | gateway, meta node: eca90d5 | after |
+|---|---|---|---|---|---|---|
+| `dripping-bodies` | 16,067 | 0 | 2,089 | 7 | 762, 87 | 102, 113 |
+| `unfinished-bodies` | 17,372 | 0 | 2,089 | 8 | 793, 84 | 669, 115 |
+| `idle-follows` | 34,964 | 0 | 320 | 12 | 976, 930 | 717, 113 |
+| `busy-follows` | 0 | 0 | 365 | 31 | 693, 651 | 718, 179 |
+| `stalled-reads` | 795 | 0 | 1,983 | 23 | 1,941, 110 | 1,116, 114 |
+| `listings` | 0 | 0 | 975 | 13 | 1,968, 625 | 114, 273 |
+| `unfinished-headers` | 0 | 0 | 33 | 28 | 2,143, 109 | 1,109, 115 |
+| `layouts` | 0 | 0 | 541 | 12 | 1,088, 807 | 422, 739 |
+
+Before, the operator failed 19 of 22 times under `idle-follows`; after, never. The attacker pays: it got 1,294 pages of 10,000 names instead of 5,205, and 53 layouts instead of 234.
+
+**The ordinary path.** `scripts/bench.sh appends --rate 50000 --duration 30s --quick`, three runs each in turn: the gateway took 100.0 µs an append at
+eca90d5 (96.7 to 106.4) and 103.8 after (103.0 to 105.9).
