@@ -1,28 +1,50 @@
 #!/bin/sh
 # Runs "quarry bench ARGUMENTS" against a fresh local cluster, and removes it.
-# With eight cores or more, the driver gets the last quarter of them to itself.
 #
 #   scripts/bench.sh appends --rate 5000 --size 4KiB
 #
-# UP_FLAGS goes to "quarry up". The data lies under TMPDIR, which must be a real disk.
-# QUARRY is the program to measure, and DRIVER another one to measure it with.
+# The data lies under TMPDIR, which must be a real disk. These variables change the run:
+#
+#   UP_FLAGS      go to "quarry up"
+#   LISTEN        the first gateway's address
+#   QUARRY        the program, by default bin/quarry
+#   SERVERS       another program for the cluster, and
+#   DRIVER        another for the driver, to measure two versions with one driver
+#   DRIVER_CORES  how many cores the driver has to itself: by default a third, and at most ten,
+#                 if there are eight or more
+#   FAULT         such as "kill meta-1 40" or "freeze store-2 40": what to do to which node, and
+#                 after how many seconds. A frozen node is woken after 15 s.
 set -eu
 quarry=${QUARRY:-$(dirname "$0")/../bin/quarry}
 dir=$(mktemp -d)
 cores=$(nproc)
+own=${DRIVER_CORES:-$((cores < 8 ? 0 : cores > 30 ? 10 : cores / 3))}
 servers='' driver=''
-if [ "$cores" -ge 8 ] && command -v taskset >/dev/null; then
-	servers="taskset -c 0-$((cores * 3 / 4 - 1))"
-	driver="taskset -c $((cores * 3 / 4))-$((cores - 1))"
+if [ "$own" -gt 0 ] && command -v taskset >/dev/null; then
+	servers="taskset -c 0-$((cores - own - 1))"
+	driver="taskset -c $((cores - own))-$((cores - 1))"
 fi
 
 # shellcheck disable=SC2086
-XDG_CONFIG_HOME=$dir $servers "$quarry" up --dir "$dir/cluster" --listen "${LISTEN:-127.0.0.1:7400}" ${UP_FLAGS:-} >"$dir/up.log" 2>&1 &
-up=$!
-trap 'kill $up 2>/dev/null; wait $up; rm -rf "$dir"' EXIT
+XDG_CONFIG_HOME=$dir $servers "${SERVERS:-$quarry}" up --dir "$dir/cluster" --listen "${LISTEN:-127.0.0.1:7400}" ${UP_FLAGS:-} >"$dir/up.log" 2>&1 &
+up=$! fault='' victim=''
+trap 'set +e; kill $fault $up 2>/dev/null; kill -CONT $victim 2>/dev/null; wait $up; rm -rf "$dir"' EXIT
 trap 'exit 130' INT TERM
 until grep -q '^ready' "$dir/up.log"; do
 	kill -0 $up 2>/dev/null || { cat "$dir/up.log" >&2; exit 1; }
 	sleep 0.2
 done
+
+if [ -n "${FAULT:-}" ]; then
+	read -r action node delay <<-END
+		$FAULT
+	END
+	victim=$(awk -v name="\"$node\"," '$1 == "\"name\":" { found = $2 == name } found && $1 == "\"pid\":" { print $2 + 0 }' "$dir/cluster/cluster.json")
+	case $action:${victim:+known}:${delay:+given} in
+	kill:known:given) (sleep "$delay" && kill -KILL "$victim" && echo "killed $node") >&2 & ;;
+	freeze:known:given) (sleep "$delay" && kill -STOP "$victim" && echo "froze $node" && sleep 15 && kill -CONT "$victim") >&2 & ;;
+	*) echo "FAULT must be kill or freeze, a node's name, and seconds" >&2 && exit 2 ;;
+	esac
+	fault=$!
+fi
 $driver "${DRIVER:-$quarry}" --cluster "$dir/cluster/cluster.json" bench "$@"

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -24,6 +25,13 @@ type Appends struct {
 	// Burst, if set, replaces Zipf's law and rotation: all files are made first, and
 	// then take turns to get this many appends between two repacks.
 	Burst int
+	// Pulse, if set, offers twice the rate for that long and then nothing for as long, again and again.
+	Pulse time.Duration
+	// Surge, if set, offers twice the rate for that long in the middle of the load.
+	// The report then judges how the cluster bore that, and not whether it was settled.
+	Surge time.Duration
+	// Connections bounds the appends in flight, if not to the usual number.
+	Connections int
 	// ReadShare is the number of reads for each append.
 	ReadShare float64
 	// Rotation is how long a file is written. A disk must hold the traffic of
@@ -52,13 +60,19 @@ func (a Appends) run(ctx context.Context, s *session) error {
 			return s.appendBatch(ctx, a.Batch, inDoubt, files.beginWrite)
 		}
 	}
-	requestRate := a.Rate / float64(perRequest)
-	s.prepareFor(requestRate)
+	requestRate, connections := a.Rate/float64(perRequest), cmp.Or(a.Connections, Connections)
+	s.gateway.KeepAtMost(connections)
+	if s.report.Title += a.describePace(); a.Pulse > 0 || a.Surge > 0 {
+		s.prepareFor(highestPace * requestRate)
+	} else {
+		s.prepareFor(requestRate)
+	}
 	keeper := &archivist{archive: files, settle: a.Settle}
 	stopMonitor := s.monitor(ctx)
 	defer stopMonitor()
 	appends, reads := newMeter(s.observe), newMeter(s.observe)
-	appends.weight = int64(perRequest)
+	appends.weight, appends.connections, appends.pace = int64(perRequest), connections, a.pace
+	reads.connections = connections/8 + 1
 
 	group, running := errgroup.WithContext(ctx)
 	drained := make(chan struct{})
@@ -90,6 +104,9 @@ func (a Appends) run(ctx context.Context, s *session) error {
 		err = keeper.finish(ctx)
 	}
 	a.publish(s.report, appends, reads, used)
+	if a.Batch == 0 {
+		s.report.figure("longest_pause_ms", milliseconds(time.Duration(files.longestPause.Load())))
+	}
 	keeper.publish(s.report)
 	if a.Burst > 0 {
 		s.report.figure(gatheredFigure, float64(keeper.gathered.Load())/a.Duration.Minutes())
@@ -103,6 +120,11 @@ func (a Appends) publish(r *Report, appends, reads *meter, used *usage) {
 	used.publish(r, "append", total.Requests-total.Failed)
 	r.figure("bytes_repacked_per_byte_written", used.amplification())
 	r.figure("appends_per_second", float64(total.Requests-total.Failed)/a.Duration.Seconds())
+	r.figure("write_mb_per_second", r.Figures["appends_per_second"]*megabytes(a.Size.Mean()))
+	if a.Surge > 0 {
+		a.judgeSurge(r, appends)
+		return
+	}
 	r.requireResponsive(total, read)
 	r.requireSteadyBacklog(used.samples, a.Duration)
 }
@@ -126,8 +148,11 @@ func (s *session) narrate(ctx context.Context, m *meter) (stop func()) {
 }
 
 func describe(size ledger.Size) string {
-	if size == ledger.Mixed {
+	switch size {
+	case ledger.Mixed:
 		return "200 B to 8 KiB"
+	case ledger.Long:
+		return "4 KiB to 16 KiB"
 	}
 	return fmt.Sprintf("%d B", size)
 }

@@ -23,6 +23,8 @@ type archive struct {
 	created    atomic.Int64
 	// bursts, if set, takes the place of Zipf's law.
 	bursts *bursts
+	// longestPause is in nanoseconds.
+	longestPause atomic.Int64
 }
 
 type producer struct {
@@ -38,6 +40,7 @@ type archivedLog struct {
 	lastWrite atomic.Int64 // when an append last began or ended, in Unix nanoseconds
 	inspected atomic.Int64 // the lastWrite whose outcome was inspected
 	scattered atomic.Bool  // a burst has left it in scatteredPieces or more
+	pause     pause
 }
 
 func newArchive(s *session, settings Appends) *archive {
@@ -77,7 +80,13 @@ func (a *archive) uniform() *producer { return &a.producers[rand.IntN(len(a.prod
 func (a *archive) append(ctx context.Context) (time.Time, error) {
 	log := a.beginWrite()
 	defer log.endWrite()
-	return log.append(ctx)
+	sent := time.Now()
+	answered, err := log.append(ctx)
+	paused := int64(log.pause.after(sent, answered))
+	for longest := a.longestPause.Load(); paused > longest && !a.longestPause.CompareAndSwap(longest, paused); {
+		longest = a.longestPause.Load()
+	}
+	return answered, err
 }
 
 // beginWrite chooses the log for an append, and keeps it in use until endWrite.

@@ -27,6 +27,9 @@ type Bench struct {
 	Cluster client.Cluster
 	// Keep leaves the files in the cluster.
 	Keep bool
+	// ProbeDir is a folder on the cluster's disk, in which fsyncs are timed beside every run.
+	// If it is empty, that is the folder of a cluster on this machine, or none.
+	ProbeDir string
 	// Progress is told, a line at a time, what a long run is doing.
 	Progress func(format string, arguments ...any)
 }
@@ -52,7 +55,12 @@ func (b Bench) Run(ctx context.Context, scenario Scenario) (*Report, error) {
 	}
 	s.foundPaused = before.Repack.Paused
 
+	stopProbe, err := s.probeDisk(ctx)
+	if err != nil {
+		return s.report, fmt.Errorf("start the fsync probe: %w", err)
+	}
 	err = scenario.run(ctx, s)
+	stopProbe()
 	if ctx.Err() != nil {
 		err = ctx.Err()
 	}

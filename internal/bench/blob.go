@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -15,16 +14,15 @@ import (
 	"fernhill.example/quarry/internal/bench/wire"
 )
 
-// blob is a file of random bytes, remembered by its header and a hash of the rest.
+// blob is a file of random bytes, remembered by its hash.
 type blob struct {
-	path   string
-	header []byte
-	rest   *xxhash.Digest
+	path string
+	hash *xxhash.Digest
 }
 
 func (s *session) putNoise(path string, bytes int64) (blob, error) {
-	b := blob{path: path, rest: xxhash.New()}
-	content := &io.LimitedReader{R: io.TeeReader(newNoise(), b.rest), N: bytes}
+	b := blob{path: path, hash: xxhash.New()}
+	content := &io.LimitedReader{R: io.TeeReader(newNoise(), b.hash), N: bytes}
 	_, err := s.do(&wire.Request{Method: http.MethodPut, Path: path, Stream: content}, nil)
 	return b, err
 }
@@ -36,15 +34,11 @@ func (b blob) verify(ctx context.Context, s *session) error {
 }
 
 func (b blob) check(body io.Reader) error {
-	header, err := io.ReadAll(io.LimitReader(body, int64(len(b.header))))
-	if err != nil {
+	hash := xxhash.New()
+	if _, err := io.CopyBuffer(hash, body, make([]byte, 256<<10)); err != nil {
 		return err
 	}
-	rest := xxhash.New()
-	if _, err := io.CopyBuffer(rest, body, make([]byte, 256<<10)); err != nil {
-		return err
-	}
-	if !bytes.Equal(header, b.header) || rest.Sum64() != b.rest.Sum64() {
+	if hash.Sum64() != b.hash.Sum64() {
 		return fmt.Errorf("%w: other bytes than were written", ledger.ErrWrong)
 	}
 	return nil

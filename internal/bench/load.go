@@ -10,12 +10,14 @@ import (
 )
 
 const (
-	// DriverThreads are enough for 100,000 requests a second. More would spend
+	// DriverThreads are enough for 240,000 requests a second. More would spend
 	// the machine's CPU on looking for work.
-	DriverThreads = 6
-	// maxInFlight bounds an open loop's goroutines and connections. Beyond it
+	DriverThreads = 10
+	// Connections is the usual bound on an open loop's requests in flight. Beyond it
 	// requests wait in the schedule, and their latency runs.
-	maxInFlight = 8192
+	Connections = 8192
+	// highestPace is the most by which a meter's pace may multiply the rate.
+	highestPace = 2
 	// maxQueueing is how long a request waits so before it fails unsent.
 	maxQueueing = 10 * time.Second
 	// shortestSleep makes a fast loop send in small bursts, which saves wake-ups.
@@ -29,7 +31,7 @@ var errUnsent = errors.New("not sent: the requests before it were still unanswer
 
 // prepareFor opens the connections that a rate needs at the latency which is allowed.
 func (s *session) prepareFor(rate float64) {
-	s.gateway.Prepare(min(maxInFlight, int(rate*appendP99Bound.Seconds())))
+	s.gateway.Prepare(int(rate * appendP99Bound.Seconds()))
 }
 
 // operation makes a request, and returns when it was answered if it was.
@@ -40,12 +42,15 @@ type operation func() (answered time.Time, err error)
 func (m *meter) offer(ctx context.Context, rate float64, duration time.Duration, request operation) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	inFlight := make(chan struct{}, maxInFlight)
+	inFlight := make(chan struct{}, m.connections)
 	// Until heldUntil the cluster kept the driver waiting; later delay is the driver's own.
 	var heldUntil time.Time
 	for elapsed := 0.0; rate > 0 && ctx.Err() == nil; {
-		if elapsed += rand.ExpFloat64() / rate; elapsed >= duration.Seconds() {
+		if elapsed += rand.ExpFloat64() / (rate * highestPace); elapsed >= duration.Seconds() {
 			return
+		}
+		if rand.Float64()*highestPace >= m.pace(elapsed) { // Thinning leaves the arrivals random at any pace.
+			continue
 		}
 		due := m.start.Add(time.Duration(elapsed * float64(time.Second)))
 		wait := time.Until(due)

@@ -58,6 +58,7 @@ func (m *meter) absorb(timeline []Interval, shift, limit int) error {
 			}
 			at := m.at(second)
 			at.requests, at.failed = at.requests+interval.Requests, at.failed+interval.Failed
+			at.refused += interval.Refused
 			at.latency.micros.Merge(latency)
 		}
 	}

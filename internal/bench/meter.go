@@ -36,15 +36,23 @@ type meter struct {
 	observe func(error)
 	// weight is how many requests each one counts as: a batch, as its appends.
 	weight int64
+	// connections bounds an open loop's requests in flight, and pace multiplies its rate
+	// at each moment.
+	connections int
+	pace        func(elapsedSeconds float64) float64
 
 	mu       sync.Mutex
 	seconds  []*tally
 	lateness histogram // of the driver itself
+	refusals histogram // from the due time to a 429
+	// answers counts successes by the second in which they came, and not in which they were due.
+	answers []int64
 }
 
 type tally struct {
-	requests, failed int64
-	latency          histogram
+	requests, failed, refused int64
+	latency                   histogram
+	latest                    time.Duration // that the driver was
 }
 
 // Interval sums up the requests that were due in a stretch of a run.
@@ -52,16 +60,22 @@ type Interval struct {
 	Second   int     `json:"second"` // since the report's start
 	Requests int64   `json:"requests"`
 	Failed   int64   `json:"failed"`
+	Refused  int64   `json:"refused,omitempty"` // of those that failed, with 429
 	P50      float64 `json:"p50_ms"`
 	P99      float64 `json:"p99_ms"`
 	P999     float64 `json:"p999_ms"`
 	Max      float64 `json:"max_ms"`
+	// DriverLate is the most of any latency that was the driver's own doing.
+	DriverLate float64 `json:"driver_late_max_ms,omitempty"`
 	// Histogram is a single second's microseconds, in HdrHistogram's compressed form.
 	Histogram string `json:"histogram,omitempty"`
 }
 
 func newMeter(observe func(error)) *meter {
-	return &meter{start: time.Now(), observe: observe, weight: 1, lateness: newHistogram()}
+	return &meter{
+		start: time.Now(), observe: observe, weight: 1, connections: Connections, pace: func(float64) float64 { return 1 },
+		lateness: newHistogram(), refusals: newHistogram(),
+	}
 }
 
 // record notes a request. One that succeeded on a retry has both a latency and an
@@ -81,8 +95,20 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 	}
 	if !answered.IsZero() {
 		at.latency.add(answered.Sub(due))
+		m.countAnswer(int(answered.Sub(m.start) / time.Second))
+	} else if overloaded(err) {
+		at.refused += m.weight
+		m.refusals.add(time.Since(due))
 	}
+	at.latest = max(at.latest, lateness)
 	m.lateness.add(lateness)
+}
+
+func (m *meter) countAnswer(second int) {
+	for len(m.answers) <= second {
+		m.answers = append(m.answers, 0)
+	}
+	m.answers[second] += m.weight
 }
 
 func (m *meter) at(second int) *tally {
@@ -100,6 +126,8 @@ func (m *meter) interval(from, seconds int) Interval {
 			at := m.seconds[second]
 			sum.Requests += at.requests
 			sum.Failed += at.failed
+			sum.Refused += at.refused
+			sum.DriverLate = max(sum.DriverLate, milliseconds(at.latest))
 			latency.micros.Merge(at.latency.micros)
 		}
 		m.mu.Unlock()

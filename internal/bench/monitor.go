@@ -30,6 +30,10 @@ type usage struct {
 	driverCPU   time.Duration
 }
 
+func newUsage() *usage {
+	return &usage{cpuByRole: map[string]float64{}, cpuByNode: map[string]float64{}}
+}
+
 // samplePause keeps a driver from asking for more than a hundred nodes' reports a second.
 func (u *usage) samplePause() time.Duration {
 	return max(time.Second, time.Duration(len(u.last.Nodes))*10*time.Millisecond)
@@ -38,7 +42,7 @@ func (u *usage) samplePause() time.Duration {
 // monitor samples the cluster's status, until the function that it
 // returns is called. That may be called again, for the same result.
 func (s *session) monitor(ctx context.Context) (stop func() *usage) {
-	used := &usage{cpuByRole: map[string]float64{}, cpuByNode: map[string]float64{}}
+	used := newUsage()
 	start, driverBefore := time.Now(), processCPU()
 	sample := func() {
 		if now, err := s.status(); err == nil { // a fault leaves a gap

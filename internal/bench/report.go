@@ -14,6 +14,7 @@ type Report struct {
 	Started    time.Time   `json:"started"`
 	Timeline   []Interval  `json:"timeline,omitempty"`     // by second
 	Reads      []Interval  `json:"reads,omitempty"`        // by second
+	Fsyncs     []Interval  `json:"fsyncs,omitempty"`       // of the probe, by second
 	Overview   []Interval  `json:"timeline_10s,omitempty"` // by ten seconds
 	Samples    []Sample    `json:"cluster,omitempty"`      // by second
 	Trials     []Trial     `json:"trials,omitempty"`       // of a search
@@ -99,9 +100,10 @@ func (r *Report) writeOverview(out io.Writer) {
 	if len(r.Overview) == 0 {
 		return
 	}
-	fmt.Fprintln(out, "\nsecond  requests  failed   p50 ms   p99 ms   max ms  backlog  overdue s  memory MB  stored MB")
+	fmt.Fprintln(out, "\nsecond  requests  failed   p50 ms   p99 ms   max ms  driver ms  fsync ms  backlog  overdue s  memory MB  stored MB")
 	for _, row := range r.Overview {
-		fmt.Fprintf(out, "%6d %9d %7d %8.1f %8.1f %8.1f", row.Second, row.Requests, row.Failed, row.P50, row.P99, row.Max)
+		fmt.Fprintf(out, "%6d %9d %7d %8.1f %8.1f %8.1f %10.1f %9s",
+			row.Second, row.Requests, row.Failed, row.P50, row.P99, row.Max, row.DriverLate, r.slowestFsync(row.Second, 10))
 		from := time.Duration(row.Second) * time.Second
 		if samples := between(r.Samples, from, from+10*time.Second); len(samples) > 0 {
 			at := samples[len(samples)-1]

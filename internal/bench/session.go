@@ -44,6 +44,9 @@ func (s *session) connect(ctx context.Context) error {
 	}
 	s.buffers.New = func() any { return new([]byte) }
 	s.gateway, err = wire.NewClient(ctx, s.Cluster.Gateways, trust)
+	if err == nil {
+		s.gateway.KeepAtMost(Connections)
+	}
 	return err
 }
 
@@ -81,6 +84,11 @@ func (s *session) insist(ctx context.Context, request *wire.Request, consume fun
 func refused(err error) bool {
 	answer, ok := errors.AsType[*wire.StatusError](err)
 	return ok && answer.Status/100 == 4
+}
+
+func overloaded(err error) bool {
+	answer, ok := errors.AsType[*wire.StatusError](err)
+	return ok && answer.Status == http.StatusTooManyRequests
 }
 
 func (s *session) remove(ctx context.Context, path string) error {

@@ -68,6 +68,12 @@ func (r *Report) publishMemoryTrend(samples []Sample, load time.Duration) {
 	memory := func(s Sample) float64 { return megabytes(s.MemoryBytes) }
 	r.figure("memory_second_quarter_mb", mean(between(samples, load/4, load/2), memory))
 	r.figure("memory_last_quarter_mb", mean(between(samples, load*3/4, load), memory))
+	// Receipts and caches fill for a long time, so only a longer load shows whether memory stays level.
+	const filling, window = 20 * time.Minute, 5 * time.Minute
+	if load >= filling+2*window {
+		filled, last := mean(between(samples, filling, filling+window), memory), mean(between(samples, load-window, load), memory)
+		r.figure("memory_growth_after_20_min_percent", 100*(last/filled-1))
+	}
 }
 
 func between(samples []Sample, from, to time.Duration) []Sample {

@@ -16,7 +16,9 @@ import (
 type benchVerbs struct {
 	*app
 	limitsDir string
+	probeDir  string
 	keep      bool
+	targets   targetList
 }
 
 // measurement is the work of one scenario.
@@ -36,6 +38,10 @@ Without a scenario, this is "bench appends".
 	cmd.PersistentFlags().StringVar(&b.limitsDir, "limits", "",
 		"first measure this machine and the disk under this `folder`, and give the figures against that")
 	cmd.PersistentFlags().BoolVar(&b.keep, "keep", false, "do not delete the files afterwards")
+	cmd.PersistentFlags().StringVar(&b.probeDir, "probe", "",
+		"time fsyncs in this `folder` during the run (default: the cluster's, if it is on this machine)")
+	cmd.PersistentFlags().Var(&b.targets, "target", "add a bound on a figure to the verdict, such as 'append_p50_ms<=2.5' or 'appends_per_second>=30000'")
+	cmd.AddCommand(b.writerCommand(), b.idleCommand())
 	cmd.AddCommand(b.appendsCommand(), b.hotFileCommand(), b.repackCommand(), b.readCommand(), b.largeCommand(), b.coldCommand(),
 		b.followCommand(), b.mediaCommand(), b.churnCommand(), b.expiryCommand(), b.agingCommand(), b.entriesCommand(),
 		b.attacksCommand(), b.mergeCommand(), b.limitsCommand(), nullServerCommand())
@@ -57,7 +63,7 @@ func (b *benchVerbs) command(use, short string, measure measurement) *cobra.Comm
 		}
 		ctx, stop := beginBench(cmd)
 		defer stop()
-		runner := bench.Bench{Cluster: cluster, Keep: b.keep, Progress: func(format string, arguments ...any) {
+		runner := bench.Bench{Cluster: cluster, Keep: b.keep, ProbeDir: b.probeDir, Progress: func(format string, arguments ...any) {
 			fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", arguments...)
 		}}
 		var limits *bench.Report
@@ -92,5 +98,6 @@ func (b *benchVerbs) show(cmd *cobra.Command, report *bench.Report, err error) e
 	if len(report.Figures) == 0 {
 		return err
 	}
+	report.Judge(b.targets)
 	return errors.Join(err, b.print(cmd, report, report.Describe))
 }

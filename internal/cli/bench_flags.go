@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"fernhill.example/quarry/internal/bench"
 	"fernhill.example/quarry/internal/bench/ledger"
 )
 
@@ -52,26 +53,40 @@ func (f *byteCount) Set(text string) error {
 // recordSize is a flag for the size of a benchmark's appends.
 type recordSize ledger.Size
 
-const mixedSizes = "mixed"
+var namedSizes = map[string]ledger.Size{"mixed": ledger.Mixed, "long": ledger.Long}
 
 func (f *recordSize) Type() string { return "size" }
 
 func (f *recordSize) String() string {
-	if ledger.Size(*f) == ledger.Mixed {
-		return mixedSizes
+	for name, size := range namedSizes {
+		if ledger.Size(*f) == size {
+			return name
+		}
 	}
 	return humanize.IBytes(uint64(*f))
 }
 
 func (f *recordSize) Set(text string) error {
-	if text == mixedSizes {
-		*f = recordSize(ledger.Mixed)
+	if size, named := namedSizes[text]; named {
+		*f = recordSize(size)
 		return nil
 	}
 	bytes, err := humanize.ParseBytes(text)
 	if err != nil || bytes < uint64(ledger.MinSize) || bytes > uint64(ledger.MaxSize) {
-		return fmt.Errorf("want %s, or a size from %d B to %s", mixedSizes, ledger.MinSize, humanize.IBytes(uint64(ledger.MaxSize)))
+		return fmt.Errorf("want mixed, long, or a size from %d B to %s", ledger.MinSize, humanize.IBytes(uint64(ledger.MaxSize)))
 	}
 	*f = recordSize(bytes)
 	return nil
+}
+
+// targetList is a flag that may be given many times, each with a bound on a figure.
+type targetList []bench.Target
+
+func (f *targetList) Type() string   { return "bound" }
+func (f *targetList) String() string { return "" }
+
+func (f *targetList) Set(text string) error {
+	target, err := bench.ParseTarget(text)
+	*f = append(*f, target)
+	return err
 }

@@ -6,16 +6,23 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/bench"
 )
 
 func (b *benchVerbs) appendsCommand() *cobra.Command {
-	s := bench.Appends{Duration: 2 * time.Minute, Files: 100_000, Skew: 1.1, ReadShare: 0.01, Rotation: 2 * time.Minute, Settle: bench.SettleTime}
+	s := bench.Appends{
+		Duration: 2 * time.Minute, Files: 100_000, Skew: 1.1, Connections: bench.Connections,
+		ReadShare: 0.01, Rotation: 2 * time.Minute, Settle: bench.SettleTime,
+	}
 	var quick bool
 	cmd := b.command("appends", "Settled appends a second: skewed appends to many logs, with reads",
 		func(ctx context.Context, runner bench.Bench) (*bench.Report, error) {
 			if quick {
 				s.Settle = 0
+			}
+			if s.Surge > 0 && (s.Rate == 0 || s.Pulse > 0 || s.Duration < s.Surge+2*bench.CalmAroundSurge) {
+				return new(bench.Report), usagef("--surge needs --rate, no --pulse, and a --duration at least %v longer", 2*bench.CalmAroundSurge)
 			}
 			if s.Rate > 0 {
 				return runner.Run(ctx, s)
@@ -34,22 +41,52 @@ settled if
     after its last write a file has at most 32 pieces plus one a MiB.
 Without --rate, it searches for the highest settled rate, which takes some minutes.
 
-Files are rotated, and verified and deleted once settled. Server CPU is that of
-all nodes, until the repacking that the load left behind is done.`
+With --surge, the cluster is judged instead by how it bears twice the rate: 90 % of
+--rate must get through, the rest must get 429 with a p99 of 50 ms, and all must be
+normal again 5 s later.
+
+The figure longest_pause_ms is the longest that a file took no writes, for a run in
+which you kill or freeze a node. Files are rotated, and verified and deleted once
+settled. Server CPU is that of all nodes, until the repacking that the load left
+behind is done.`
 	cmd.Example = `  quarry bench appends --rate 5000 --size 4KiB
   quarry bench appends --rate 100000 --batch 256
+  quarry bench appends --rate 15000 --size long --pulse 1s --connections 1000
+  quarry bench appends --rate 50000 --surge 1m
   quarry bench appends --rate 50000 --duration 15m --limits quarry-data --json`
 	flags := cmd.Flags()
 	flags.Var(positive(&s.Rate), "rate", "appends a second (default: search)")
 	flags.DurationVar(&s.Duration, "duration", s.Duration, "of the load")
 	flags.Var(positive(&s.Files), "files", "logs being written at once")
 	flags.Float64Var(&s.Skew, "skew", s.Skew, "exponent of Zipf's law; 0 is uniform")
-	flags.Var((*recordSize)(&s.Size), "size", "of an append, such as 4KiB; mixed is 200 B to 8 KiB with a mean of 1 KiB")
+	flags.Var((*recordSize)(&s.Size), "size", "of an append, such as 4KiB; mixed is 200 B to 8 KiB with a mean of 1 KiB, and long is 4 KiB to 16 KiB")
 	flags.Var(positive(&s.Batch), "batch", "appends in each batch request; latency counts from when it is full (default: single appends)")
 	flags.Var(positive(&s.Burst), "burst", "appends that each file gets in its turn, within 20 s (default: Zipf's law)")
+	flags.DurationVar(&s.Pulse, "pulse", 0, "offer twice the rate for this long, then nothing for as long, and so on")
+	flags.DurationVar(&s.Surge, "surge", 0, "offer twice the rate for this long, in the middle of the load")
+	flags.Var(positive(&s.Connections), "connections", "the most appends in flight, each on a connection of its own")
 	flags.Float64Var(&s.ReadShare, "reads", s.ReadShare, "reads for each append; a tenth of them are scans")
 	flags.DurationVar(&s.Rotation, "rotate", s.Rotation, "how long each file is written")
 	flags.BoolVar(&quick, "quick", false, "do not wait for repacking: gives latency, but neither full CPU nor a verdict")
+	return cmd
+}
+
+func (b *benchVerbs) writerCommand() *cobra.Command {
+	s := &bench.Writer{InFlight: 1, Duration: 20 * time.Second}
+	cmd := b.scenario("writer", "One writer that appends to one file in order, through the Go client", s)
+	cmd.Example = `  quarry bench writer
+  quarry bench writer --in-flight 64`
+	cmd.Flags().Var(positive(&s.InFlight), "in-flight", "records that may be unanswered at once")
+	cmd.Flags().Var((*recordSize)(&s.Size), "size", "of an append, or mixed")
+	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load")
+	return cmd
+}
+
+func (b *benchVerbs) idleCommand() *cobra.Command {
+	s := &bench.Idle{Wait: 20 * time.Second, Duration: 40 * time.Second}
+	cmd := b.scenario("idle", "The cores and the memory of a cluster that has nothing to do", s)
+	cmd.Flags().DurationVar(&s.Wait, "wait", s.Wait, "for the cluster to come to rest")
+	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the measurement")
 	return cmd
 }
 
@@ -117,9 +154,28 @@ func (b *benchVerbs) followCommand() *cobra.Command {
 }
 
 func (b *benchVerbs) mediaCommand() *cobra.Command {
-	s := &bench.Media{Files: 32, Bytes: 64 << 20, Writers: 16}
-	cmd := b.scenario("media", "Recordings: pieces of 64 KiB to 4 MiB, with overwritten headers", s)
-	cmd.Flags().Var(positive(&s.Files), "files", "to record")
+	s := &bench.Media{Files: 32, Bytes: 64 << 20, Writers: 16, MinPiece: 64 << 10, MaxPiece: 4 << 20, Duration: 5 * time.Minute, Settle: bench.SettleTime}
+	cmd := b.command("media", "Recordings: large incompressible pieces, with overwritten headers",
+		func(ctx context.Context, runner bench.Bench) (*bench.Report, error) {
+			if s.MinPiece < 1 || s.MinPiece > s.MaxPiece || s.MaxPiece > client.MaxAppendBytes {
+				return new(bench.Report), usagef("want 0 < --min-piece <= --max-piece <= 64MiB")
+			}
+			return runner.Run(ctx, s)
+		})
+	cmd.Long = `Record files as cameras do: each has one writer, who overwrites its header after
+each piece. Without --rate, the writers go as fast as they can, and every file is read
+before and after its repack.
+
+With --rate, each writer keeps to its share of that rate, and starts a new file when
+one is full. Ranges are read alongside, and finished files are verified and deleted
+once they are repacked. The rate is settled on the conditions of "bench appends".`
+	cmd.Example = `  quarry bench media
+  quarry bench media --rate 150MB --writers 500 --size 16MiB --min-piece 32KiB --max-piece 512KiB`
+	cmd.Flags().Var((*byteCount)(&s.Rate), "rate", "bytes a second, of all writers together (default: as fast as they can)")
+	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load, with --rate")
+	cmd.Flags().Var((*byteCount)(&s.MinPiece), "min-piece", "the smallest piece")
+	cmd.Flags().Var((*byteCount)(&s.MaxPiece), "max-piece", "the largest piece")
+	cmd.Flags().Var(positive(&s.Files), "files", "to record, without --rate")
 	cmd.Flags().Var((*byteCount)(&s.Bytes), "size", "of each file")
 	cmd.Flags().Var(positive(&s.Writers), "writers", "that record at once")
 	return cmd

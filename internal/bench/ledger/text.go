@@ -9,12 +9,14 @@ import (
 	"strconv"
 )
 
-// Size is the length of each record in bytes, or Mixed.
+// Size is the length of each record in bytes, or Mixed, or Long.
 type Size int
 
 const (
 	// Mixed draws lengths from 200 B to 8 KiB with a mean of 1 KiB.
 	Mixed Size = 0
+	// Long draws lengths evenly from 4 KiB to 16 KiB.
+	Long Size = -1
 	// MinSize leaves room for enough text to tell two logs' records apart.
 	MinSize Size = 100
 	// MaxSize bounds a verifier's buffer.
@@ -22,22 +24,29 @@ const (
 
 	sequenceDigits                = 8
 	mixedMin, mixedMean, mixedMax = 200, 1 << 10, 8 << 10
+	longMin, longMax              = 4 << 10, 16 << 10
 )
 
 // Mean returns the mean length of a record.
 func (s Size) Mean() int64 {
-	if s == Mixed {
+	switch s {
+	case Mixed:
 		return mixedMean
+	case Long:
+		return (longMin + longMax) / 2
 	}
 	return int64(s)
 }
 
 func (s Size) draw(random uint64) int {
-	if s != Mixed {
-		return int(s)
+	switch s {
+	case Mixed:
+		uniform := float64(random>>11+1) / (1 << 53)
+		return min(mixedMin+int(-math.Log(uniform)*(mixedMean-mixedMin)), mixedMax)
+	case Long:
+		return longMin + int(random%(longMax-longMin+1))
 	}
-	uniform := float64(random>>11+1) / (1 << 53)
-	return min(mixedMin+int(-math.Log(uniform)*(mixedMean-mixedMin)), mixedMax)
+	return int(s)
 }
 
 // The vocabulary gives text that compresses about as a service's log does.

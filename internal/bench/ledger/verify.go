@@ -81,7 +81,7 @@ func (e Expectation) Verify(content io.Reader) error {
 // parse compares each record in content with a regenerated one, and returns
 // their offsets by sequence number.
 func (l *Ledger) parse(content io.Reader, offset int64, arrived func(uint32, int64)) (map[uint32]int64, error) {
-	in := bufio.NewReaderSize(content, max(4*mixedMax, int(l.size)))
+	in := bufio.NewReaderSize(content, max(2*longMax, int(l.size)))
 	offsets := map[uint32]int64{}
 	var want []byte
 	for {

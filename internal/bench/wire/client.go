@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/url"
 	"slices"
@@ -44,6 +46,8 @@ type Client struct {
 	turn    atomic.Uint64
 	// usual is the servers' median latency. It is found once in a round of turns, in which it can hardly move.
 	usual atomic.Int64
+	// open counts the connections to all servers. No new one takes it beyond mostOpen while another is idle.
+	open, mostOpen atomic.Int64
 }
 
 type server struct {
@@ -65,7 +69,9 @@ func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, 
 	if len(urls) == 0 {
 		return nil, errors.New("no gateway to send requests to")
 	}
-	client := &Client{dial: func(s *server) (*connection, error) { return dial(ctx, s) }}
+	client := new(Client)
+	client.dial = func(s *server) (*connection, error) { return dial(ctx, s, &client.open) }
+	client.mostOpen.Store(math.MaxInt64)
 	for _, text := range urls {
 		parsed, err := url.Parse(text)
 		if err != nil {
@@ -85,11 +91,15 @@ func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, 
 	return client, nil
 }
 
+// KeepAtMost bounds the connections to all servers together, unless more requests are in
+// flight. Without a bound, each server that stalls in its turn is left with one for every request.
+func (c *Client) KeepAtMost(connections int) { c.mostOpen.Store(int64(connections)) }
+
 // Prepare opens connections ahead of a load, so that it does not begin by
 // dialing. Failures are left for the requests to find.
 func (c *Client) Prepare(connections int) {
 	for _, target := range c.servers {
-		for range connections / len(c.servers) {
+		for range min(connections, int(c.mostOpen.Load())) / len(c.servers) {
 			link, err := c.dial(target)
 			if err != nil {
 				break
@@ -113,6 +123,7 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 	defer target.inFlight.Add(-1)
 	link := target.take(now)
 	if link == nil {
+		c.makeRoom()
 		var err error
 		if link, err = c.dial(target); err != nil {
 			target.shun()
@@ -132,6 +143,16 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 		target.shun()
 	}
 	return response, err
+}
+
+// makeRoom closes an idle connection, if there are too many.
+func (c *Client) makeRoom() {
+	first := rand.IntN(len(c.servers))
+	for i := 0; i < len(c.servers) && c.open.Load() >= c.mostOpen.Load(); i++ {
+		if link := c.servers[(first+i)%len(c.servers)].take(time.Now()); link != nil {
+			link.close()
+		}
+	}
 }
 
 func (c *Client) choose(now time.Time) *server {

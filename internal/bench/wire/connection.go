@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,16 +29,18 @@ type connection struct {
 	in        *bufio.Reader
 	out       []byte
 	unwatch   func() bool
-	reusable  bool // the last exchange ended at a message boundary
+	open      *atomic.Int64 // counts this one among its client's
+	reusable  bool          // the last exchange ended at a message boundary
 	idleSince time.Time
 }
 
-func dial(ctx context.Context, target *server) (*connection, error) {
+func dial(ctx context.Context, target *server, open *atomic.Int64) (*connection, error) {
 	socket, err := target.dialer.DialContext(ctx, "tcp", target.address)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: patientSocket{conn: socket}, host: target.address}
+	c := &connection{socket: patientSocket{conn: socket}, host: target.address, open: open}
+	open.Add(1)
 	c.in = bufio.NewReader(&c.socket)
 	c.unwatch = context.AfterFunc(ctx, func() { _ = socket.Close() })
 	return c, nil
@@ -45,6 +48,7 @@ func dial(ctx context.Context, target *server) (*connection, error) {
 
 func (c *connection) close() {
 	c.unwatch()
+	c.open.Add(-1)
 	_ = c.socket.conn.Close() // nothing that matters is unsent
 }
 
