@@ -14,10 +14,9 @@ import (
 // together and in order, and returns the error that it gave up on them with.
 func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp error) {
 	for patience := c.patience(); ; {
-		gateway := c.preferred.Load()
 		var undecided []*batchEntry
 		var failure error
-		for i, attempt := range c.attemptBatch(ctx, c.gateways[gateway], entries) {
+		for i, attempt := range c.attemptBatch(ctx, entries) {
 			e := entries[i]
 			if e.inDoubt = e.inDoubt || attempt.inDoubt; attempt.passing {
 				undecided, failure = append(undecided, e), attempt.err
@@ -27,7 +26,6 @@ func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp e
 		if entries = undecided; len(entries) == 0 {
 			return nil
 		}
-		c.preferred.CompareAndSwap(gateway, (gateway+1)%int64(len(c.gateways)))
 		if err := patience.wait(ctx, failure); err != nil {
 			for _, e := range entries {
 				e.fail(err)
@@ -52,18 +50,19 @@ type batchResult struct {
 }
 
 // attemptBatch returns each entry's outcome, and describes those that succeeded.
-func (c *Client) attemptBatch(ctx context.Context, gateway string, entries []*batchEntry) []outcome {
+func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outcome {
 	encoded := make([][]byte, len(entries))
 	for i, e := range entries {
 		encoded[i] = e.encoded
 	}
+	gateway, began := c.balancer.Pick(), time.Now()
 	whole := c.attempt(ctx, gateway, &request{
-		method: http.MethodPost, path: "/v1/appends", token: c.cluster.Token, header: http.Header{}, body: bytesPayload(slices.Concat(encoded...)),
+		method: http.MethodPost, path: batchPath, token: c.cluster.Token, header: http.Header{}, body: bytesPayload(slices.Concat(encoded...)),
 	})
 	var results []batchResult
 	if whole.err == nil {
 		if results, whole.err = readResults(whole.response, len(entries)); whole.err != nil {
-			whole.passing, whole.inDoubt = true, true
+			whole.passing, whole.inDoubt, whole.sign = true, true, silence
 		}
 	}
 	outcomes := make([]outcome, len(entries))
@@ -78,6 +77,11 @@ func (c *Client) attemptBatch(ctx context.Context, gateway string, entries []*ba
 			outcomes[i] = outcome{err: refusal, passing: refusal.passing(), inDoubt: refusal.Status >= http.StatusInternalServerError}
 		}
 	}
+	// An append that fails among others that land is a sign of its shard's trouble, not of the gateway's.
+	if whole.err == nil && !slices.ContainsFunc(outcomes, func(o outcome) bool { return !o.passing }) {
+		whole.sign = refusing
+	}
+	whole.report(gateway, time.Since(began))
 	return outcomes
 }
 

@@ -1,5 +1,6 @@
 // Package client reads and writes files in a Quarry cluster.
 //
+// Requests are spread over the cluster's gateways, and avoid one that is slow or has failed.
 // Every request is repeated, on another gateway if there is one, until it has
 // an answer or the client's patience ends. Writes to files and buckets carry an
 // idempotency key, so a repeat is applied at most once. An error that is
@@ -9,15 +10,17 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
+
+	"fernhill.example/quarry/client/balance"
 )
 
 // DefaultBucket exists in every cluster.
@@ -41,7 +44,8 @@ type Options struct {
 	// minute by default. If it is negative, nothing is repeated.
 	RetryFor time.Duration
 	// StallTimeout is how long a gateway may neither take nor send a byte
-	// before the request moves to another: 15 s by default.
+	// before the request moves to another: 15 s by default. Most requests leave a frozen
+	// gateway sooner, once it has ignored a health check that another gateway answered.
 	StallTimeout time.Duration
 	// Transport replaces the client's own, and with it the cluster's CA.
 	Transport http.RoundTripper
@@ -52,9 +56,9 @@ type Client struct {
 	cluster  Cluster
 	options  Options
 	gateways []string
-	// preferred indexes the gateway in use. It starts at random, which spreads
-	// clients over gateways, and moves on when that one fails.
-	preferred atomic.Int64
+	balancer *balance.Balancer
+	// repeats says that the client or its owner makes a failed request again.
+	repeats bool
 }
 
 // New returns a client. It does not contact the cluster.
@@ -77,7 +81,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 			DisableCompression:  true,
 		}
 	}
-	c := &Client{cluster: cluster, options: options}
+	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0}
 	for _, gateway := range cluster.Gateways {
 		parsed, err := url.Parse(gateway)
 		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
@@ -88,8 +92,23 @@ func New(cluster Cluster, options Options) (*Client, error) {
 	if len(c.gateways) == 0 {
 		return nil, errors.New("the cluster has no gateway")
 	}
-	c.preferred.Store(rand.Int64N(int64(len(c.gateways))))
+	c.balancer = balance.New(len(c.gateways), c.probe)
 	return c, nil
+}
+
+// probe takes any answer, because it asks only whether the gateway runs and can be reached.
+func (c *Client) probe(ctx context.Context, gateway int) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.gateways[gateway]+"/healthz", http.NoBody)
+	if err != nil {
+		return false
+	}
+	response, err := c.options.Transport.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxErrorBytes) // Draining keeps the connection.
+	return true
 }
 
 // Load returns a client with default options for the cluster.json at path.

@@ -12,11 +12,15 @@ import (
 	"net/url"
 	"strings"
 	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/client/balance"
 )
 
 const (
 	idempotencyHeader = "Idempotency-Key"
 	encodingHeader    = "Content-Encoding"
+	batchPath         = "/v1/appends"
 )
 
 // request is what stays the same from one attempt to the next.
@@ -42,11 +46,52 @@ type outcome struct {
 	// passing says that another attempt could succeed, and inDoubt that the
 	// cluster may have acted on this one.
 	passing, inDoubt bool
+	sign             sign
 }
 
-func (c *Client) attempt(parent context.Context, gateway string, r *request) outcome {
+// sign is what an attempt says about its gateway.
+type sign int
+
+const (
+	noSign sign = iota
+	// timedAnswer is a success whose time can be compared with others'.
+	timedAnswer
+	otherAnswer
+	refusing
+	silence
+)
+
+// report ends the attempt's use of its gateway.
+func (o outcome) report(gateway *balance.Gateway, took time.Duration) {
+	switch gateway.Done(); o.sign {
+	case timedAnswer:
+		gateway.Succeeded()
+		gateway.Took(took)
+	case otherAnswer:
+		gateway.Succeeded()
+	case refusing:
+		gateway.Refused(took)
+	case silence:
+		gateway.Failed(took)
+	}
+}
+
+// small tells whether a request should be quick, and costs little to make again.
+func (r *request) small() bool {
+	return !r.slowAnswer && r.body.size != unknownSize && r.body.size <= maxBatchBytes
+}
+
+// harmlessTwice tells whether a request is a read, or is applied at most once.
+func (r *request) harmlessTwice() bool {
+	return r.method == http.MethodGet || r.method == http.MethodHead || r.path == batchPath || r.header.Get(idempotencyHeader) != ""
+}
+
+func (c *Client) attempt(parent context.Context, gateway *balance.Gateway, r *request) outcome {
 	var connected atomic.Bool
 	ctx, watch := startWatchdog(parent, c.options.StallTimeout)
+	if c.repeats && len(c.gateways) > 1 && r.small() && r.harmlessTwice() {
+		watch.alsoAsk(ctx, gateway.Frozen)
+	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
 		connected.Store(true)
 		if r.slowAnswer {
@@ -54,7 +99,7 @@ func (c *Client) attempt(parent context.Context, gateway string, r *request) out
 		}
 	}})
 	target := url.URL{Path: r.path, RawQuery: r.query}
-	message, err := http.NewRequestWithContext(ctx, r.method, gateway+target.RequestURI(), http.NoBody)
+	message, err := http.NewRequestWithContext(ctx, r.method, c.gateways[gateway.Number]+target.RequestURI(), http.NoBody)
 	if err == nil {
 		message.Header, err = r.headers()
 	}
@@ -72,14 +117,19 @@ func (c *Client) attempt(parent context.Context, gateway string, r *request) out
 	repeatable := r.body.size != unknownSize || !connected.Load()
 	if err != nil {
 		watch.end()
-		passing := repeatable && parent.Err() == nil && !hopeless(err)
-		return outcome{err: err, passing: passing, inDoubt: connected.Load()}
+		if parent.Err() != nil || hopeless(err) {
+			return outcome{err: err, inDoubt: connected.Load()}
+		}
+		return outcome{err: err, passing: repeatable, inDoubt: connected.Load(), sign: silence}
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		refusal := readError(response)
 		watch.end()
 		inDoubt := refusal.Status >= http.StatusInternalServerError && refusal.Status != http.StatusNotImplemented
-		return outcome{err: refusal, passing: repeatable && refusal.passing(), inDoubt: inDoubt}
+		if !refusal.passing() {
+			return outcome{err: refusal, inDoubt: inDoubt, sign: otherAnswer}
+		}
+		return outcome{err: refusal, passing: repeatable, inDoubt: inDoubt, sign: refusing}
 	}
 	watch.rest()
 	response.Body = &receivedBody{body: response.Body, watch: watch, quiet: r.quietBody}
@@ -87,11 +137,18 @@ func (c *Client) attempt(parent context.Context, gateway string, r *request) out
 		defer response.Body.Close()
 		answer, err := io.ReadAll(response.Body)
 		if err != nil {
-			return outcome{err: fmt.Errorf("read the answer to %s: %w", r.path, err), passing: parent.Err() == nil, inDoubt: true}
+			broken := outcome{err: fmt.Errorf("read the answer to %s: %w", r.path, err), inDoubt: true}
+			if parent.Err() == nil {
+				broken.passing, broken.sign = true, silence
+			}
+			return broken
 		}
 		response.Body = io.NopCloser(bytes.NewReader(answer))
 	}
-	return outcome{response: response}
+	if r.small() {
+		return outcome{response: response, sign: timedAnswer}
+	}
+	return outcome{response: response, sign: otherAnswer}
 }
 
 // headers refuses what HTTP cannot carry, which would otherwise pass for a gateway's failure.

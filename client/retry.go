@@ -21,15 +21,15 @@ const (
 func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
 	patience, inDoubt := c.patience(), false
 	for {
-		gateway := c.preferred.Load()
-		attempt := c.attempt(ctx, c.gateways[gateway], r)
+		gateway, began := c.balancer.Pick(), time.Now()
+		attempt := c.attempt(ctx, gateway, r)
+		attempt.report(gateway, time.Since(began))
 		if attempt.err == nil {
 			return attempt.response, nil
 		}
 		inDoubt = inDoubt || attempt.inDoubt
 		err := attempt.err
 		if attempt.passing {
-			c.preferred.CompareAndSwap(gateway, (gateway+1)%int64(len(c.gateways)))
 			if err = patience.wait(ctx, err); err == nil {
 				continue
 			}

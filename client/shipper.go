@@ -61,10 +61,9 @@ type shipment struct {
 
 // Shipper returns a new Shipper, for files of this client.
 func (c *Client) Shipper() *Shipper {
-	once := &Client{cluster: c.cluster, options: c.options, gateways: c.gateways}
-	once.options.RetryFor = -1
-	once.preferred.Store(c.preferred.Load())
-	return &Shipper{client: once, now: time.Now, ends: map[string]fileEnd{}}
+	once := *c
+	once.options.RetryFor, once.repeats = -1, true
+	return &Shipper{client: &once, now: time.Now, ends: map[string]fileEnd{}}
 }
 
 // AppendAll makes appends, each to another file and without If options, and returns the

@@ -4,8 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
+
+	"fernhill.example/quarry/client/balance"
 )
+
+// suspectAgainAfter spaces out the probes of a gateway that is alive, but has nothing to say.
+const suspectAgainAfter = 3 * time.Second
 
 var errStalled = errors.New("the gateway stalled")
 
@@ -16,15 +22,48 @@ type watchdog struct {
 	timeout time.Duration
 	timer   *time.Timer
 	cancel  context.CancelCauseFunc
+	// suspicion, if set, runs out sooner than timer, and then asks whether the gateway is frozen.
+	suspicion *time.Timer
+	waiting   atomic.Bool
 }
 
 func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context, *watchdog) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return ctx, &watchdog{timeout, time.AfterFunc(timeout, func() { cancel(errStalled) }), cancel}
+	return ctx, &watchdog{timeout: timeout, timer: time.AfterFunc(timeout, func() { cancel(errStalled) }), cancel: cancel}
 }
 
-func (w *watchdog) rest()  { w.timer.Stop() }
-func (w *watchdog) watch() { w.timer.Reset(w.timeout) }
+// alsoAsk has frozen decide about a wait long before the timeout. It must follow the start at once.
+func (w *watchdog) alsoAsk(ctx context.Context, frozen func() bool) {
+	w.suspicion = time.AfterFunc(w.timeout, func() {
+		// The transport may read a body, and so start a wait, after the attempt has ended.
+		waiting := func() bool { return w.waiting.Load() && ctx.Err() == nil }
+		if waiting() && frozen() {
+			w.cancel(errStalled)
+		} else if waiting() {
+			w.suspicion.Reset(suspectAgainAfter)
+		}
+	})
+	w.suspect(balance.SuspectAfter)
+}
+
+func (w *watchdog) suspect(after time.Duration) {
+	if w.suspicion != nil {
+		w.waiting.Store(true)
+		w.suspicion.Reset(after)
+	}
+}
+
+func (w *watchdog) rest() {
+	if w.timer.Stop(); w.suspicion != nil {
+		w.waiting.Store(false)
+		w.suspicion.Stop()
+	}
+}
+
+func (w *watchdog) watch() {
+	w.timer.Reset(w.timeout)
+	w.suspect(balance.SuspectAfter)
+}
 
 func (w *watchdog) end() {
 	w.rest()
@@ -67,10 +106,12 @@ type receivedBody struct {
 }
 
 func (b *receivedBody) Read(buffer []byte) (int, error) {
-	if !b.quiet {
+	if b.quiet {
+		b.watch.suspect(suspectAgainAfter)
+	} else {
 		b.watch.watch()
-		defer b.watch.rest()
 	}
+	defer b.watch.rest()
 	return b.body.Read(buffer)
 }
 

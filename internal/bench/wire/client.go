@@ -14,12 +14,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/client/balance"
 )
 
 const (
@@ -30,22 +29,15 @@ const (
 	// refreshAfter is when a spare connection gets a turn, so that it is still
 	// there for the next burst. Dialing thousands at once prolongs any stall.
 	refreshAfter = maxIdle / 2
-	// shunPeriod is how long a server is passed over after a broken connection.
-	shunPeriod = time.Second
-	// A server is judged by the time that one in slowOdds of its answers exceeds. One
-	// request in blindOdds goes by turns, so that a server's recovery is seen.
-	slowOdds, blindOdds = 10, 64
 )
 
-// Client spreads requests over servers as a load balancer would: each goes where
-// it is likely to wait least. It opens a connection for each request in flight,
+// Client spreads requests over servers as the public client does, but never moves a
+// request that it has sent. It opens a connection for each request in flight,
 // so its callers bound their number.
 type Client struct {
-	dial    func(*server) (*connection, error)
-	servers []*server
-	turn    atomic.Uint64
-	// usual is the servers' median latency. It is found once in a round of turns, in which it can hardly move.
-	usual atomic.Int64
+	dial     func(*server) (*connection, error)
+	servers  []*server
+	balancer *balance.Balancer
 	// open counts the connections to all servers. No new one takes it beyond mostOpen while another is idle.
 	open, mostOpen atomic.Int64
 }
@@ -55,9 +47,6 @@ type server struct {
 	dialer  interface {
 		DialContext(ctx context.Context, network, address string) (net.Conn, error)
 	}
-	shunnedUntil atomic.Int64 // Unix nanoseconds
-	inFlight     atomic.Int64
-	latency      *task.Quantile
 
 	mu   sync.Mutex
 	idle []*connection // by age; using the youngest keeps few of them in the caches
@@ -78,7 +67,7 @@ func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, 
 			return nil, fmt.Errorf("gateway address: %w", err)
 		}
 		plain := &net.Dialer{Timeout: dialTimeout}
-		next := &server{address: parsed.Host, dialer: plain, latency: task.NewQuantile(slowOdds, time.Millisecond)}
+		next := &server{address: parsed.Host, dialer: plain}
 		if parsed.Port() == "" {
 			next.address = net.JoinHostPort(parsed.Hostname(), parsed.Scheme)
 		}
@@ -87,7 +76,7 @@ func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, 
 		}
 		client.servers = append(client.servers, next)
 	}
-	client.findUsual()
+	client.balancer = balance.New(len(urls), client.probe)
 	return client, nil
 }
 
@@ -104,8 +93,7 @@ func (c *Client) Prepare(connections int) {
 			if err != nil {
 				break
 			}
-			// Only an answer, whatever it says, shows that the server has accepted it.
-			if _, _ = link.exchange(&Request{Method: "OPTIONS", Path: "*"}, nil); !link.reusable {
+			if !link.answers() { // Only an answer shows that the server has accepted it.
 				link.close()
 				break
 			}
@@ -118,21 +106,22 @@ func (c *Client) Prepare(connections int) {
 // may be nil, and turns any other status into a *StatusError.
 func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, error) {
 	now := time.Now()
-	target := c.choose(now)
-	target.inFlight.Add(1)
-	defer target.inFlight.Add(-1)
+	choice := c.balancer.Pick()
+	defer choice.Done()
+	target := c.servers[choice.Number]
 	link := target.take(now)
 	if link == nil {
 		c.makeRoom()
 		var err error
 		if link, err = c.dial(target); err != nil {
-			target.shun()
+			target.fail(choice, time.Since(now))
 			return Response{}, err
 		}
 	}
 	response, err := link.exchange(request, consume)
 	if err == nil { // A server that refuses at once is not a quick one.
-		target.latency.Note(time.Since(now))
+		choice.Succeeded()
+		choice.Took(time.Since(now))
 	}
 	if link.reusable {
 		target.put(link)
@@ -140,7 +129,7 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 	}
 	link.close()
 	if response.Status == 0 {
-		target.shun()
+		target.fail(choice, time.Since(now))
 	}
 	return response, err
 }
@@ -155,50 +144,13 @@ func (c *Client) makeRoom() {
 	}
 }
 
-func (c *Client) choose(now time.Time) *server {
-	turn := c.turn.Add(1)
-	if turn%uint64(len(c.servers)) == 0 {
-		c.findUsual()
+func (c *Client) probe(ctx context.Context, server int) bool {
+	link, err := dial(ctx, c.servers[server], &c.open)
+	if err != nil {
+		return false
 	}
-	if turn%blindOdds == 0 {
-		return c.willing(turn/blindOdds, now)
-	}
-	best, usual := c.willing(turn, now), time.Duration(c.usual.Load())
-	for i := uint64(1); i < uint64(len(c.servers)); i++ {
-		if next := c.willing(turn+i, now); next.cost(usual) < best.cost(usual) {
-			best = next
-		}
-	}
-	return best
-}
-
-func (c *Client) findUsual() {
-	latencies := make([]time.Duration, 0, 64)
-	for _, s := range c.servers {
-		latencies = append(latencies, s.latency.Value())
-	}
-	slices.Sort(latencies)
-	c.usual.Store(int64(latencies[len(latencies)/2]))
-}
-
-// cost follows a stall at once, by the requests in flight, and lasting slowness by the
-// latency. Being quicker than usual earns nothing: a server that has yet to answer
-// looks so too. Being slower costs dearly, since even a small share would be the p99.
-func (s *server) cost(usual time.Duration) float64 {
-	const tolerated = 1.25
-	slowness := max(float64(s.latency.Value())/float64(usual)/tolerated, 1)
-	return float64(s.inFlight.Load()+1) * slowness * slowness * slowness * slowness
-}
-
-// willing returns the first server from a turn on that is not shunned, if there is one.
-func (c *Client) willing(turn uint64, now time.Time) (next *server) {
-	for i := range uint64(len(c.servers)) {
-		next = c.servers[(turn+i)%uint64(len(c.servers))]
-		if next.shunnedUntil.Load() < now.UnixNano() {
-			break
-		}
-	}
-	return next
+	defer link.close()
+	return link.answers()
 }
 
 func (s *server) take(now time.Time) *connection {
@@ -226,10 +178,10 @@ func (s *server) put(link *connection) {
 	s.idle = append(s.idle, link)
 }
 
-// shun also drops the idle connections: if the server died, each of them would
+// fail also drops the idle connections: if the server died, each of them would
 // fail a request of its own, even after the server is back.
-func (s *server) shun() {
-	s.shunnedUntil.Store(time.Now().Add(shunPeriod).UnixNano())
+func (s *server) fail(choice *balance.Gateway, after time.Duration) {
+	choice.Failed(after)
 	s.mu.Lock()
 	stale := s.idle
 	s.idle = nil

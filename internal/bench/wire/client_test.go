@@ -7,10 +7,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
+
+	"fernhill.example/quarry/client/balance"
 )
 
 func echo(w http.ResponseWriter, r *http.Request) {
@@ -79,53 +82,36 @@ func TestEveryFramingSharesOneConnection(t *testing.T) {
 	}
 }
 
-func TestASlowServerGetsOnlyEnoughToShowItsRecovery(t *testing.T) {
-	client, err := NewClient(t.Context(), []string{"http://a", "http://b", "http://c"}, nil)
+func TestConnectionsToAllServersShareOneBound(t *testing.T) {
+	const inFlight = 20
+	var arrived sync.WaitGroup
+	handler := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		arrived.Done()
+		arrived.Wait()
+	})
+	var urls []string
+	for range 4 {
+		server := httptest.NewServer(handler)
+		defer server.Close()
+		urls = append(urls, server.URL)
+	}
+	client, err := NewClient(t.Context(), urls, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	share := func(latencies ...time.Duration) map[string]int {
-		const requests, inFlight = 100_000, 30
-		var chosen []*server
-		counts := map[string]int{}
-		for i := range requests {
-			chosen = append(chosen, client.choose(time.Now()))
-			chosen[i].inFlight.Add(1)
-			chosen[i].latency.Note(latencies[chosen[i].address[0]-'a'])
-			if i >= inFlight {
-				chosen[i-inFlight].inFlight.Add(-1)
-			}
-			if i >= requests-1000 {
-				counts[chosen[i].address]++
-			}
+	client.KeepAtMost(inFlight)
+	all := client.servers
+	for i := range all { // Each server in its turn holds all the requests.
+		client.servers = append(slices.Clone(all[i:]), all[:i]...)
+		client.balancer = balance.New(1, nil)
+		arrived.Add(inFlight)
+		var requests sync.WaitGroup
+		for range inFlight {
+			requests.Go(func() { _, _ = client.Do(&Request{Method: "GET", Path: "/"}, nil) })
 		}
-		for _, s := range chosen[requests-inFlight:] {
-			s.inFlight.Add(-1)
-		}
-		return counts
+		requests.Wait()
 	}
-	if got := share(10*time.Millisecond, 11*time.Millisecond, 30*time.Millisecond); got["c:http"] > 10 || got["b:http"] < 400 {
-		t.Errorf("with c slow, of 1,000 requests: %v", got)
-	}
-	if got := share(10*time.Millisecond, 11*time.Millisecond, 10*time.Millisecond); got["c:http"] < 300 {
-		t.Errorf("after it recovered: %v", got)
-	}
-}
-
-func TestAServerThatHasNeverAnsweredIsNotTakenForTheQuickest(t *testing.T) {
-	client, err := NewClient(t.Context(), []string{"http://a", "http://b", "http://c", "http://silent"}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, s := range client.servers[:3] {
-		for range 1000 {
-			s.latency.Note(20 * time.Millisecond)
-		}
-	}
-	for range 1000 {
-		client.choose(time.Now()).inFlight.Add(1)
-	}
-	if got := client.servers[3].inFlight.Load(); got > 500 {
-		t.Errorf("it got %d of 1,000 requests", got)
+	if open := client.open.Load(); open > 2*inFlight {
+		t.Errorf("%d connections are open", open)
 	}
 }

@@ -79,6 +79,12 @@ func (c *connection) exchange(request *Request, consume func(io.Reader) error) (
 	return response, refusal
 }
 
+// answers asks a question that needs no work, and takes any answer.
+func (c *connection) answers() bool {
+	_, _ = c.exchange(&Request{Method: http.MethodOptions, Path: "*"}, nil)
+	return c.reusable
+}
+
 func (c *connection) send(request *Request) error {
 	c.out = request.appendHead(c.out[:0], c.host)
 	rest := request.Body

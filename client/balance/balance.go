@@ -1,0 +1,104 @@
+// Package balance chooses a gateway for each request, as a load balancer would: the one
+// where it is likely to wait least. Package client uses it, and so may a program that
+// brings its own HTTP client.
+//
+// Requests that are under way together spread over the gateways. Requests that come one
+// after another stay with one, which differs from one Balancer to the next.
+package balance
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// blindOdds sends one request in so many by turns, so that a slow gateway's recovery is seen.
+const blindOdds = 64
+
+// Probe reports whether a gateway gives any answer to a trivial request before ctx ends.
+type Probe func(ctx context.Context, gateway int) bool
+
+// Balancer is safe for concurrent use, and holds nothing that needs closing.
+type Balancer struct {
+	probe Probe
+	began time.Time
+	// gateways are in the order of preference among equals.
+	gateways []*Gateway
+	turn     atomic.Uint64
+	// usual is the gateways' median latency. It is found once in a round of turns, in which it can hardly move.
+	usual atomic.Int64
+}
+
+// New returns a Balancer for gateways that are numbered from zero. There must be at least one.
+func New(gateways int, probe Probe) *Balancer {
+	b := &Balancer{probe: probe, began: time.Now()}
+	for _, number := range rand.Perm(gateways) {
+		b.gateways = append(b.gateways, &Gateway{Number: number, balancer: b})
+	}
+	return b
+}
+
+// Pick returns the gateway for a request, which is in flight there until [Gateway.Done].
+// One that has failed is chosen only if all others have too.
+func (b *Balancer) Pick() *Gateway {
+	best := b.gateways[0]
+	if len(b.gateways) > 1 {
+		best = b.choose()
+	}
+	best.inFlight.Add(1)
+	return best
+}
+
+func (b *Balancer) choose() *Gateway {
+	turn, count := b.turn.Add(1), uint64(len(b.gateways))
+	if turn%count == 0 {
+		b.findUsual()
+	}
+	soundest := silent
+	for _, g := range b.gateways {
+		soundest = min(soundest, g.currentHealth())
+	}
+	// If all have failed, going by turns takes a repeated request to another gateway.
+	first, byTurns := uint64(0), soundest != sound || turn%blindOdds == 0
+	if soundest != sound {
+		first = turn
+	} else if byTurns {
+		first = turn / blindOdds
+	}
+	var best *Gateway
+	usual := time.Duration(b.usual.Load())
+	for i := range count {
+		next := b.gateways[(first+i)%count]
+		if health(next.health.Load()) <= soundest && (best == nil || !byTurns && next.cost(usual) < best.cost(usual)) {
+			best = next
+		}
+	}
+	if best == nil { // The soundest has failed just now.
+		return b.gateways[turn%count]
+	}
+	return best
+}
+
+// findUsual takes the lower median, so that of two gateways one can be slow.
+func (b *Balancer) findUsual() {
+	latencies := make([]time.Duration, 0, 64)
+	for _, g := range b.gateways {
+		if latency := g.latency.value(); latency > 0 {
+			latencies = append(latencies, latency)
+		}
+	}
+	if slices.Sort(latencies); len(latencies) > 0 {
+		b.usual.Store(int64(latencies[(len(latencies)-1)/2]))
+	}
+}
+
+// cost follows a stall at once, by the requests in flight, and lasting slowness by the
+// latency. Being quicker than usual earns nothing: a gateway that has yet to answer
+// looks so too. Being slower costs dearly, since even a small share would be the p99.
+func (g *Gateway) cost(usual time.Duration) float64 {
+	const tolerated = 1.25
+	slowness := max(float64(g.latency.value())/float64(max(usual, leastLatency))/tolerated, 1)
+	return float64(g.inFlight.Load()+1) * slowness * slowness * slowness * slowness
+}

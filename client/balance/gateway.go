@@ -1,0 +1,143 @@
+package balance
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+const (
+	// SuspectAfter is how long to wait for a gateway before asking whether it is [Gateway.Frozen].
+	SuspectAfter = 500 * time.Millisecond
+	probeTimeout = time.Second
+	// A gateway that fails is left out for firstRest, and for twice as long each time that it fails again.
+	// It rests for at least restPerWaste times what its failure took, so that trying it again costs little.
+	firstRest, longestRest = time.Second, 2 * time.Minute
+	restPerWaste           = 10
+)
+
+// health is the state of a gateway's circuit breaker. Less is better.
+type health int32
+
+const (
+	sound health = iota
+	refusing
+	silent
+)
+
+// Gateway is what a Balancer knows of one gateway.
+type Gateway struct {
+	Number int
+
+	balancer *Balancer
+	inFlight atomic.Int64
+	latency  latency
+	health   atomic.Int32
+	// When a request last succeeded, and when a probe last cleared it of suspicion.
+	answeredAt, probedAt atomic.Int64
+	checks               singleflight.Group
+
+	mu         sync.Mutex
+	rest       time.Duration
+	restsUntil time.Duration
+	failedAt   time.Duration
+}
+
+// now counts from the Balancer's start, as do all of a Gateway's moments. That makes them monotonic.
+func (g *Gateway) now() time.Duration { return time.Since(g.balancer.began) }
+
+// Done ends a request that Pick chose this gateway for.
+func (g *Gateway) Done() { g.inFlight.Add(-1) }
+
+// Succeeded reports an answer that was no sign of trouble.
+func (g *Gateway) Succeeded() {
+	g.answeredAt.Store(int64(g.now()))
+	g.health.Store(int32(sound))
+}
+
+// Took reports how long a success took. Leave out requests that are slow by their nature.
+func (g *Gateway) Took(latency time.Duration) { g.latency.note(latency, time.Now()) }
+
+// Refused reports that the gateway said it is overloaded or unavailable, and how long that took.
+func (g *Gateway) Refused(after time.Duration) { g.leaveOut(refusing, after) }
+
+// Failed reports that the gateway gave no answer, and how long it took to know that.
+func (g *Gateway) Failed(after time.Duration) { g.leaveOut(silent, after) }
+
+func (g *Gateway) leaveOut(reason health, wasted time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if health(g.health.Swap(int32(reason))) != sound {
+		return
+	}
+	if time.Duration(g.answeredAt.Load()) > g.failedAt {
+		g.rest = 0
+	}
+	g.failedAt, g.rest = g.now(), min(max(2*g.rest, firstRest, restPerWaste*wasted), longestRest)
+	g.restsUntil = g.failedAt + g.rest
+}
+
+// currentHealth has a gateway probed whose rest is over. It comes back once it answers that,
+// so no request has to find out whether it is still frozen.
+func (g *Gateway) currentHealth() health {
+	current := health(g.health.Load())
+	if current == sound {
+		return sound
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now := g.now(); now > g.restsUntil {
+		g.restsUntil = now + probeTimeout + firstRest
+		go func() {
+			if g.answersProbe() {
+				g.health.Store(int32(sound))
+			}
+		}()
+	}
+	return current
+}
+
+func (g *Gateway) answersProbe() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	return g.balancer.probe(ctx, g.Number)
+}
+
+// Frozen reports whether the gateway leaves a probe unanswered for a second while another
+// gateway answers one. That tells a frozen gateway from a slow request, and from trouble at
+// this end. Callers that ask at the same time share the probes.
+func (g *Gateway) Frozen() bool {
+	if len(g.balancer.gateways) == 1 || g.heardLately() {
+		return false
+	}
+	result, _, _ := g.checks.Do("", func() (any, error) {
+		witness := make(chan bool, 1)
+		go func() { witness <- g.soundestOther().answersProbe() }()
+		if g.answersProbe() {
+			g.probedAt.Store(int64(g.now()))
+			return false, nil
+		}
+		return <-witness && !g.heardLately(), nil
+	})
+	frozen, _ := result.(bool)
+	if frozen {
+		g.Failed(probeTimeout)
+	}
+	return frozen
+}
+
+func (g *Gateway) heardLately() bool {
+	heard := time.Duration(max(g.answeredAt.Load(), g.probedAt.Load()))
+	return heard > 0 && g.now()-heard < SuspectAfter
+}
+
+func (g *Gateway) soundestOther() *Gateway {
+	others := slices.DeleteFunc(slices.Clone(g.balancer.gateways), func(other *Gateway) bool { return other == g })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return slices.MinFunc(others, func(a, b *Gateway) int { return int(a.health.Load() - b.health.Load()) })
+}
