@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -13,52 +14,61 @@ import (
 // Writer is one program that appends to one file through the public Go client, as fast
 // as it can. Each record must land right behind the one before it.
 type Writer struct {
-	// InFlight is how many records may be unanswered at once.
+	// InFlight is how many records may be unanswered at once. A client.Producer joins them into few appends.
 	InFlight int
+	// Separate makes each record an append of its own, in batches of InFlight.
+	Separate bool
 	Size     ledger.Size
 	Duration time.Duration
 }
 
+// orderedLog is one run of Writer.
+type orderedLog struct {
+	*logFile
+	client  *client.Client
+	file    client.File
+	appends *meter
+}
+
 func (w Writer) run(ctx context.Context, s *session) error {
-	s.report.Title = fmt.Sprintf("one writer of one file for %v, with %d in flight of %s", w.Duration, w.InFlight, describe(w.Size))
+	s.report.Title = fmt.Sprintf("one writer of one file for %v, with records of %s and %d in flight", w.Duration, describe(w.Size), w.InFlight)
 	cluster, err := client.New(s.Cluster, client.Options{})
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	log := s.newLog(0, w.Size)
-	file := cluster.File(client.DefaultBucket, strings.TrimPrefix(log.path, bucketPath))
 	stopMonitor := s.monitor(ctx)
 	defer stopMonitor()
-	appends := newMeter(s.observe)
-	appends.weight = int64(w.InFlight)
+	log := orderedLog{logFile: s.newLog(0, w.Size), client: cluster, appends: newMeter(s.observe)}
+	log.file = cluster.File(client.DefaultBucket, strings.TrimPrefix(log.path, bucketPath))
+	write := log.appendEach
+	if w.InFlight > 1 && !w.Separate {
+		s.report.Title += ", joined into few appends"
+		write = log.produce
+	}
 	loading, stopLoad := context.WithTimeout(ctx, w.Duration)
 	defer stopLoad()
-	for records := range w.prepare(loading, file, log) {
-		sent := time.Now()
-		// An interrupt does not cut a write off, which could then land after the cleaning up.
-		if err := appendInOrder(context.WithoutCancel(ctx), cluster, records, log); err != nil {
-			return err
-		}
-		appends.record(sent, time.Now(), 0, nil)
+	// An interrupt does not cut a write off, which could then land after the cleaning up.
+	if err := write(context.WithoutCancel(ctx), log.prepare(loading, w.InFlight), w.InFlight); err != nil {
+		return err
 	}
-	elapsed, used := time.Since(appends.start), stopMonitor()
-	total := appends.publish(s.report, "append")
-	used.publish(s.report, "append", total.Requests)
-	s.report.figure("appends_per_second", float64(total.Requests)/elapsed.Seconds())
-	s.report.require("append p99 is at most 50 ms", total.normal(), "%.1f ms", total.P99)
+	elapsed, used := time.Since(log.appends.start), stopMonitor()
+	total := log.appends.publish(s.report, "record")
+	used.publish(s.report, "record", total.Requests)
+	s.report.figure("records_per_second", float64(total.Requests)/elapsed.Seconds())
+	s.report.require("p99 is at most 50 ms", total.normal(), "%.1f ms", total.P99)
 	return log.verify(ctx)
 }
 
 // prepare makes the log's records ahead of the writer, so that their making is not timed.
-func (w Writer) prepare(ctx context.Context, file client.File, log *logFile) <-chan []client.Append {
-	ready := make(chan []client.Append, 1)
+func (l orderedLog) prepare(ctx context.Context, atOnce int) <-chan [][]byte {
+	ready := make(chan [][]byte, 1)
 	go func() {
 		defer close(ready)
 		for sequence := uint32(0); ; {
-			records := make([]client.Append, w.InFlight)
+			records := make([][]byte, atOnce)
 			for i := range records {
-				records[i] = client.Append{File: file, Data: log.Record(nil, sequence)}
+				records[i] = l.Record(nil, sequence)
 				sequence++
 			}
 			select {
@@ -71,22 +81,59 @@ func (w Writer) prepare(ctx context.Context, file client.File, log *logFile) <-c
 	return ready
 }
 
-// appendInOrder waits for the answers, and enters them in the ledger.
-func appendInOrder(ctx context.Context, cluster *client.Client, records []client.Append, log *logFile) error {
-	results := make([]client.AppendResult, 1)
-	if len(records) == 1 {
-		results[0].Appended, results[0].Err = records[0].File.Append(ctx, records[0].Data)
-	} else {
-		results = cluster.AppendAll(ctx, records)
-	}
-	for i, result := range results {
-		if result.Err != nil {
-			return result.Err
+func (l orderedLog) appendEach(ctx context.Context, ready <-chan [][]byte, inFlight int) error {
+	appends, results := make([]client.Append, inFlight), make([]client.AppendResult, 1)
+	for records := range ready {
+		for i, record := range records {
+			appends[i] = client.Append{File: l.file, Data: record}
 		}
-		if _, end := log.Length(); result.Offset != end {
-			return fmt.Errorf("%s: %w: %d, not %d", log.path, ledger.ErrMisplaced, result.Offset, end)
+		sent := time.Now()
+		if inFlight == 1 {
+			results[0].Appended, results[0].Err = l.file.Append(ctx, records[0])
+		} else {
+			results = l.client.AppendAll(ctx, appends)
 		}
-		log.Acknowledge(log.Issue(), result.Offset, len(records[i].Data))
+		for i, result := range results {
+			if err := cmp.Or(result.Err, l.landed(sent, result.Offset, len(records[i]))); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
+}
+
+func (l orderedLog) produce(ctx context.Context, ready <-chan [][]byte, inFlight int) (failure error) {
+	type unanswered struct {
+		client.Sent
+		at     time.Time
+		length int
+	}
+	producer, waiting := l.file.Producer(ctx, inFlight), make(chan unanswered, 2*inFlight)
+	go func() {
+		defer close(waiting)
+		for records := range ready {
+			for _, record := range records {
+				sent, err := producer.Send(record)
+				if err != nil {
+					return // An earlier record has the cause.
+				}
+				waiting <- unanswered{sent, time.Now(), len(record)}
+			}
+		}
+	}()
+	for record := range waiting {
+		offset, err := record.Wait()
+		failure = cmp.Or(failure, err, l.landed(record.at, offset, record.length))
+	}
+	return failure
+}
+
+// landed enters the answer to the next record.
+func (l orderedLog) landed(sent time.Time, offset int64, length int) error {
+	if _, end := l.Length(); offset != end {
+		return fmt.Errorf("%s: %w: %d, not %d", l.path, ledger.ErrMisplaced, offset, end)
+	}
+	l.Acknowledge(l.Issue(), offset, length)
+	l.appends.record(sent, time.Now(), 0, nil)
 	return nil
 }

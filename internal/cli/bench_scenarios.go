@@ -72,12 +72,13 @@ behind is done.`
 }
 
 func (b *benchVerbs) writerCommand() *cobra.Command {
-	s := &bench.Writer{InFlight: 1, Duration: 20 * time.Second}
+	s := &bench.Writer{InFlight: 1, Size: 1 << 10, Duration: 20 * time.Second}
 	cmd := b.scenario("writer", "One writer that appends to one file in order, through the Go client", s)
 	cmd.Example = `  quarry bench writer
   quarry bench writer --in-flight 64`
 	cmd.Flags().Var(positive(&s.InFlight), "in-flight", "records that may be unanswered at once")
-	cmd.Flags().Var((*recordSize)(&s.Size), "size", "of an append, or mixed")
+	cmd.Flags().BoolVar(&s.Separate, "separate", false, "make each record an append of its own, in batches, where the client would join them")
+	cmd.Flags().Var((*recordSize)(&s.Size), "size", "of a record, or mixed")
 	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load")
 	return cmd
 }
