@@ -90,7 +90,7 @@ linters:
           files: ["**/internal/protocol/*", "!$test"]
           deny: [{pkg: fernhill.example/quarry/, desc: it knows messages only by their descriptors}]
         client:
-          files: ["**/client/*.go", "!$test"]
+          files: ["**/client/*.go", "**/client/balance/*.go", "!$test"]
           deny: [{pkg: fernhill.example/quarry/internal/, desc: the public client knows only the HTTP contract}]
   exclusions:
     presets: [std-error-handling]

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"log/slog"
@@ -44,6 +45,23 @@ func ExampleFile_Appender() {
 	}
 	audit := c.File(client.DefaultBucket, "logs/audit").Appender(context.Background())
 	slog.New(slog.NewJSONHandler(audit, nil)).Info("signed in", "user", "ada")
+}
+
+// The records land in order, and the loop does not wait for each.
+func ExampleFile_Producer() {
+	c, err := client.Load("quarry-data/cluster.json")
+	if err != nil {
+		log.Fatal(err)
+	}
+	producer := c.File(client.DefaultBucket, "logs/events").Producer(context.Background(), 1024)
+	for i := range 100_000 {
+		if _, err := producer.Send(fmt.Appendln(nil, "event", i)); err != nil {
+			break // Flush has the cause.
+		}
+	}
+	if err := producer.Flush(); err != nil {
+		log.Fatal(err)
+	}
 }
 
 func ExampleFile_Follow() {

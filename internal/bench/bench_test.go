@@ -162,3 +162,25 @@ func TestCPUIsCountedAcrossARestart(t *testing.T) {
 		t.Errorf("counted %v s", got)
 	}
 }
+
+func TestTargetsJoinTheVerdict(t *testing.T) {
+	for text, met := range map[string]bool{"p50_ms<=2.5": true, "p50_ms <= 2": false, "p50_ms>=2": true, "p50_ms>=3": false, "misspelt<=3": false} {
+		report := Report{Figures: map[string]float64{"p50_ms": 2.5}}
+		target, err := ParseTarget(text)
+		if report.Judge([]Target{target}); err != nil || report.Met() != met {
+			t.Errorf("%s: %+v, %v", text, report.Conditions, err)
+		}
+	}
+}
+
+func TestASlowFsyncShowsInTheSecondInWhichItBegan(t *testing.T) {
+	report := Report{Started: time.Now(), Timeline: make([]Interval, 20)}
+	fsync := func(second, milliseconds time.Duration) timedFsync {
+		began := report.Started.Add(second * time.Second)
+		return timedFsync{began, began.Add(milliseconds * time.Millisecond)}
+	}
+	report.publishFsyncs([]timedFsync{fsync(-5, 9000), fsync(3, 1), fsync(12, 2), fsync(25, 9000)})
+	if first, second := report.slowestFsync(0, 10), report.slowestFsync(10, 10); first != "1.0" || second != "2.0" || report.Figures["probe_fsync_max_ms"] > 3 {
+		t.Errorf("%s, then %s: %v", first, second, report.Figures)
+	}
+}

@@ -13,6 +13,10 @@ const (
 
 	surgeShareBound = 0.9
 	recoveryBound   = 5 // seconds
+
+	throughCondition  = "at least 90 % of the rate gets through the surge"
+	refusalCondition  = "the rest gets 429, with a p99 of at most 50 ms"
+	recoveryCondition = "all is normal 5 s after the surge"
 )
 
 // pace multiplies the rate at a moment of the load.
@@ -65,9 +69,9 @@ func (a Appends) judgeSurge(r *Report, appends *meter) {
 
 	before := appends.interval(0, from)
 	r.require("all is normal before the surge", before.normal(), "p99 %.1f ms, %d of %d failed", before.P99, before.Failed, before.Requests)
-	r.require("at least 90 % of the rate gets through the surge", through >= surgeShareBound*a.Rate, "%.0f %%", 100*through/a.Rate)
+	r.require(throughCondition, through >= surgeShareBound*a.Rate, "%.0f %%", 100*through/a.Rate)
 	otherwise := surge.Failed - surge.Refused
-	r.require("the rest gets 429, with a p99 of at most 50 ms",
+	r.require(refusalCondition,
 		float64(otherwise) <= failureShareBound*float64(surge.Requests) && refusalP99 <= milliseconds(appendP99Bound),
 		"%d got 429, with a p99 of %.1f ms; %d failed otherwise", surge.Refused, refusalP99, otherwise)
 	if recovered >= end {
@@ -76,8 +80,6 @@ func (a Appends) judgeSurge(r *Report, appends *meter) {
 		r.require(recoveryCondition, recovered-to <= recoveryBound, "after %d s", recovered-to)
 	}
 }
-
-const recoveryCondition = "all is normal 5 s after the surge"
 
 // normal tells whether appends kept within the bounds of a settled rate.
 func (i Interval) normal() bool {
