@@ -49,13 +49,12 @@ type outcome struct {
 	sign             sign
 }
 
-// sign is what an attempt says about its gateway.
+// sign is what an attempt says about its gateway. The zero value says nothing.
 type sign int
 
 const (
-	noSign sign = iota
 	// timedAnswer is a success whose time can be compared with others'.
-	timedAnswer
+	timedAnswer sign = iota + 1
 	otherAnswer
 	refusing
 	silence

@@ -83,8 +83,10 @@ func (r *Recording) Expect(from, to int64) func(io.Reader) error {
 
 // readSome is io.ReadFull, except that it tells the end of the content from a broken connection.
 func readSome(content io.Reader, buffer []byte) (n int, err error) {
-	for more := 0; n < len(buffer) && err == nil; n += more {
+	for n < len(buffer) && err == nil {
+		var more int
 		more, err = content.Read(buffer[n:])
+		n += more
 	}
 	return n, err
 }
