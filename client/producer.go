@@ -38,6 +38,8 @@ type Producer struct {
 	// sending is under way, and next gathers the records behind it. Either may be nil.
 	sending, next *joinedRecords
 	unanswered    int
+	// lastBytes is the length of the last append, and so a guess at that of the next.
+	lastBytes int
 	// refill runs while the caller refills the window. Were the first of those records
 	// to leave alone, all the others would wait for two appends.
 	refill    *time.Timer
@@ -91,7 +93,7 @@ func (p *Producer) Send(record []byte) (Sent, error) {
 		return Sent{}, p.notSent()
 	}
 	if p.next == nil {
-		p.next = &joinedRecords{done: make(chan struct{})}
+		p.next = &joinedRecords{data: make([]byte, 0, p.lastBytes), done: make(chan struct{})}
 	}
 	sent := Sent{p.next, int64(len(p.next.data))}
 	p.next.data = append(p.next.data, record...)
@@ -130,7 +132,7 @@ func (p *Producer) notSent() error {
 // dispatch starts the next append, if there is one and none is under way.
 func (p *Producer) dispatch() {
 	if p.refilling = false; p.sending == nil && p.next != nil {
-		p.sending, p.next = p.next, nil
+		p.sending, p.next, p.lastBytes = p.next, nil, min(len(p.next.data), maxJoinedBytes)
 		go p.deliver(p.sending)
 	}
 }
