@@ -13,6 +13,8 @@ const (
 	// DriverThreads are enough for 240,000 requests a second. More would spend
 	// the machine's CPU on looking for work.
 	DriverThreads = 10
+	// DriverGCPercent spends memory on fewer collections, each of which makes requests late.
+	DriverGCPercent = 400
 	// Connections is the usual bound on an open loop's requests in flight. Beyond it
 	// requests wait in the schedule, and their latency runs.
 	Connections = 8192

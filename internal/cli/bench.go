@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -84,6 +85,7 @@ func (b *benchVerbs) command(use, short string, measure measurement) *cobra.Comm
 // beginBench readies this process to be a driver.
 func beginBench(cmd *cobra.Command) (context.Context, context.CancelFunc) {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.DriverThreads))
+	debug.SetGCPercent(bench.DriverGCPercent)
 	task.ReserveDescriptors()
 	ctx, stop := untilSignal(cmd.Context())
 	context.AfterFunc(ctx, stop) // a second signal skips the cleaning up
