@@ -6,8 +6,8 @@ import (
 )
 
 // BufferPool recycles buffers in sizes of powers of two and a little more, so
-// that a round payload and its headers do not take the next size up. Unlike
-// gRPC's own pools it does not clear them. The zero value is ready.
+// that a round payload and its headers do not take the next size up. It
+// does not clear them. The zero value is ready.
 type BufferPool struct {
 	classes [bits.UintSize]sync.Pool
 }

@@ -5,7 +5,15 @@ import (
 	"crypto/tls"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
+)
+
+const (
+	// A peer's connections are closed when nobody has used it for between one and two idleTimeouts.
+	idleTimeout = 2 * time.Minute
+	// bulkConnections lets one peer's bulk traffic use that many cores for TLS.
+	bulkConnections = 4
 )
 
 var errClientClosed = fmt.Errorf("%w: the client is closed", ErrNotSent)
@@ -18,6 +26,18 @@ type Client struct {
 	mu      sync.RWMutex
 	peers   map[string]*peer // It is nil once the client is closed.
 	sweeper *time.Timer
+}
+
+// peer holds the connections to one target.
+type peer struct {
+	express link
+	bulk    [bulkConnections]link
+	close   context.CancelFunc
+
+	// users counts the calls in progress. Each sets used, which the client
+	// clears as it looks for idle peers.
+	users atomic.Int64
+	used  atomic.Bool
 }
 
 // NewClient returns a client that connects to each peer when first asked to.
@@ -43,14 +63,10 @@ func (c *Client) Call(ctx context.Context, target string, route Route, request, 
 		return err
 	}
 	defer p.users.Add(-1)
-	if route.Lane == Bulk {
-		return p.callBulk(ctx, record, response)
-	}
-	s, err := p.expressSession()
-	if err != nil {
-		return err
-	}
-	return s.call(ctx, record, response)
+	l := p.linkFor(route.Lane)
+	l.calls.Add(1)
+	defer l.calls.Add(-1)
+	return l.session().call(ctx, record, response)
 }
 
 // Send implements Network.
@@ -64,11 +80,7 @@ func (c *Client) Send(target string, route Route, message Message) error {
 		return err
 	}
 	defer p.users.Add(-1)
-	s, err := p.expressSession()
-	if err != nil {
-		return err
-	}
-	_, err = s.outbox.offer(record)
+	_, err = p.express.session().outbox.offer(record)
 	return err
 }
 
@@ -102,13 +114,36 @@ func (c *Client) use(target string) (*peer, error) {
 			if err != nil {
 				return nil, notSent(err)
 			}
-			p = &peer{address: meant.Address, options: dialOptions(expecting(c.config, meant), &c.buffers), buffers: &c.buffers}
+			p = c.newPeer(meant)
 			c.peers[target] = p
 		}
 	}
 	p.users.Add(1)
 	p.used.Store(true)
 	return p, nil
+}
+
+func (c *Client) newPeer(target Target) *peer {
+	ctx, cancel := context.WithCancel(context.Background())
+	p := &peer{close: cancel, express: link{ctx: ctx, client: c, target: target, lane: Express}}
+	for i := range p.bulk {
+		p.bulk[i] = link{ctx: ctx, client: c, target: target, lane: Bulk}
+	}
+	return p
+}
+
+// linkFor picks the first of the least busy bulk links, so that light traffic needs only one connection.
+func (p *peer) linkFor(lane Lane) *link {
+	if lane == Express {
+		return &p.express
+	}
+	best := &p.bulk[0]
+	for i := range p.bulk {
+		if p.bulk[i].calls.Load() < best.calls.Load() {
+			best = &p.bulk[i]
+		}
+	}
+	return best
 }
 
 // closeIdlePeers drops the peers that nobody has used since it last ran.

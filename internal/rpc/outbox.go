@@ -1,8 +1,10 @@
 package rpc
 
 import (
+	"context"
+	"errors"
 	"fmt"
-	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -12,6 +14,11 @@ const (
 	packetBytes = 64 << 10
 	// An outbox that holds outboxBytes takes no more.
 	outboxBytes = 64 << 20
+	// Bulk records wait until less than bulkOutboxBytes are queued. That keeps a connection
+	// busy, and little has to be sent in vain when their callers give up.
+	bulkOutboxBytes = 1 << 20
+	// inlineWrites is how many system calls a sender makes before it leaves the rest to a goroutine.
+	inlineWrites = 4
 )
 
 var (
@@ -19,53 +26,81 @@ var (
 	errOutboxClosed = fmt.Errorf("%w: the connection has ended", ErrNotSent)
 )
 
-// outbox gathers records into packets while the stream is busy with earlier
-// ones. Records are encoded straight into their packet.
+// outbox is the sending half of a connection. It has no goroutine of its own: whoever adds a
+// record becomes the writer, unless there is one already. Records that are added meanwhile
+// share a packet, and leave with that writer's next system call.
 type outbox struct {
 	buffers *BufferPool
+	// Those who wait for room queue up for turn. Its holder waits for drained.
+	turn, drained chan struct{}
 
 	mu          sync.Mutex
-	filled      sync.Cond
-	drained     sync.Cond
 	packets     []*[]byte
 	queuedBytes int // Counts capacity, which is what memory sees.
 	taken       uint64
+	writing     bool
 	closed      bool
+
+	// These belong to the writer.
+	connection connection
+	packet     *[]byte
+	unsent     []byte // The end of packet.
 }
 
+// newOutbox returns an outbox that only queues records until it is opened.
 func newOutbox(buffers *BufferPool) *outbox {
-	o := &outbox{buffers: buffers}
-	o.filled.L, o.drained.L = &o.mu, &o.mu
-	return o
+	return &outbox{buffers: buffers, turn: make(chan struct{}, 1), drained: make(chan struct{}, 1), writing: true}
 }
 
-// offer queues a record if there is room, and returns the number of its packet.
+func (o *outbox) open(c connection) {
+	o.connection = c
+	o.write()
+}
+
+// offer sends a record if there is room, and returns the number of its packet. It never blocks.
 func (o *outbox) offer(record outgoing) (uint64, error) {
+	defer o.flush()
+	return o.add(record, outboxBytes)
+}
+
+// put is offer that waits for as much room as the lane asks for.
+func (o *outbox) put(ctx context.Context, lane Lane, record outgoing) (uint64, error) {
+	defer o.flush()
+	limitBytes := outboxBytes
+	if lane == Bulk {
+		limitBytes = bulkOutboxBytes
+	}
+	if packet, err := o.add(record, limitBytes); !errors.Is(err, errOutboxFull) {
+		return packet, err
+	}
+	select {
+	case o.turn <- struct{}{}:
+		defer func() { <-o.turn }()
+	case <-ctx.Done():
+		return 0, notSent(ctx.Err())
+	}
+	for {
+		if packet, err := o.add(record, limitBytes); !errors.Is(err, errOutboxFull) {
+			return packet, err
+		}
+		select {
+		case <-o.drained:
+		case <-ctx.Done():
+			return 0, notSent(ctx.Err())
+		}
+	}
+}
+
+// add encodes a record straight into its packet, unless limitBytes are queued already.
+func (o *outbox) add(record outgoing, limitBytes int) (uint64, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch {
 	case o.closed:
 		return 0, errOutboxClosed
-	case o.queuedBytes >= outboxBytes:
+	case o.queuedBytes >= limitBytes:
 		return 0, errOutboxFull
 	}
-	o.encode(record)
-	return o.taken + uint64(len(o.packets)), nil
-}
-
-// put waits for room. It drops the record if the outbox closes.
-func (o *outbox) put(record outgoing) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for o.queuedBytes >= outboxBytes && !o.closed {
-		o.drained.Wait()
-	}
-	if !o.closed {
-		o.encode(record)
-	}
-}
-
-func (o *outbox) encode(record outgoing) {
 	var packet *[]byte
 	if count := len(o.packets); count > 0 {
 		packet = o.packets[count-1]
@@ -75,53 +110,87 @@ func (o *outbox) encode(record outgoing) {
 		*packet = (*packet)[:0]
 		o.packets = append(o.packets, packet)
 		o.queuedBytes += cap(*packet)
-		o.filled.Signal()
 	}
 	*packet = record.appendTo(*packet)
+	return o.taken + uint64(len(o.packets)), nil
 }
 
-// sendAll sends packets until the outbox closes or the stream fails.
-func (o *outbox) sendAll(stream packetStream) {
-	defer o.close()
-	for {
-		packet := o.take()
-		if packet == nil || stream.SendMsg(packet) != nil {
+// flush makes its caller the writer, if there is none.
+func (o *outbox) flush() {
+	o.mu.Lock()
+	busy := o.writing
+	o.writing = true
+	o.mu.Unlock()
+	if !busy {
+		o.write()
+	}
+}
+
+// write sends what it can without blocking.
+func (o *outbox) write() {
+	for writes := 1; o.encryptNext(); writes++ {
+		if writes > inlineWrites || !o.connection.socket.tryFlush() {
+			go o.drain()
 			return
 		}
 	}
 }
 
-func (o *outbox) take() *[]byte {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for len(o.packets) == 0 && !o.closed {
-		o.filled.Wait()
+// drain takes over as the writer, and may block.
+func (o *outbox) drain() {
+	for o.connection.socket.flush() == nil {
+		if !o.encryptNext() {
+			return
+		}
 	}
-	if len(o.packets) == 1 {
-		// Those who are about to add a record get the chance to share the packet.
-		o.mu.Unlock()
-		runtime.Gosched()
-		o.mu.Lock()
-	}
-	if o.closed {
-		return nil
-	}
-	packet := o.packets[0]
-	o.packets[0] = nil
-	o.packets = o.packets[1:]
-	o.taken++
-	o.queuedBytes -= cap(*packet)
-	o.drained.Broadcast()
-	return packet
+	o.connection.close()
 }
 
-// close drops what is queued, and returns the number of the last packet that
-// may have left.
+// encryptNext prepares the next system call. If it returns false, its caller is no longer the writer.
+func (o *outbox) encryptNext() bool {
+	if o.packet == nil && !o.take() {
+		return false
+	}
+	count, err := o.connection.tls.Write(o.unsent[:min(len(o.unsent), writeBytes)])
+	if err != nil {
+		o.connection.close()
+		return false
+	}
+	if o.unsent = o.unsent[count:]; len(o.unsent) == 0 {
+		o.buffers.Put(o.packet)
+		o.packet, o.unsent = nil, nil
+	}
+	return true
+}
+
+// take gives the writer the next packet, or dismisses it.
+func (o *outbox) take() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.packets) == 0 {
+		o.writing = false
+		return false
+	}
+	o.packet, o.unsent = o.packets[0], *o.packets[0]
+	o.packets = slices.Delete(o.packets, 0, 1)
+	o.queuedBytes -= cap(*o.packet)
+	o.taken++
+	o.notifyDrained()
+	return true
+}
+
+// close drops what is queued, and returns the number of the last packet that may have left.
 func (o *outbox) close() uint64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.closed, o.packets = true, nil
-	o.filled.Signal()
-	o.drained.Broadcast()
+	o.notifyDrained()
 	return o.taken
+}
+
+func (o *outbox) notifyDrained() {
+	select {
+	case o.drained <- struct{}{}:
+	default:
+	}
 }

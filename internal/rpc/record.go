@@ -4,16 +4,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 )
 
-// A packet is one gRPC message, and a run of records:
+// After its handshake, a connection carries records in both directions:
 //
 //	kind u8, route length u8, body length u32, call id u64, route, body
 const (
 	recordHeaderBytes = 14
 	maxRouteBytes     = math.MaxUint8
-	maxPacketBytes    = recordHeaderBytes + maxRouteBytes + MaxMessageBytes
+	// A body of minPooledBytes or more arrives in a buffer that can be given back.
+	minPooledBytes = 16 << 10
 )
 
 type recordKind byte
@@ -25,10 +27,12 @@ const (
 	kindFailure // The body is the text of the handler's error.
 	kindBusy    // No handler saw the call.
 	kindRefusal // The body is a Reason, and a text.
+	kindCancel  // The caller of a bulk call has given up.
+	kindHeartbeat
 )
 
 var (
-	errMalformed = errors.New("malformed packet")
+	errMalformed = errors.New("malformed record")
 	errBusy      = fmt.Errorf("%w: it has too many calls in progress", ErrNotSent)
 )
 
@@ -69,13 +73,6 @@ func (o outgoing) appendTo(packet []byte) []byte {
 	return packet[:end]
 }
 
-// alone encodes the record as a packet of its own.
-func (o outgoing) alone(buffers *BufferPool) *[]byte {
-	packet := buffers.Get(o.size())
-	*packet = o.appendTo((*packet)[:0])
-	return packet
-}
-
 // recycle tells a response that it has been encoded, or never will be.
 func (o outgoing) recycle() {
 	if recycler, ok := o.body.(Recycler); ok {
@@ -83,29 +80,43 @@ func (o outgoing) recycle() {
 	}
 }
 
-// incoming is a decoded record. It shares memory with its packet.
+// incoming is a decoded record.
 type incoming struct {
-	kind        recordKind
-	id          uint64
+	kind recordKind
+	id   uint64
+	// route is valid only until the next record is read.
 	route, body []byte
+	// pooled is the buffer of the body, if that came from the pool.
+	pooled *[]byte
 }
 
-// cutRecord splits the first record off a packet.
-func cutRecord(packet []byte) (record incoming, rest []byte, err error) {
-	if len(packet) < recordHeaderBytes {
-		return record, nil, errMalformed
+// recordReader decrypts each body straight into the memory that its receiver may keep.
+type recordReader struct {
+	stream  io.Reader
+	buffers *BufferPool
+	scratch [max(recordHeaderBytes, maxRouteBytes)]byte
+}
+
+func (r *recordReader) next() (incoming, error) {
+	header := r.scratch[:recordHeaderBytes]
+	if _, err := io.ReadFull(r.stream, header); err != nil {
+		return incoming{}, err
 	}
-	bodyStart := recordHeaderBytes + int64(packet[1])
-	end := bodyStart + int64(binary.LittleEndian.Uint32(packet[2:]))
-	if end > int64(len(packet)) {
-		return record, nil, errMalformed
+	record := incoming{kind: recordKind(header[0]), id: binary.LittleEndian.Uint64(header[6:]), route: r.scratch[:header[1]]}
+	switch length := binary.LittleEndian.Uint32(header[2:]); {
+	case length > MaxMessageBytes:
+		return incoming{}, errMalformed
+	case length >= minPooledBytes && record.kind != kindMessage: // A sent message has no response to give it back with.
+		record.pooled = r.buffers.Get(int(length))
+		record.body = (*record.pooled)[:length:length]
+	default:
+		record.body = make([]byte, length)
 	}
-	return incoming{
-		kind:  recordKind(packet[0]),
-		id:    binary.LittleEndian.Uint64(packet[6:]),
-		route: packet[recordHeaderBytes:bodyStart],
-		body:  packet[bodyStart:end:end],
-	}, packet[end:], nil
+	_, err := io.ReadFull(r.stream, record.route)
+	if err == nil {
+		_, err = io.ReadFull(r.stream, record.body)
+	}
+	return record, err
 }
 
 // outcome reads the answer to a call.

@@ -1,4 +1,8 @@
-// Package rpc carries protobuf messages between nodes, over gRPC and mutual TLS.
+// Package rpc carries protobuf messages between nodes, as records on TCP connections with mutual TLS.
+//
+// A small message passes through as few goroutines as it can. Its sender writes it to the
+// socket (outbox.go), and the goroutine that reads it also handles it (connection.go). Only a
+// call's handler gets another goroutine, because it may block (caller.go).
 package rpc
 
 import (
@@ -45,11 +49,11 @@ type Returner interface{ ReturnsRequest() }
 type Lane int
 
 const (
-	// Express calls to one peer share a stream, and leave in batches. A
-	// handler's context ends with the stream, not with its caller's patience.
+	// Express calls to one peer share a connection, and leave in batches. A
+	// handler's context ends with the connection, not with its caller's patience.
 	Express Lane = iota
 	// Bulk calls use other connections, so that megabytes delay no small call.
-	// A handler's context ends when its caller's does.
+	// A handler's context ends with the connection, or when its caller's does.
 	Bulk
 )
 
@@ -71,6 +75,10 @@ type Network interface {
 
 // Handler serves one route. The handler of a sent message returns nil, and
 // must not block: the peer's later messages wait for it. CallerOf(ctx) is the peer.
+//
+// The context ends when the peer's connection does: at once if its process is killed, and within
+// 15 seconds if it falls silent. An Express handler's context ends for no other reason, and
+// may be kept to learn of that. The peer may well be alive, and about to connect again.
 type Handler func(ctx context.Context, request []byte) (Message, error)
 
 // Mux holds a node's handlers by route name. It is filled before serving starts.

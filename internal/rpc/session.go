@@ -2,16 +2,17 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"sync"
-
-	"google.golang.org/grpc"
 )
 
-// session is the caller's end of one Express stream. It ends with the stream.
+// session is the caller's end of one connection, and ends with it.
 type session struct {
+	lane   Lane
 	outbox *outbox
-	// settled is closed once the stream is open, or has failed to open.
+	// settled is closed once the connection is made, or could not be.
 	settled chan struct{}
 	// answers holds spare channels, which are empty.
 	answers sync.Pool
@@ -22,8 +23,9 @@ type session struct {
 	cause   error // Why the session ended.
 }
 
-func newSession(buffers *BufferPool) *session {
+func newSession(lane Lane, buffers *BufferPool) *session {
 	return &session{
+		lane:    lane,
 		outbox:  newOutbox(buffers),
 		settled: make(chan struct{}),
 		answers: sync.Pool{New: func() any { return make(chan incoming, 1) }},
@@ -31,28 +33,8 @@ func newSession(buffers *BufferPool) *session {
 	}
 }
 
-// run opens the stream and serves it until it breaks. It calls ended before any
-// caller learns of that, so that a retry finds a new session.
-func (s *session) run(connection *grpc.ClientConn, ended func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	stream, err := connection.NewStream(announcing(ctx), description, "/"+serviceName+"/"+expressStream)
-	if err != nil {
-		ended()
-		s.end(err)
-		close(s.settled)
-		return
-	}
-	close(s.settled)
-	go s.outbox.sendAll(stream)
-	err = receiveRecords(stream, s.deliver)
-	ended()
-	s.end(err)
-}
-
 func (s *session) call(ctx context.Context, record outgoing, response Message) error {
-	if err := s.awaitStream(ctx); err != nil {
+	if err := s.awaitConnection(ctx); err != nil {
 		return err
 	}
 	answer, _ := s.answers.Get().(chan incoming)
@@ -60,7 +42,7 @@ func (s *session) call(ctx context.Context, record outgoing, response Message) e
 	if record.id, err = s.expect(answer); err != nil {
 		return err
 	}
-	packet, err := s.outbox.offer(record)
+	packet, err := s.send(ctx, record)
 	if err != nil {
 		s.withdraw(record.id)
 		return err
@@ -69,6 +51,10 @@ func (s *session) call(ctx context.Context, record outgoing, response Message) e
 	case reply, answered := <-answer:
 		if answered {
 			s.answers.Put(answer)
+			if borrower, ok := response.(Borrower); ok && reply.pooled != nil {
+				buffer := reply.pooled
+				borrower.Borrow(func() { s.outbox.buffers.Put(buffer) })
+			}
 			return reply.outcome(response)
 		}
 		if packet > s.outbox.close() {
@@ -76,12 +62,23 @@ func (s *session) call(ctx context.Context, record outgoing, response Message) e
 		}
 		return fmt.Errorf("connection broke during the call: %w", s.cause)
 	case <-ctx.Done():
-		s.withdraw(record.id)
+		if s.withdraw(record.id) != nil && s.lane == Bulk {
+			_, _ = s.outbox.add(outgoing{kind: kindCancel, id: record.id}, math.MaxInt) // There is one for each call at most.
+			s.outbox.flush()
+		}
 		return ctx.Err()
 	}
 }
 
-func (s *session) awaitStream(ctx context.Context) error {
+// send queues a call. Only a bulk call waits for room.
+func (s *session) send(ctx context.Context, record outgoing) (uint64, error) {
+	if s.lane == Bulk {
+		return s.outbox.put(ctx, Bulk, record)
+	}
+	return s.outbox.offer(record)
+}
+
+func (s *session) awaitConnection(ctx context.Context) error {
 	select {
 	case <-s.settled: // The usual case takes no lock.
 		return nil
@@ -117,6 +114,7 @@ func (s *session) withdraw(id uint64) chan incoming {
 	return answer
 }
 
+// deliver runs on the reading goroutine.
 func (s *session) deliver(reply incoming) error {
 	if answer := s.withdraw(reply.id); answer != nil {
 		answer <- reply
@@ -128,7 +126,7 @@ func (s *session) end(cause error) {
 	s.outbox.close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cause = cause
+	s.cause = errors.New(cause.Error()) // Nobody is to take it for the end of a file, or of the caller's context.
 	for _, answer := range s.waiting {
 		close(answer)
 	}

@@ -10,37 +10,37 @@ type workers struct {
 	running sync.WaitGroup
 
 	mu      sync.Mutex
-	idle    []chan expressCall
+	idle    []chan call
 	stopped bool
 }
 
-func (w *workers) start(call expressCall) {
+func (w *workers) start(c call) {
 	w.mu.Lock()
 	last := len(w.idle) - 1
 	if last < 0 {
 		w.mu.Unlock()
-		w.spawn(call)
+		w.spawn(c)
 		return
 	}
 	next := w.idle[last]
 	w.idle = w.idle[:last]
 	w.mu.Unlock()
-	next <- call
+	next <- c
 }
 
-func (w *workers) spawn(first expressCall) {
-	next := make(chan expressCall, 1)
+func (w *workers) spawn(first call) {
+	next := make(chan call, 1)
 	next <- first
 	w.running.Go(func() {
-		for call := range next {
-			call.serve()
+		for c := range next {
+			c.serve()
 			w.rest(next)
 		}
 	})
 }
 
 // rest offers a worker for another call, or ends it.
-func (w *workers) rest(next chan expressCall) {
+func (w *workers) rest(next chan call) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.stopped || len(w.idle) == maxIdleWorkers {
