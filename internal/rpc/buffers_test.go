@@ -19,6 +19,10 @@ type returning struct{ blob }
 func (*returning) ReturnsRequest() {}
 
 func TestOnlyBuffersThatWereGivenBackAreUsedAgain(t *testing.T) {
+	eachLane(t, onlyBuffersThatWereGivenBackAreUsedAgain)
+}
+
+func onlyBuffersThatWereGivenBackAreUsedAgain(t *testing.T, lane Lane) {
 	const calls, length = 64, 300 << 10
 	var mu sync.Mutex
 	kept := map[byte][][]byte{}
@@ -36,7 +40,7 @@ func TestOnlyBuffersThatWereGivenBackAreUsedAgain(t *testing.T) {
 	})
 	for i := range byte(calls) {
 		request, response := blob(bytes.Repeat([]byte{i}, length)), &borrowed{}
-		err := p.client.Call(t.Context(), p.target(), Route{Name: []string{"keep", "return"}[i%2], Lane: Bulk}, &request, response)
+		err := p.client.Call(t.Context(), p.target(), Route{Name: []string{"keep", "return"}[i%2], Lane: lane}, &request, response)
 		if err != nil || !bytes.Equal(response.blob, request) {
 			t.Fatalf("call %d came back changed, or with %v", i, err)
 		}

@@ -113,6 +113,50 @@ func TestCallsBeyondTheLimitAreTurnedAway(t *testing.T) {
 	}
 }
 
+func TestASentMessagesContextEndsWithItsConnection(t *testing.T) {
+	contexts := make(chan context.Context, 1)
+	p := newPair(t, Mux{"note": func(ctx context.Context, _ []byte) (Message, error) {
+		contexts <- ctx
+		return nil, nil
+	}})
+	if err := p.client.Send(p.target(), Route{Name: "note"}, &blob{}); err != nil {
+		t.Fatal(err)
+	}
+	kept := <-contexts
+	if must(p.call(t.Context(), "echo", Express, nil)); kept.Err() != nil {
+		t.Error("the context ended with its handler")
+	}
+	p.client.Close()
+	<-kept.Done()
+}
+
+func TestABrokenConnectionIsNotMistakenForAnotherError(t *testing.T) {
+	for name, breakIt := range map[string]func(*pair){"server": func(p *pair) { p.stop() }, "client": func(p *pair) { p.client.Close() }} {
+		handler, entered := hang()
+		p := newPair(t, Mux{"hang": handler})
+		result := p.callLater(t.Context(), "hang", Express)
+		<-entered
+		breakIt(p)
+		if err := <-result; err == nil || errors.Is(err, io.EOF) || errors.Is(err, context.Canceled) {
+			t.Errorf("stopping the %s gave %#v", name, err)
+		}
+	}
+}
+
+func TestStrangersThatSayNothingAreClosedAndKeepNobodyOut(t *testing.T) {
+	p := newPair(t, Mux{})
+	var strangers []net.Conn
+	for range maxHandshakes + 10 {
+		stranger := must(net.Dial("tcp", p.address))
+		defer stranger.Close()
+		strangers = append(strangers, stranger)
+	}
+	must(p.call(t.Context(), "echo", Express, nil))
+	for _, stranger := range strangers {
+		_, _ = io.ReadAll(stranger)
+	}
+}
+
 // valve passes bytes on until it is shut, and then swallows them.
 type valve struct {
 	io.Writer
@@ -128,8 +172,9 @@ func (v valve) Write(bytes []byte) (int, error) {
 
 func TestSilentPartitionBreaksBothEnds(t *testing.T) {
 	if testing.Short() {
-		t.Skip("waits for keepalives")
+		t.Skip("waits for heartbeats")
 	}
+	t.Parallel()
 	eachLane(t, func(t *testing.T, lane Lane) {
 		handler, entered := hang()
 		p := newPair(t, Mux{"hang": handler})
