@@ -85,7 +85,6 @@ linters:
           deny:
             - pkg: fernhill.example/quarry/internal/flow
             - {pkg: net/http, desc: admission is the same for every protocol}
-            - {pkg: google.golang.org/grpc, desc: admission is the same for every protocol}
         protocol:
           files: ["**/internal/protocol/*", "!$test"]
           deny: [{pkg: fernhill.example/quarry/, desc: it knows messages only by their descriptors}]

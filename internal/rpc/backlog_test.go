@@ -26,12 +26,15 @@ func (p *pair) throughRelay() *relay {
 	p.address = listener.Addr().String()
 	p.Cleanup(func() { _ = listener.Close() })
 	go func() {
-		near := must(listener.Accept())
+		near, err := listener.Accept()
+		if err != nil {
+			return
+		}
 		defer near.Close()
 		far := must(net.Dial("tcp", server))
 		defer far.Close()
 		go func() { _, _ = io.Copy(near, far) }()
-		for err := error(nil); err == nil; _, err = io.CopyN(immediately{far}, near, 4<<10) {
+		for ; err == nil; _, err = io.CopyN(immediately{far}, near, 4<<10) {
 			r.gate.RLock()
 			time.Sleep(time.Duration(r.pause.Load()))
 			r.gate.RUnlock()
@@ -109,6 +112,25 @@ func TestBulkCallsWaitForRoomAndForTheirTurn(t *testing.T) {
 	eventually(t, "the server is full", func() bool { return running.Load() >= maxBulkCalls })
 	close(proceed)
 	callers.Wait()
+}
+
+func TestAPeerThatTakesNoRepliesLeavesTheServerToOthers(t *testing.T) {
+	var served atomic.Int64
+	reply := make(blob, 256<<10)
+	p := newPair(t, Mux{"get": func(context.Context, []byte) (Message, error) {
+		served.Add(1)
+		return &reply, nil
+	}})
+	deaf := must(dial(t.Context(), p.config, must(ParseTarget(p.target())), Bulk, &BufferPool{}))
+	defer deaf.close()
+	out := newOutbox(&BufferPool{})
+	out.open(deaf)
+	const calls = 2 * maxBulkCalls
+	for id := range uint64(calls) {
+		must(out.offer(outgoing{kind: kindCall, id: id, route: "get"}))
+	}
+	eventually(t, "all its calls have had their turn", func() bool { return served.Load() == calls })
+	must(p.call(t.Context(), "echo", Bulk, nil))
 }
 
 func TestCancellationsPassBulkCallsThatWait(t *testing.T) {

@@ -16,9 +16,10 @@ const (
 	maxExpressBytes = 256 << 20
 	// The bulk calls that count are those that wait to be among the server's maxBulkCalls.
 	maxWaitingBulkBytes = 2 * MaxMessageBytes
-	// leastCallBytes is what a small call counts as.
-	leastCallBytes = maxExpressBytes / maxExpressCalls
 )
+
+// weigh is what a call counts as, so that a limit on bytes also bounds the number of small calls.
+func weigh(bytes int) int64 { return int64(max(bytes, maxExpressBytes/maxExpressCalls)) }
 
 // caller is the server's end of one connection.
 type caller struct {
@@ -27,6 +28,8 @@ type caller struct {
 	lane   Lane
 	outbox *outbox
 	calls  *flow.Limit
+	// replies bounds the bulk replies that wait for the outbox after they have given up their turn.
+	replies *flow.Limit
 	// cancels holds the context.CancelFunc of each bulk call by its id.
 	cancels sync.Map
 }
@@ -36,7 +39,10 @@ func newCaller(ctx context.Context, s *server, lane Lane) *caller {
 	if lane == Bulk {
 		limit.Capacity = maxWaitingBulkBytes
 	}
-	return &caller{server: s, ctx: ctx, lane: lane, outbox: newOutbox(&s.buffers), calls: flow.NewLimit(task.System(), limit)}
+	return &caller{
+		server: s, ctx: ctx, lane: lane, outbox: newOutbox(&s.buffers),
+		calls: flow.NewLimit(task.System(), limit), replies: flow.NewLimit(task.System(), limit),
+	}
 }
 
 // take runs on the reading goroutine.
@@ -55,7 +61,7 @@ func (c *caller) take(record incoming) error {
 }
 
 func (c *caller) start(request incoming) error {
-	claim, ok := c.calls.TryAcquire(flow.NoKey, int64(max(len(request.body), leastCallBytes)))
+	claim, ok := c.calls.TryAcquire(flow.NoKey, weigh(len(request.body)))
 	if !ok {
 		_, err := c.outbox.put(c.ctx, Express, outgoing{kind: kindBusy, id: request.id})
 		return err
@@ -88,23 +94,32 @@ type call struct {
 // serve runs on a worker, which also writes the answer.
 func (c call) serve() {
 	defer c.claim.Release()
-	server := c.caller.server
-	if c.caller.lane == Bulk {
-		defer c.caller.cancel(c.request.id)
-		turn, err := server.bulkCalls.Acquire(c.ctx, flow.NoKey, 1)
-		if err != nil {
-			return
-		}
-		defer turn.Release()
-		c.claim.Release()
+	if c.caller.lane == Express {
+		c.send(c.answer())
+		return
 	}
+	defer c.caller.cancel(c.request.id)
+	turn, err := c.caller.server.bulkCalls.Acquire(c.ctx, flow.NoKey, 1)
+	if err != nil {
+		return
+	}
+	defer turn.Release()
+	c.claim.Release()
 	reply := c.answer()
+	if room, ok := c.caller.replies.TryAcquire(flow.NoKey, weigh(len(c.request.body)+reply.bodyBytes)); ok {
+		defer room.Release()
+		turn.Release() // So a peer that is slow to take its replies does not hold up the others.
+	}
+	c.send(reply)
+}
+
+func (c call) send(reply outgoing) {
 	if c.ctx.Err() == nil { // Else the caller should see a broken connection, not the handler's report of it.
 		_, _ = c.caller.outbox.put(c.ctx, c.caller.lane, reply) // It fails only if nobody waits for it any more.
 	}
 	reply.recycle()
 	if _, returned := reply.body.(Returner); returned && c.request.pooled != nil {
-		server.buffers.Put(c.request.pooled)
+		c.caller.server.buffers.Put(c.request.pooled)
 	}
 }
 
