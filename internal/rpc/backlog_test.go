@@ -46,12 +46,6 @@ func (p *pair) throughRelay() *relay {
 // immediately hides a connection's ReadFrom.
 type immediately struct{ io.Writer }
 
-func (p *pair) outbox(lane Lane) *outbox {
-	peer := must(p.client.use(p.target()))
-	defer peer.users.Add(-1)
-	return peer.linkFor(lane).session().outbox
-}
-
 func TestCallersGiveUpOnAFullSocketAndWhatTheyLeaveArrivesWhole(t *testing.T) {
 	eachLane(t, func(t *testing.T, lane Lane) {
 		request := make(blob, 5<<20)
@@ -74,7 +68,7 @@ func TestCallersGiveUpOnAFullSocketAndWhatTheyLeaveArrivesWhole(t *testing.T) {
 			}
 		}
 		if lane == Bulk {
-			out := p.outbox(lane)
+			out := must(p.client.use(p.target(), lane)).session().outbox
 			out.mu.Lock()
 			if out.queuedBytes > 2*len(request) {
 				t.Errorf("%d bytes are queued for calls that were given up", out.queuedBytes)

@@ -1,11 +1,12 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -23,21 +24,16 @@ type Client struct {
 	config  *tls.Config
 	buffers BufferPool
 
-	mu      sync.RWMutex
+	mu      sync.Mutex
 	peers   map[string]*peer // It is nil once the client is closed.
 	sweeper *time.Timer
 }
 
 // peer holds the connections to one target.
 type peer struct {
-	express link
-	bulk    [bulkConnections]link
-	close   context.CancelFunc
-
-	// users counts the calls in progress. Each sets used, which the client
-	// clears as it looks for idle peers.
-	users atomic.Int64
-	used  atomic.Bool
+	links []*link // The first is for Express, and the others are for Bulk.
+	close context.CancelFunc
+	used  bool // It is cleared by each look for idle peers.
 }
 
 // NewClient returns a client that connects to each peer when first asked to.
@@ -58,12 +54,10 @@ func (c *Client) Call(ctx context.Context, target string, route Route, request, 
 	if err != nil {
 		return err
 	}
-	p, err := c.use(target)
+	l, err := c.use(target, route.Lane)
 	if err != nil {
 		return err
 	}
-	defer p.users.Add(-1)
-	l := p.linkFor(route.Lane)
 	l.calls.Add(1)
 	defer l.calls.Add(-1)
 	return l.session().call(ctx, record, response)
@@ -75,92 +69,70 @@ func (c *Client) Send(target string, route Route, message Message) error {
 	if err != nil {
 		return err
 	}
-	p, err := c.use(target)
+	l, err := c.use(target, Express)
 	if err != nil {
 		return err
 	}
-	defer p.users.Add(-1)
-	_, err = p.express.session().outbox.offer(record)
+	_, err = l.session().outbox.offer(record)
 	return err
 }
 
 // Close breaks all connections. Calls in progress fail, and so do later ones.
 func (c *Client) Close() {
 	c.mu.Lock()
-	peers := c.peers
-	c.peers = nil
-	c.sweeper.Stop()
-	c.mu.Unlock()
-	for _, p := range peers {
+	defer c.mu.Unlock()
+	for _, p := range c.peers {
 		p.close()
 	}
+	c.peers = nil
+	c.sweeper.Stop()
 }
 
-// use returns a peer that counts the caller among its users.
-func (c *Client) use(target string) (*peer, error) {
-	c.mu.RLock()
-	p := c.peers[target]
-	if p != nil {
-		defer c.mu.RUnlock()
-	} else {
-		c.mu.RUnlock()
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.peers == nil {
-			return nil, errClientClosed
-		}
-		if p = c.peers[target]; p == nil {
-			meant, err := ParseTarget(target)
-			if err != nil {
-				return nil, notSent(err)
-			}
-			p = c.newPeer(meant)
-			c.peers[target] = p
-		}
+// use returns a link to a target, and notes that the peer is in use.
+func (c *Client) use(target string, lane Lane) (*link, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.peers == nil {
+		return nil, errClientClosed
 	}
-	p.users.Add(1)
-	p.used.Store(true)
-	return p, nil
+	p := c.peers[target]
+	if p == nil {
+		meant, err := ParseTarget(target)
+		if err != nil {
+			return nil, notSent(err)
+		}
+		p = c.newPeer(meant)
+		c.peers[target] = p
+	}
+	p.used = true
+	if lane == Express {
+		return p.links[0], nil
+	}
+	// The first of the least busy is chosen, so that light traffic needs only one connection.
+	return slices.MinFunc(p.links[1:], func(a, b *link) int { return cmp.Compare(a.calls.Load(), b.calls.Load()) }), nil
 }
 
 func (c *Client) newPeer(target Target) *peer {
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &peer{close: cancel, express: link{ctx: ctx, client: c, target: target, lane: Express}}
-	for i := range p.bulk {
-		p.bulk[i] = link{ctx: ctx, client: c, target: target, lane: Bulk}
+	p := &peer{close: cancel, links: []*link{{ctx: ctx, client: c, target: target, lane: Express}}}
+	for range bulkConnections {
+		p.links = append(p.links, &link{ctx: ctx, client: c, target: target, lane: Bulk})
 	}
 	return p
 }
 
-// linkFor picks the first of the least busy bulk links, so that light traffic needs only one connection.
-func (p *peer) linkFor(lane Lane) *link {
-	if lane == Express {
-		return &p.express
-	}
-	best := &p.bulk[0]
-	for i := range p.bulk {
-		if p.bulk[i].calls.Load() < best.calls.Load() {
-			best = &p.bulk[i]
-		}
-	}
-	return best
-}
-
 // closeIdlePeers drops the peers that nobody has used since it last ran.
 func (c *Client) closeIdlePeers() {
-	var idle []*peer
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	for target, p := range c.peers {
-		if p.users.Load() == 0 && !p.used.Swap(false) {
-			idle = append(idle, p)
+		if !p.used && !slices.ContainsFunc(p.links, func(l *link) bool { return l.calls.Load() > 0 }) {
+			p.close()
 			delete(c.peers, target)
 		}
+		p.used = false
 	}
 	if c.peers != nil {
 		c.sweeper.Reset(idleTimeout)
-	}
-	c.mu.Unlock()
-	for _, p := range idle {
-		p.close()
 	}
 }
