@@ -83,6 +83,31 @@ func TestCallersGiveUpOnAFullSocketAndWhatTheyLeaveArrivesWhole(t *testing.T) {
 	})
 }
 
+// Each sender writes its own message, until the kernel takes only a part of one.
+func TestSendingGoesOnPastAFullSocketAndLosesNothing(t *testing.T) {
+	numbered := func(number int64) *blob { return new(blob(bytes.Repeat([]byte{byte(number)}, 50_001))) }
+	var sent int64
+	var arrived atomic.Int64
+	p := newPair(t, Mux{"note": func(_ context.Context, got []byte) (Message, error) {
+		if !bytes.Equal(got, *numbered(arrived.Add(1) - 1)) {
+			t.Error("a message arrived changed, or out of order")
+		}
+		return nil, nil
+	}})
+	relay := p.throughRelay()
+	must(p.call(t.Context(), "echo", Express, nil))
+	relay.gate.Lock()
+	for ; ; sent++ {
+		if err := p.client.Send(p.target(), Route{Name: "note"}, numbered(sent)); errors.Is(err, errOutboxFull) {
+			break
+		} else if err != nil {
+			t.Fatalf("message %d gave %v", sent, err)
+		}
+	}
+	relay.gate.Unlock()
+	eventually(t, "all messages have arrived", func() bool { return arrived.Load() == sent })
+}
+
 func TestBulkCallsWaitForRoomAndForTheirTurn(t *testing.T) {
 	var running atomic.Int64
 	proceed := make(chan struct{})
