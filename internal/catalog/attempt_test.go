@@ -42,3 +42,24 @@ func TestARepeatedEntryRepeatsItsWaitForAnEdit(t *testing.T) {
 		}
 	}
 }
+
+// The same holds for an append that would raise many holds, and finds its log entry's budget used up.
+func TestARepeatedEntryRepeatsItsWaitForARaise(t *testing.T) {
+	l := newLog(time.Hour, 2)
+	e, _ := l.file(logTarget.Name)
+	first, second := l.write(Verb_VERB_APPEND, 0, MaxPage), l.write(Verb_VERB_APPEND, 0, 1)
+	second.Conditions = &Conditions{Size: new(e.Size + totalLength(first.Chunks))}
+	for attempt, want := range [][2]Outcome{{Outcome_OUTCOME_BUSY, Outcome_OUTCOME_CONDITION_FAILED}, {}} {
+		first.Attempt, second.Attempt = uint64(attempt+1), uint64(attempt+1)
+		if attempt == 0 {
+			l.shard.Limits.Budget = 0
+		}
+		for range 2 {
+			results := l.apply(&Command{Kind: &Command_Change{first}}, &Command{Kind: &Command_Change{second}})
+			if got := [2]Outcome{results[0].Outcome, results[1].Outcome}; got != want {
+				t.Fatalf("attempt %d got %v, want %v", attempt+1, got, want)
+			}
+			l.restart() // The budget is whole again.
+		}
+	}
+}

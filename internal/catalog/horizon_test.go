@@ -114,6 +114,25 @@ func TestAppendsThatAreTurnedAwayKeepTheirOrder(t *testing.T) {
 	}
 }
 
+// The file is too short to have permanent holds, and the new pieces are not in its layout yet.
+func TestALongerExpiryCoversWhatAnEditHasYetToPutInPlace(t *testing.T) {
+	l := newLog(time.Hour, 1)
+	other := l.write(Verb_VERB_PUT, 0, 4*MaxPage)
+	other.Target = &Target{Name: "other"}
+	l.change(other)
+	usesUpTheBudget := &Change{Verb: Verb_VERB_TRUNCATE, Target: other.Target, Key: l.key(""), Offset: 4 * MaxPage}
+	results := l.apply(&Command{Kind: &Command_Change{usesUpTheBudget}}, &Command{Kind: &Command_Change{l.write(Verb_VERB_OVERWRITE, 0, 200)}})
+	if e, _ := l.file(logTarget.Name); results[1].Outcome != Outcome_OUTCOME_DONE || !e.EditPending() || e.PermanentHolds {
+		t.Fatalf("the overwrite got %v, and left %v", results[1], e)
+	}
+	if result := l.do(&Command_Change{l.write(Verb_VERB_SET_EXPIRY, 0, 0)}); result.Outcome != Outcome_OUTCOME_DONE {
+		t.Fatal(result)
+	}
+	checkInvariants(t, l.view(), l.slabs)
+	l.finishEdit(results[1])
+	checkInvariants(t, l.view(), l.slabs)
+}
+
 func TestALongFileIsMadePermanentAtTheLastMoment(t *testing.T) {
 	for _, midEdit := range []bool{false, true} {
 		l := newLongLog(time.Hour)

@@ -90,10 +90,10 @@ func checkInvariants(t rapid.TB, v *View, slabs []*Slab) {
 		want.Files, want.LogicalBytes = want.Files+1, want.LogicalBytes+e.Size
 		extents, end := v.extentsIn(e, 0, entry.MaxSize), int64(0)
 		for _, x := range extents {
-			if until := v.holds.get(v.r, x.Chunk.Slab).Until; until < e.Horizon || e.Horizon < e.ExpiresAt() {
+			if until := v.holds.get(v.r, x.Chunk.Slab).Until; until < heldUntil(e) || e.Horizon < e.ExpiresAt() {
 				t.Fatalf("expiry %d, horizon %d, hold until %d", e.ExpiresAt(), e.Horizon, until)
 			}
-			if x.Offset < end || x.End() > e.Size && !e.EditPending() {
+			if x.Offset < end || x.End() > e.Size && !awaitsClearing(v, e, x) {
 				t.Fatalf("extent %v overlaps another, or the end", x)
 			}
 			end = x.End()
@@ -116,6 +116,12 @@ func checkInvariants(t rapid.TB, v *View, slabs []*Slab) {
 	}
 }
 
+// awaitsClearing reports whether a pending edit has yet to remove the whole of an extent.
+func awaitsClearing(v *View, e *entry.Entry, x *entry.Extent) bool {
+	edit := load[Edit](v.r, editQueue.key(e.Id))
+	return edit.GetClearFrom() <= x.Offset && x.End() <= edit.GetClearTo()
+}
+
 // checkEdit holds that a pending edit is queued, and that the extents which it has yet to put in place are held too.
 func checkEdit(t rapid.TB, v *View, e *entry.Entry) {
 	if edit := load[Edit](v.r, editQueue.key(e.Id)); e.EditPending() != (edit != nil) {
@@ -123,7 +129,7 @@ func checkEdit(t rapid.TB, v *View, e *entry.Entry) {
 	}
 	if e.EditPending() {
 		for _, x := range v.extentsIn(detached(e.Id, *e.EditSource), 0, entry.MaxSize) {
-			if until := v.holds.get(v.r, x.Chunk.Slab).Until; until < e.Horizon {
+			if until := v.holds.get(v.r, x.Chunk.Slab).Until; until < heldUntil(e) {
 				t.Fatalf("horizon %d, hold in the edit's source until %d", e.Horizon, until)
 			}
 		}

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -112,6 +112,32 @@ func TestAWriteBetweenASilentStoreAndADeadOneOpensFewSlabs(t *testing.T) {
 	})
 }
 
+// slabWatch is what the gateway has done with slabs.
+type slabWatch struct {
+	recordedAt map[uint64]time.Duration
+	// written has a slab's id for each append that a store has answered.
+	written []uint64
+}
+
+func watchSlabs(c *rig.Cluster) *slabWatch {
+	w := &slabWatch{recordedAt: map[uint64]time.Duration{}}
+	c.Overhear = func(from string, request, response rpc.Message) {
+		if from != "gateway-1" {
+			return
+		}
+		if appended, ok := request.(*store.AppendRequest); ok {
+			w.written = append(w.written, appended.Id.Slab)
+		}
+		answer, _ := response.(*meta.Response)
+		for _, result := range answer.GetResults() {
+			if result.Slab != nil {
+				w.recordedAt[result.Slab.Id] = c.Runtime.Elapsed()
+			}
+		}
+	}
+	return w
+}
+
 // The slab's commit and the write's may each queue behind a lease's fsync, so one history proves little.
 func TestADetourOnABusyClusterCostsOneCommit(t *testing.T) {
 	const commit, histories = 300 * time.Millisecond, 24
@@ -123,21 +149,19 @@ func TestADetourOnABusyClusterCostsOneCommit(t *testing.T) {
 				disk.ShortestSync, disk.LongestSync = commit, commit
 			}
 			const file = "default/log"
-			var openedAt time.Duration
-			c.Overhear = func(from string, _, response rpc.Message) {
-				opened := func(r *catalog.Result) bool { return r.Slab != nil }
-				if r, ok := response.(*meta.Response); ok && from == "gateway-1" && slices.ContainsFunc(r.Results, opened) {
-					openedAt = c.Runtime.Elapsed()
-				}
-			}
+			slabs := watchSlabs(c)
 			slowestAppend(c, file, 100+history)
-			// A write that finds its slab too old first pays a commit for the next one, which is no part of a detour.
-			for c.Runtime.Elapsed()-openedAt >= chunks.StagingSlabAge {
-				slowestAppend(c, file, 1)
-			}
 			c.Processes[c.Stores(file)[0]].Pause()
+			began, last := c.Runtime.Elapsed(), slabs.written[len(slabs.written)-1]
+			slabs.written = nil
 			took := slowestAppend(c, file, 1)
-			c.Check(took < 4*commit+50*time.Millisecond, "a write waited %v of simulated time", took)
+			// A write that finds its slab too old first pays a commit for the next, with or without a fault.
+			var opening time.Duration
+			if first := slabs.written[0]; first != last && began-slabs.recordedAt[last] >= chunks.StagingSlabAge {
+				opening = slabs.recordedAt[first] - began
+			}
+			c.Check(opening < 2*commit+50*time.Millisecond, "replacing an old slab took %v of simulated time", opening)
+			c.Check(took-opening < 4*commit+50*time.Millisecond, "a write waited %v of simulated time", took)
 			total += took
 		})
 	}
