@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -113,6 +114,29 @@ func TestFollowEndsWithItsReason(t *testing.T) {
 			f.wantEnd(c.reason)
 		})
 	}
+}
+
+// Nothing is appended, so no failed write can tell the gateway. The cluster is this test's own, as it counts all follows.
+func TestFollowEndsWhenItsClientHangsUp(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateways: 1})
+	file := cluster.File(t, "log")
+	file.Append([]byte("first"))
+	idle := func() bool {
+		metrics := cluster.Role("gateway")[0].Endpoint().Do(t, "GET", "/metrics", nil).Want(t, 200).Body
+		return bytes.Contains(metrics, []byte(`quarry_gateway_limit_used_ratio{limit="follows"} 0`+"\n"))
+	}
+	follower := follow(t, file, 0)
+	if follower.want([]byte("first")); idle() {
+		t.Fatal("the gateway counts no follow")
+	}
+	_ = follower.response.Body.Close()
+	testcluster.Eventually(t, testcluster.Patience, func() error {
+		if !idle() {
+			return errors.New("the follow keeps its place")
+		}
+		return nil
+	})
 }
 
 func TestFollowFromBeyondTheEndWaitsForThatByte(t *testing.T) {
