@@ -199,7 +199,7 @@ which is both commits queueing once. With the bug put back, the fastest of the 2
 
 It failed again, with 1,478 ms in one history, when the probes of meta nodes were changed. A trace of the gateway's commits showed that the timed write had come just as its
 staging slab turned ten seconds old. It opened the next one (548 ms), which included the paused store, went around that (443 ms), and committed (442 ms). The first commit
-would have been paid without any fault. Such a history now makes one more append before the fault. The limits and the other histories are unchanged.
+would have been paid without any fault. Such a history then made one more append before the fault, which was [not accepted](#every-change-to-an-existing-test-from-eca90d5-to-b78bf4b).
 
 ## fa6c9fb, the proxy names all waiting callers by one search: accepted
 
@@ -296,3 +296,37 @@ Of the 1,000 seeds from 9,002,001 the new step fires in that one alone, and the 
 
 **But it was looser than it had to be.** It brought back both racks, and writes are promised with two. I forced that loss in 40 seeds, and planted a bug by which writes need
 three racks: all 40 passed. The operator now adds **one** store. With the bug all 40 fail, and without it all pass, as does 9002691; the other 999 traces are still the same.
+
+## Every change to an existing test from eca90d5 to b78bf4b
+
+Read by someone who made none of them. Renames, added checks and changes that follow a signature or the format's number are not listed.
+The tests in `test/faults` are untouched.
+
+| change | verdict |
+|---|---|
+| `TestADetourOnABusyClusterCostsOneCommit` appends once more if its slab is old (1b9e97e) | **A changed workload, and restored.** See below |
+| `TestARepeatedEntryRepeatsItsWaitForARaise` became a test of the wait for an edit | **Not as strict, and restored.** An append can still wait for a raise, when the budget is used up. If that refusal was not recorded, all of the package's tests passed. There is now a test of each wait, and each fails with its bug |
+| `TestHoldsRaisedInStepsCoverTheirFile` became `TestTheHoldsOfALongFileCoverIt` | As strict. It fails if holds are not raised, if a file grows long and they stay short, and if a long file's new holds are short |
+| `TestAppendsThatWaitForARaiseKeepTheirOrder` became `TestAppendsThatAreTurnedAwayKeepTheirOrder` | As strict: it covers both new refusals, and fails if an empty append overtakes. It no longer counts the steps of a raise, as there are none |
+| `checkInvariants` allows extents past the end during a pending edit | **Wider than its reason, and narrowed** to those that the edit has yet to clear. It now also demands that a long file's holds are permanent |
+| The catalog's harness and the test of parts finish edits, and the latter sweeps before it counts | As strict about the result. The test of holds leaves half of its edits pending |
+| The test of listing also counts the names that a skipping scan visits | As strict |
+| `patient/conn_test.go` asks for the hang-up with `UntilHangUp` | **As strict for the package, but it no longer spoke for the product,** whose routes must now ask too. With that call taken out of the routes, the tests of follows passed. `TestFollowEndsWhenItsClientHangsUp` fails |
+| The simulation's check for empty stores, and the rig's counts, leave out `WITNESS` | As strict: that one name is left out, and a temporary file beside it would still count |
+| The list machine of `raftgroup` skips the history's key | As strict: all of its own keys have eight bytes, and are read |
+| The tests of `raftgroup` have witnesses that never object | As strict: the quorum rule alone must still pass them |
+| The rig exempts its gateway from the policy | As strict, as there was no policy. A right that gateways lack shows only in the simulation, which exempts no node and fails on a refusal |
+| The simulation verifies copies under a meta node's identity, and half of its seeds have small limits | Each seed demands as much. The default limits get half of the runs |
+| The planted bugs "holds not raised" and "cleanup after an unknown commit" | The same bugs. The second also switches off the two new defences that would stop it. They were caught by seeds 1 and 5 |
+| The planted bug "what lay between chosen parts kept" | **Wider than before, and narrowed.** It also leaked after a truncation, so its catch no longer showed that unchosen parts are simulated. Confined to uploads, it is caught by seed 4 |
+| `content.txtar` expects the line after a bad key, and exit code 9; `names.txtar` uses a key that is no bucket's name | The behaviour was meant to change. The first is stricter, and `buckets.txtar` checks the refusal that the second avoids |
+| `routes_test.go` tries `HEAD` on another route, and `rights_test.go` lets any right ask for a bucket's `HEAD` | As strict: that route is new, and a key must still be for the bucket |
+
+**The detour.** The test was at fault: its limit allows for two commits, and a write whose slab has just aged out pays a third even without a fault. But the extra append
+took that case out of the test, and out of the mean. The workload is now the original one again, and the mean is over the whole times. Where the slab had aged out, the
+opening of the next is held to one commit that queues once, and the rest of the write to the old limit. On 1b9e97e one history of the 24 is such a one. With a second commit planted
+in the detour, the test fails. The wait for a new slab every ten seconds is real, and remains.
+
+**Found on the way.** No test of the catalog failed if a longer expiry passed over the pieces that a pending edit had yet to put in place. One does now. A new property test has changes, stale
+swaps and sweeps meet edits at any step, within shared log entries, and compares the bytes with a model and the keys with a second replica. It fails with three planted bugs, and found none in 4,500 histories
+of the real code. It passes if a swap ignores a pending edit and goes by its digest alone, so it does not show that this refusal is needed.

@@ -111,7 +111,7 @@ func plantedBugs() []plantedBug {
 			{"meta/rootreceipts.go", "w.Set(key, rpc.Marshal(command.Receipt))", "_ = rpc.Marshal(command.Receipt)"},
 		}},
 		{"what lay between chosen parts kept", `no file is left`, []edit{
-			{"catalog/edit.go", "s.dropLayout(e.Id, *e.EditSource)", ""},
+			{"catalog/edit.go", "s.dropLayout(e.Id, *e.EditSource)", "if !e.Assembled { s.dropLayout(e.Id, *e.EditSource) }"},
 		}},
 		{"a layout read in the middle of an edit", wrongAnswer + `|is not its parts`, []edit{
 			{"catalog/look.go", "case e.EditPending():", "case false:"},
