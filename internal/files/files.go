@@ -36,6 +36,7 @@ type Service struct {
 	// scratch holds layouts that are too long for memory, and the chunks of slow bodies.
 	scratch disk.Dir
 
+	pacer                     pacer
 	smallWrites, mediumWrites *task.Batcher[*parcel]
 	rightOfWay                rightOfWay
 	watches                   watches
@@ -47,7 +48,7 @@ type Service struct {
 func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, scratch disk.Dir) (*Service, error) {
 	s := &Service{rt: rt, meta: metadata, session: session, chunks: data, scratch: scratch, limits: newLimits(rt, metadata.Shards())}
 	paced := smallLimits
-	paced.Pace = s.smallPace
+	s.pacer.rt, s.pacer.meta, paced.Pace = rt, metadata, s.pacer.pace
 	s.smallWrites, s.mediumWrites = s.newStager(paced), s.newStager(mediumLimits)
 	return s, removeScratchFiles(scratch)
 }

@@ -1,13 +1,13 @@
 package files
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
-	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
-	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/task"
 )
@@ -24,14 +24,6 @@ var (
 	mediumLimits = task.BatchLimits{Workers: 4, BatchWeight: 4 << 20, QueueWeight: 512 << 20}
 )
 
-// smallPace spaces batches further apart as they grow. Whatever its size, a batch
-// costs three fsyncs and a round in each of its shards: the CPU of dozens of appends.
-// Where there are many meta nodes it also takes more writes to share a packet to each.
-func (s *Service) smallPace(writes int) time.Duration {
-	eachWrite := max(20*time.Microsecond, time.Duration(s.meta.Roster().Count(config.Meta))*7*time.Microsecond)
-	return min(1500*time.Microsecond+time.Duration(writes)*eachWrite, 5*time.Millisecond)
-}
-
 type commitReply = meta.Reply[*catalog.Result]
 
 // parcel is the writes of one request. They travel with a batch, to one slab and on
@@ -46,6 +38,7 @@ type parcel struct {
 type stagedWrite struct {
 	*write
 	parcel *parcel
+	shard  uint32
 }
 
 func (w stagedWrite) finish(reply commitReply) {
@@ -75,6 +68,8 @@ func (s *Service) stageAndCommit(writes ...*write) {
 	}
 	turn, err := s.staging.Acquire(context.Background(), writes[0].request.sender.FlowKey(), int64(min(weight, smallLimits.QueueWeight/2)))
 	defer turn.Release()
+	s.pacer.begin()
+	defer s.pacer.end()
 	p := &parcel{writes: writes, done: make(chan struct{})}
 	p.unanswered.Store(int32(len(writes)))
 	if err != nil || !stager.Add(p, bytes+commandBytes) {
@@ -96,54 +91,59 @@ func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*parcel] {
 		batch, payloads := make([]stagedWrite, 0, len(parcels)), make([][]byte, 0, len(parcels))
 		for _, p := range parcels {
 			for _, w := range p.writes {
-				batch, payloads = append(batch, stagedWrite{w, p}), append(payloads, w.body.small)
+				batch, payloads = append(batch, stagedWrite{write: w, parcel: p}), append(payloads, w.body.small)
 			}
 		}
 		s.rightOfWay.noteWrites(s.rt.Elapsed(), len(batch))
 		written, err := lanes[worker].Write(context.Background(), payloads)
-		byShard := make([][]stagedWrite, s.meta.Shards()+1)
 		for i, w := range batch {
 			if err != nil {
 				w.finish(commitReply{Err: err})
-				continue
+			} else {
+				w.body.written, batch[i].shard = written[i:i+1:i+1], s.shardOf(w.route.target)
 			}
-			w.body.written = written[i : i+1 : i+1]
-			shard := s.shardOf(w.route.target)
-			byShard[shard] = append(byShard[shard], w)
 		}
-		for shard, writes := range byShard {
-			for len(writes) > 0 {
-				count := nextCommit(writes)
-				s.commitTogether(uint32(shard), writes[:count])
-				writes = writes[count:]
-			}
+		if err == nil {
+			s.commitTogether(batch)
 		}
 	})
-}
-
-// nextCommit returns how many writes to commit together. It splits no parcel, and otherwise
-// stops at the size of the largest, so that no entry keeps its shard for long and
-// an overloaded one can take some of the writes and shed the others.
-func nextCommit(writes []stagedWrite) int {
-	count := min(len(writes), MaxBatchAppends)
-	for count < len(writes) && writes[count].parcel == writes[count-1].parcel {
-		count--
-	}
-	return count
 }
 
 // commitTogether keeps a batch whole. Were each request woken to commit for
-// itself, the first would leave alone, and the shard would get many small entries.
-func (s *Service) commitTogether(shard uint32, writes []stagedWrite) {
-	commands := make([]*catalog.Command, len(writes))
-	for i, w := range writes {
+// itself, the first would leave alone, and the shards would get many small entries.
+func (s *Service) commitTogether(batch []stagedWrite) {
+	slices.SortStableFunc(batch, func(a, b stagedWrite) int { return cmp.Compare(a.shard, b.shard) })
+	commands := make([]*catalog.Command, len(batch))
+	for i, w := range batch {
 		commands[i] = w.command(s.session.Holder())
 	}
-	s.meta.Submit(context.Background(), shard, commands, func(reply commitReply) {
-		for i, w := range writes {
+	var entries []meta.ShardCommands
+	var writes [][]stagedWrite
+	for len(batch) > 0 {
+		count := nextCommit(batch)
+		entries, writes = append(entries, meta.ShardCommands{Shard: batch[0].shard, Commands: commands[:count]}), append(writes, batch[:count])
+		batch, commands = batch[count:], commands[count:]
+	}
+	s.meta.SubmitAll(context.Background(), entries, func(entry int, reply commitReply) {
+		for i, w := range writes[entry] {
 			w.finish(shareOf(reply, i))
 		}
 	})
+}
+
+// nextCommit returns how many of the first shard's writes to commit together. It splits no parcel, and
+// otherwise stops at the size of the largest, so that no entry keeps its shard for long and
+// an overloaded one can take some of the writes and shed the others.
+func nextCommit(writes []stagedWrite) int {
+	sameShard := func(i int) bool { return i < len(writes) && writes[i].shard == writes[0].shard }
+	count := 1
+	for count < MaxBatchAppends && sameShard(count) {
+		count++
+	}
+	for sameShard(count) && writes[count].parcel == writes[count-1].parcel {
+		count--
+	}
+	return count
 }
 
 // shareOf returns the part of a reply that is about one of its commands.

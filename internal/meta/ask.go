@@ -11,8 +11,8 @@ import (
 // Concurrent lookups in a shard share one confirmation of its leader, and each weighs one.
 // So do listings, which weigh the names that they may visit. Any other long query goes alone.
 var (
-	lookupBatches  = task.BatchLimits{Workers: 4, BatchWeight: 64, QueueWeight: 16 << 10}
-	listingBatches = task.BatchLimits{Workers: 1, BatchWeight: catalog.MaxListPage, QueueWeight: 1 << 20}
+	lookupLimits  = queueLimits{batchesAtOnce: 4, batchWeight: 64, queueWeight: 16 << 10}
+	listingLimits = queueLimits{batchesAtOnce: 1, batchWeight: catalog.MaxListPage, queueWeight: 1 << 20}
 )
 
 // longQueriesAtOnce bounds the long queries that one AskAll has under way.
@@ -22,7 +22,7 @@ const longQueriesAtOnce = 4
 func (c *Client) Ask(ctx context.Context, shard uint32, query *catalog.Query) (*catalog.Answer, error) {
 	switch list := query.GetList(); {
 	case list != nil:
-		return c.askInTurn(ctx, c.groups[shard].listings, list.Visits(), query).One()
+		return c.askInTurn(ctx, &c.groups[shard].listings, list.Visits(), query).One()
 	case query.IsLookup():
 		answers, err := c.AskAll(ctx, shard, []*catalog.Query{query})
 		return Reply[*catalog.Answer]{Each: answers, Err: err}.One()
@@ -36,7 +36,7 @@ func (c *Client) AskAll(ctx context.Context, shard uint32, queries []*catalog.Qu
 	if len(queries) == 0 {
 		return nil, nil
 	}
-	reply := c.askInTurn(ctx, c.groups[shard].lookups, len(queries), queries...)
+	reply := c.askInTurn(ctx, &c.groups[shard].lookups, len(queries), queries...)
 	var deferred []int
 	for i, answer := range reply.Each {
 		if answer.Deferred {
@@ -56,20 +56,28 @@ func (c *Client) AskAll(ctx context.Context, shard uint32, queries []*catalog.Qu
 	return reply.Each, nil
 }
 
-func (c *Client) askInTurn(ctx context.Context, q *queue[*catalog.Query, *catalog.Answer], weight int, queries ...*catalog.Query) Reply[*catalog.Answer] {
-	return await(ctx, c, q.shard, func(done func(Reply[*catalog.Answer])) { q.add(ctx, queries, weight, done) })
+type queryQueue = queue[*catalog.Query, *catalog.Answer]
+
+func (c *Client) askInTurn(ctx context.Context, q *queryQueue, weight int, queries ...*catalog.Query) Reply[*catalog.Answer] {
+	return await(ctx, c, q.shard, func(done func(Reply[*catalog.Answer])) {
+		q.add(ctx, queries, weight, done)
+		c.dispatchQueries(q)
+	})
+}
+
+// dispatchQueries sends all that may leave a queue now.
+func (c *Client) dispatchQueries(q *queryQueue) {
+	for b := q.take(); b != nil; b = q.take() {
+		c.rt.Go(func() {
+			long := q == &c.groups[q.shard].listings
+			b.finish(c.sendQueries(context.Background(), &AskRequest{Shard: q.shard, Queries: b.requests, Long: long}))
+			c.dispatchQueries(q)
+		})
+	}
 }
 
 func (c *Client) askLong(ctx context.Context, shard uint32, query *catalog.Query) (*catalog.Answer, error) {
 	return c.sendQueries(ctx, &AskRequest{Shard: shard, Queries: []*catalog.Query{query}, Long: true}).One()
-}
-
-func (c *Client) sendLookups(shard uint32, queries []*catalog.Query) Reply[*catalog.Answer] {
-	return c.sendQueries(context.Background(), &AskRequest{Shard: shard, Queries: queries})
-}
-
-func (c *Client) sendLongQueries(shard uint32, queries []*catalog.Query) Reply[*catalog.Answer] {
-	return c.sendQueries(context.Background(), &AskRequest{Shard: shard, Queries: queries, Long: true})
 }
 
 func (c *Client) sendQueries(ctx context.Context, request *AskRequest) Reply[*catalog.Answer] {

@@ -2,14 +2,18 @@ package meta
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
 )
 
 // Concurrent commands to a shard share one log entry. A command weighs its bytes.
-var commandBatches = task.BatchLimits{Workers: 3, BatchWeight: 256 << 10, QueueWeight: 4 << 20}
+var (
+	commandLimits   = queueLimits{batchesAtOnce: 3, batchWeight: 256 << 10, queueWeight: 4 << 20}
+	essentialLimits = queueLimits{batchesAtOnce: 3, batchWeight: 256 << 10, queueWeight: 4 << 20, neverSheds: true}
+)
 
 // Reply is what became of some commands or queries.
 type Reply[T any] struct {
@@ -20,37 +24,33 @@ type Reply[T any] struct {
 	Err       error
 }
 
-func (c *Client) sendCommands(shard uint32, commands []*catalog.Command) Reply[*catalog.Result] {
-	leader, began := &c.groups[shard].leader, c.rt.Elapsed()
-	request := &ProposeRequest{
-		Group: shard, Command: rpc.Marshal(&catalog.Batch{Commands: commands}), Commands: uint32(len(commands)),
-		Late: c.lateness.takeComplaints(leader.Load()), Call: c.newCall(), Essential: essential(commands),
-	}
-	response, repeated, err := c.call(context.Background(), shard, proposeRoute, request, attemptTimeout)
-	if now := c.rt.Elapsed(); err == nil {
-		c.lateness.note(leader.Load(), now-began, now)
-	}
-	return Reply[*catalog.Result]{response.GetResults(), repeated, err}
-}
-
 // essential reports whether commands renew a lease or record a new slab. Those are few, and
 // all reads and writes rest on them. So they have a queue of their own, and are never shed.
 func essential(commands []*catalog.Command) bool {
 	return len(commands) > 0 && (commands[0].GetRenew() != nil || commands[0].GetCreateSlab() != nil)
 }
 
-// Submit applies commands in one log entry, at least once. It does not block, and
-// calls done, which must not either, once and in bounded time.
-func (c *Client) Submit(ctx context.Context, shard uint32, commands []*catalog.Command, done func(Reply[*catalog.Result])) {
-	weight := 0
-	for _, command := range commands {
-		weight += command.SizeVT()
+// ShardCommands are commands that are to be applied in one log entry, at least once.
+type ShardCommands struct {
+	Shard    uint32
+	Commands []*catalog.Command
+}
+
+// SubmitAll sends the commands of many shards in one round. It does not block. It calls done,
+// which must not either, once for each of them and in bounded time.
+func (c *Client) SubmitAll(ctx context.Context, all []ShardCommands, done func(i int, reply Reply[*catalog.Result])) {
+	queues := make([]*commandQueue, len(all))
+	for i, s := range all {
+		weight := 0
+		for _, command := range s.Commands {
+			weight += command.SizeVT()
+		}
+		if queues[i] = &c.groups[s.Shard].commands; essential(s.Commands) {
+			queues[i] = &c.groups[s.Shard].essentials
+		}
+		queues[i].add(ctx, s.Commands, weight, func(reply Reply[*catalog.Result]) { done(i, reply) })
 	}
-	q := c.groups[shard].commands
-	if essential(commands) {
-		q = c.groups[shard].essentials
-	}
-	q.add(ctx, commands, weight, done)
+	c.dispatch(queues...)
 }
 
 // await waits for the reply to whatever submit submits.
@@ -67,12 +67,33 @@ func await[T any](ctx context.Context, c *Client, shard uint32, submit func(done
 	return reply
 }
 
-// Commit is Submit that waits.
+// Commit applies commands in one log entry, at least once.
 func (c *Client) Commit(ctx context.Context, shard uint32, commands ...*catalog.Command) Reply[*catalog.Result] {
 	if len(commands) == 0 {
 		return Reply[*catalog.Result]{}
 	}
-	return await(ctx, c, shard, func(done func(Reply[*catalog.Result])) { c.Submit(ctx, shard, commands, done) })
+	return await(ctx, c, shard, func(done func(Reply[*catalog.Result])) {
+		c.SubmitAll(ctx, []ShardCommands{{shard, commands}}, func(_ int, reply Reply[*catalog.Result]) { done(reply) })
+	})
+}
+
+// CommitAll is SubmitAll that waits for every reply, which a shard that is down may delay by seconds.
+func (c *Client) CommitAll(ctx context.Context, all []ShardCommands) []Reply[*catalog.Result] {
+	replies, replied := make([]Reply[*catalog.Result], len(all)), make(chan struct{})
+	var count atomic.Int32
+	c.SubmitAll(ctx, all, func(i int, reply Reply[*catalog.Result]) {
+		if replies[i] = reply; int(count.Add(1)) == len(all) {
+			close(replied)
+		}
+	})
+	if len(all) == 0 || c.rt.Wait(ctx, replied, task.Forever) {
+		return replies
+	}
+	unknown := make([]Reply[*catalog.Result], len(all))
+	for i, s := range all {
+		unknown[i] = Reply[*catalog.Result]{Uncertain: true, Err: unavailable(s.Shard)}
+	}
+	return unknown
 }
 
 // One returns the reply to a single request.
@@ -96,8 +117,12 @@ func (c *Client) DoAll(ctx context.Context, shard uint32, commands []*catalog.Co
 
 // DoEverywhere applies a command in every shard, at least once.
 func (c *Client) DoEverywhere(ctx context.Context, command *catalog.Command) error {
-	return c.EachShard(func(shard uint32) error {
-		_, err := c.Do(ctx, shard, command)
-		return err
-	})
+	all, errs := make([]ShardCommands, c.Shards()), make([]error, c.Shards())
+	for i := range all {
+		all[i] = ShardCommands{uint32(i + 1), []*catalog.Command{command}}
+	}
+	for i, reply := range c.CommitAll(ctx, all) {
+		errs[i] = reply.Err
+	}
+	return errors.Join(errs...)
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
@@ -42,7 +41,6 @@ type Client struct {
 	network  rpc.Network
 	groups   []groupClient
 	silent   silences
-	alarms   alarms
 	lateness *lateness
 
 	adopting sync.Mutex
@@ -64,8 +62,8 @@ type groupClient struct {
 	// refusedAt is when a request was last turned away for overload, or zero.
 	refusedAt atomic.Int64
 
-	commands, essentials *queue[*catalog.Command, *catalog.Result]
-	lookups, listings    *queue[*catalog.Query, *catalog.Answer]
+	commands, essentials commandQueue
+	lookups, listings    queryQueue
 }
 
 // NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
@@ -75,9 +73,10 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
 		g := &c.groups[shard]
-		g.commands, g.essentials = newQueue(c, shard, commandBatches, c.sendCommands), newQueue(c, shard, commandBatches, c.sendCommands)
-		g.essentials.neverSheds = true
-		g.lookups, g.listings = newQueue(c, shard, lookupBatches, c.sendLookups), newQueue(c, shard, listingBatches, c.sendLongQueries)
+		g.commands.serve(c, shard, commandLimits)
+		g.essentials.serve(c, shard, essentialLimits)
+		g.lookups.serve(c, shard, lookupLimits)
+		g.listings.serve(c, shard, listingLimits)
 	}
 	return c
 }
@@ -115,18 +114,35 @@ func (c *Client) name(node uint64) string    { return c.Roster().NodeByID(node).
 // call finds a group's leader and gets its answer. It also reports whether the
 // request was repeated after an attempt of unknown outcome.
 func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, request rpc.Message, timeout time.Duration) (response *Response, repeated bool, err error) {
+	return c.callAfter(ctx, nil, group, route, request, timeout)
+}
+
+// choose returns the node to try next. It passes over a silent one, unless a replica has just named that as its leader.
+func (c *Client) choose(group uint32, vouchedFor uint64) uint64 {
+	replicas := c.Roster().Groups[group].Holders()
+	if node := cmp.Or(c.groups[group].leader.Load(), replicas[0]); node != vouchedFor {
+		return c.silent.avoid(node, replicas, c.rt.Elapsed())
+	}
+	return vouchedFor
+}
+
+// callAfter is call for a request whose first attempt may have been made already.
+func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, route rpc.Route, request rpc.Message, timeout time.Duration) (response *Response, repeated bool, err error) {
 	leader, began := &c.groups[group].leader, c.rt.Elapsed()
+	if first != nil {
+		began = first.sent
+	}
 	deadline := began + patience
 	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
-	for vouchedFor := uint64(0); ctx.Err() == nil && c.rt.Elapsed() < deadline; vouchedFor = response.Leader {
-		replicas, believed := c.Roster().Groups[group].Holders(), leader.Load()
-		node := cmp.Or(believed, replicas[0])
-		if node != vouchedFor {
-			node = c.silent.avoid(node, replicas, c.rt.Elapsed())
+	for vouchedFor := uint64(0); first != nil || ctx.Err() == nil && c.rt.Elapsed() < deadline; first, vouchedFor = nil, response.Leader {
+		believed := leader.Load()
+		if first == nil {
+			first = new(c.attempt(ctx, c.choose(group, vouchedFor), route, request, timeout))
+		} else if believed != first.node && believed != 0 && first.response.Status != Status_STATUS_ANSWERED {
+			believed = first.node // Another request has moved on from that node, and may have found the leader.
 		}
-		response = &Response{}
-		sent := c.rt.Elapsed()
-		err := c.attempt(ctx, node, route, request, response, timeout)
+		node, sent, err := first.node, first.sent, first.err
+		response = first.response
 		if extended := c.rt.Elapsed() - sent - timeout; extended > 0 {
 			deadline = min(deadline+extended, began+longestCall) // The node was working on it for so much longer.
 		}
@@ -149,7 +165,7 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 			backoff.Longest = outagePause
 		}
 		if ctx.Err() == nil {
-			leader.CompareAndSwap(believed, cmp.Or(response.Leader, after(node, replicas)))
+			leader.CompareAndSwap(believed, cmp.Or(response.Leader, after(node, c.Roster().Groups[group].Holders())))
 		}
 		backoff.Sleep(ctx, c.rt)
 	}
@@ -168,7 +184,16 @@ func (c *Client) found(group uint32, believed, node uint64) {
 	}
 }
 
-func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, request rpc.Message, response *Response, timeout time.Duration) error {
+// attempt is one call to one node, and what came of it.
+type attempt struct {
+	node     uint64
+	sent     time.Duration
+	response *Response
+	err      error
+}
+
+func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, request rpc.Message, timeout time.Duration) attempt {
+	sent, response := c.rt.Elapsed(), &Response{}
 	limited, cancel := c.withProbes(ctx, node, request, timeout)
 	defer cancel()
 	begun := c.silent.begin(node, cancel)
@@ -181,7 +206,7 @@ func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, requ
 	default:
 		begun.failed()
 	}
-	return err
+	return attempt{node, sent, response, err}
 }
 
 // missedFor is how long attempts at a group have been failing.

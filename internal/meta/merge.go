@@ -1,8 +1,7 @@
 package meta
 
 import (
-	"context"
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,79 +16,60 @@ import (
 // what reaches it from all of them. It starts the entries of all the shards that it
 // leads together, and they share their packets and fsyncs too.
 
-// proposal is an encoded catalog.Batch that waits for its entry.
-type proposal struct {
-	*ProposeRequest
-	response *Response
-	err      error
-	done     chan struct{}
-}
+// mergedBytes bounds an entry that is merged from several proposals.
+const mergedBytes = 256 << 10
 
-func (s *Server) newMerger() *task.Batcher[*proposal] {
+func (s *Server) newMerger() *task.Batcher[[]proposal] {
 	limits := task.BatchLimits{Workers: 1, BatchWeight: 1 << 20, QueueWeight: 64 << 20, Pace: s.mergePace}
-	return task.NewBatcher(s.rt, limits, func(_ int, proposals []*proposal) {
-		byShard := map[uint32][]*proposal{}
-		for _, p := range proposals {
-			byShard[p.Group] = append(byShard[p.Group], p)
-		}
-		for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-			s.rt.Go(func() { s.proposeTogether(shard, byShard[shard]) })
-		}
+	return task.NewBatcher(s.rt, limits, func(_ int, rounds [][]proposal) {
+		s.host.ProposeAll(mergeByShard(slices.Concat(rounds...)))
 	})
 }
 
 // mergePace lets rounds grow with the load, and with the gateways that there are to wait for.
-func (s *Server) mergePace(proposals int) time.Duration {
-	const eachProposal, eachGateway, longest = 500 * time.Microsecond, time.Millisecond, 4 * time.Millisecond
-	return min(time.Duration(proposals)*eachProposal, time.Duration(s.gateways.Load()-1)*eachGateway, longest)
+func (s *Server) mergePace(rounds int) time.Duration {
+	const eachRound, eachGateway, longest = time.Millisecond, time.Millisecond, 4 * time.Millisecond
+	return min(time.Duration(rounds)*eachRound, time.Duration(s.gateways.Load()-1)*eachGateway, longest)
 }
 
 func (s *Server) countGateways() { s.gateways.Store(int64(s.client.Roster().Count(config.Gateway))) }
 
-func (s *Server) propose(ctx context.Context, request *ProposeRequest) (*Response, error) {
-	s.sluggishness.note(int(request.Late))
-	s.load.Add(int64(request.Commands))
-	if request.Group != roster.RootGroup && !request.Essential && s.host.Backlog(request.Group) >= longestWait {
-		return nil, raftgroup.ErrOverloaded
-	}
-	if request.Group == roster.RootGroup || s.gateways.Load() <= 1 {
-		return s.commit(ctx, request.Group, request.Command)
-	}
-	p := &proposal{ProposeRequest: request, done: make(chan struct{})}
-	if !s.merger.Add(p, len(request.Command)) {
-		return nil, raftgroup.ErrOverloaded
-	}
-	if !s.rt.Wait(ctx, p.done, task.Forever) {
-		return nil, raftgroup.ErrUnknown
-	}
-	return p.response, p.err
-}
-
-// proposeTogether relies on encoded batches, laid end to end, being one batch.
-func (s *Server) proposeTogether(shard uint32, proposals []*proposal) {
-	batches, commands := make([][]byte, len(proposals)), 0
-	for i, p := range proposals {
-		batches[i], commands = p.Command, commands+int(p.Commands)
-	}
-	ctx, cancel := s.rt.WithTimeout(context.Background(), longestCall)
-	defer cancel()
-	response, err := s.commit(ctx, shard, slices.Concat(batches...))
-	results := response.GetResults()
-	if err == nil && len(results) != commands {
-		err = raftgroup.ErrUnknown // Nobody can tell whose result is whose.
-	}
-	for _, p := range proposals {
-		if p.err = err; err == nil {
-			p.response, results = &Response{Results: results[:p.Commands]}, results[p.Commands:]
+// mergeByShard makes one log entry of the proposals for each shard, as far as they fit.
+func mergeByShard(proposals []proposal) (entries []raftgroup.Proposal) {
+	slices.SortStableFunc(proposals, func(a, b proposal) int { return cmp.Compare(a.Group, b.Group) })
+	for len(proposals) > 0 {
+		group, count, bytes := proposals[0].Group, 1, len(proposals[0].Command)
+		for ; count < len(proposals) && proposals[count].Group == group && group != roster.RootGroup; count++ {
+			if bytes += len(proposals[count].Command); bytes > mergedBytes {
+				break
+			}
 		}
-		close(p.done)
+		entries, proposals = append(entries, merge(proposals[:count])), proposals[count:]
 	}
+	return entries
 }
 
-func (s *Server) commit(ctx context.Context, group uint32, command []byte) (*Response, error) {
-	response, err := s.host.Propose(ctx, group, command)
-	if err != nil {
-		return nil, err
+// merge relies on encoded batches, laid end to end, being one batch.
+func merge(proposals []proposal) raftgroup.Proposal {
+	command, commands := slices.Clip(proposals[0].Command), proposals[0].Commands
+	for _, p := range proposals[1:] {
+		command, commands = append(command, p.Command...), commands+p.Commands
 	}
-	return response.(*Response), nil
+	return raftgroup.Proposal{Group: proposals[0].Group, Command: command, Done: func(result any, err error) {
+		response, _ := result.(*Response)
+		if len(proposals) == 1 {
+			proposals[0].done(respond(response, err))
+			return
+		}
+		results := response.GetResults()
+		if err == nil && len(results) != int(commands) {
+			err = raftgroup.ErrUnknown // Nobody can tell whose result is whose.
+		}
+		for _, p := range proposals {
+			if err == nil {
+				response, results = &Response{Results: results[:p.Commands]}, results[p.Commands:]
+			}
+			p.done(respond(response, err))
+		}
+	}}
 }

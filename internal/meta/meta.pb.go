@@ -33,6 +33,8 @@ const (
 	Status_STATUS_OVERLOADED Status = 2
 	// The command may yet be applied, or never.
 	Status_STATUS_UNKNOWN Status = 3
+	// The node is still working on this proposal of a round: await it by its number.
+	Status_STATUS_PENDING Status = 4
 )
 
 // Enum value maps for Status.
@@ -42,12 +44,14 @@ var (
 		1: "STATUS_NOT_LEADER",
 		2: "STATUS_OVERLOADED",
 		3: "STATUS_UNKNOWN",
+		4: "STATUS_PENDING",
 	}
 	Status_value = map[string]int32{
 		"STATUS_ANSWERED":   0,
 		"STATUS_NOT_LEADER": 1,
 		"STATUS_OVERLOADED": 2,
 		"STATUS_UNKNOWN":    3,
+		"STATUS_PENDING":    4,
 	}
 )
 
@@ -93,7 +97,9 @@ type Response struct {
 	// How many nodes the roster leaves out, because the sender has them as they are.
 	UnchangedNodes uint32 `protobuf:"varint,8,opt,name=unchanged_nodes,json=unchangedNodes,proto3" json:"unchanged_nodes,omitempty"`
 	// Of the first command to take effect under the key that a command to the root group has.
-	Receipt       *roster.Receipt `protobuf:"bytes,20,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt *roster.Receipt `protobuf:"bytes,20,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// To a ProposeAllRequest: one for each proposal.
+	Each          []*Response `protobuf:"bytes,9,rep,name=each,proto3" json:"each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +197,13 @@ func (x *Response) GetReceipt() *roster.Receipt {
 	return nil
 }
 
+func (x *Response) GetEach() []*Response {
+	if x != nil {
+		return x.Each
+	}
+	return nil
+}
+
 // ProposeRequest holds a catalog.Batch, or for the root group a roster.Command.
 type ProposeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -280,6 +293,60 @@ func (x *ProposeRequest) GetEssential() bool {
 	return false
 }
 
+// ProposeAllRequest is a round: the proposals for several shards that one node leads.
+type ProposeAllRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Proposals []*ProposeRequest      `protobuf:"bytes,1,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	// See ProbeRequest.
+	Call          uint64 `protobuf:"fixed64,2,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProposeAllRequest) Reset() {
+	*x = ProposeAllRequest{}
+	mi := &file_internal_meta_meta_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProposeAllRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProposeAllRequest) ProtoMessage() {}
+
+func (x *ProposeAllRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProposeAllRequest.ProtoReflect.Descriptor instead.
+func (*ProposeAllRequest) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProposeAllRequest) GetProposals() []*ProposeRequest {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
+}
+
+func (x *ProposeAllRequest) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
 type AskRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -294,7 +361,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[2]
+	mi := &file_internal_meta_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +373,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[2]
+	mi := &file_internal_meta_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +386,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{2}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AskRequest) GetShard() uint32 {
@@ -361,7 +428,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[3]
+	mi := &file_internal_meta_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +440,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[3]
+	mi := &file_internal_meta_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +453,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{3}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProbeRequest) GetCall() uint64 {
@@ -408,7 +475,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[4]
+	mi := &file_internal_meta_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +487,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[4]
+	mi := &file_internal_meta_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +500,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{4}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchRequest) GetLook() *catalog.Look {
@@ -471,7 +538,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[5]
+	mi := &file_internal_meta_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +550,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[5]
+	mi := &file_internal_meta_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +563,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{5}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScanRequest) GetShard() uint32 {
@@ -538,7 +605,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[6]
+	mi := &file_internal_meta_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +617,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[6]
+	mi := &file_internal_meta_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +630,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{6}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClaimRequest) GetShard() uint32 {
@@ -595,7 +662,7 @@ type RosterRequest struct {
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[7]
+	mi := &file_internal_meta_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +674,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[7]
+	mi := &file_internal_meta_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +687,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{7}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RosterRequest) GetVersion() uint64 {
@@ -652,7 +719,7 @@ type DirectionsRequest struct {
 
 func (x *DirectionsRequest) Reset() {
 	*x = DirectionsRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_meta_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +731,7 @@ func (x *DirectionsRequest) String() string {
 func (*DirectionsRequest) ProtoMessage() {}
 
 func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_meta_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +744,7 @@ func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectionsRequest.ProtoReflect.Descriptor instead.
 func (*DirectionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{9}
 }
 
 // Directions are the meta nodes that a node knows of, each an rpc.Target.
@@ -690,7 +757,7 @@ type Directions struct {
 
 func (x *Directions) Reset() {
 	*x = Directions{}
-	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_meta_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +769,7 @@ func (x *Directions) String() string {
 func (*Directions) ProtoMessage() {}
 
 func (x *Directions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_meta_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +782,7 @@ func (x *Directions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directions.ProtoReflect.Descriptor instead.
 func (*Directions) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{9}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Directions) GetTargets() []string {
@@ -735,7 +802,7 @@ type RefreshBarsRequest struct {
 
 func (x *RefreshBarsRequest) Reset() {
 	*x = RefreshBarsRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[10]
+	mi := &file_internal_meta_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +814,7 @@ func (x *RefreshBarsRequest) String() string {
 func (*RefreshBarsRequest) ProtoMessage() {}
 
 func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[10]
+	mi := &file_internal_meta_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +827,7 @@ func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshBarsRequest.ProtoReflect.Descriptor instead.
 func (*RefreshBarsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{10}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RefreshBarsRequest) GetShard() uint32 {
@@ -779,7 +846,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[11]
+	mi := &file_internal_meta_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +858,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[11]
+	mi := &file_internal_meta_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +871,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{11}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{12}
 }
 
 // CompareRequest asks how a meta node's replicas stand to the points that the stores have seen.
@@ -817,7 +884,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[12]
+	mi := &file_internal_meta_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +896,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[12]
+	mi := &file_internal_meta_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +909,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{12}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompareRequest) GetPoints() []*timeline.Point {
@@ -863,7 +930,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_meta_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +942,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_meta_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +955,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Comparison) GetCurrent() []uint32 {
@@ -909,7 +976,7 @@ var File_internal_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/meta/meta.proto\x12\vquarry.meta\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/queries.proto\x1a\x1cinternal/roster/roster.proto\x1a internal/timeline/timeline.proto\"\xe7\x02\n" +
+	"\x18internal/meta/meta.proto\x12\vquarry.meta\x1a\x1finternal/catalog/commands.proto\x1a\x1einternal/catalog/queries.proto\x1a\x1cinternal/roster/roster.proto\x1a internal/timeline/timeline.proto\"\x92\x03\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x120\n" +
@@ -919,7 +986,8 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"\x04scan\x18\x06 \x01(\x04R\x04scan\x12\x14\n" +
 	"\x05files\x18\a \x03(\x04R\x05files\x12'\n" +
 	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\x120\n" +
-	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\"\xa2\x01\n" +
+	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12)\n" +
+	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\"\xa2\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -927,7 +995,10 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"\x04late\x18\x04 \x01(\rR\x04late\x12\x12\n" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x1c\n" +
-	"\tessential\x18\v \x01(\bR\tessential\"{\n" +
+	"\tessential\x18\v \x01(\bR\tessential\"b\n" +
+	"\x11ProposeAllRequest\x129\n" +
+	"\tproposals\x18\x01 \x03(\v2\x1b.quarry.meta.ProposeRequestR\tproposals\x12\x12\n" +
+	"\x04call\x18\x02 \x01(\x06R\x04call\"{\n" +
 	"\n" +
 	"AskRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
@@ -967,12 +1038,13 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x12\x18\n" +
 	"\acurrent\x18\x01 \x03(\rR\acurrent\x12\x1a\n" +
-	"\boutdated\x18\x02 \x03(\rR\boutdated*_\n" +
+	"\boutdated\x18\x02 \x03(\rR\boutdated*s\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_ANSWERED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
 	"\x11STATUS_OVERLOADED\x10\x02\x12\x12\n" +
-	"\x0eSTATUS_UNKNOWN\x10\x03B'Z%fernhill.example/quarry/internal/metab\x06proto3"
+	"\x0eSTATUS_UNKNOWN\x10\x03\x12\x12\n" +
+	"\x0eSTATUS_PENDING\x10\x04B'Z%fernhill.example/quarry/internal/metab\x06proto3"
 
 var (
 	file_internal_meta_meta_proto_rawDescOnce sync.Once
@@ -987,48 +1059,51 @@ func file_internal_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_meta_meta_proto_goTypes = []any{
 	(Status)(0),                // 0: quarry.meta.Status
 	(*Response)(nil),           // 1: quarry.meta.Response
 	(*ProposeRequest)(nil),     // 2: quarry.meta.ProposeRequest
-	(*AskRequest)(nil),         // 3: quarry.meta.AskRequest
-	(*ProbeRequest)(nil),       // 4: quarry.meta.ProbeRequest
-	(*WatchRequest)(nil),       // 5: quarry.meta.WatchRequest
-	(*ScanRequest)(nil),        // 6: quarry.meta.ScanRequest
-	(*ClaimRequest)(nil),       // 7: quarry.meta.ClaimRequest
-	(*RosterRequest)(nil),      // 8: quarry.meta.RosterRequest
-	(*DirectionsRequest)(nil),  // 9: quarry.meta.DirectionsRequest
-	(*Directions)(nil),         // 10: quarry.meta.Directions
-	(*RefreshBarsRequest)(nil), // 11: quarry.meta.RefreshBarsRequest
-	(*AcceptLossRequest)(nil),  // 12: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),     // 13: quarry.meta.CompareRequest
-	(*Comparison)(nil),         // 14: quarry.meta.Comparison
-	(*catalog.Result)(nil),     // 15: quarry.catalog.Result
-	(*catalog.Answer)(nil),     // 16: quarry.catalog.Answer
-	(*roster.Roster)(nil),      // 17: quarry.roster.Roster
-	(*roster.Receipt)(nil),     // 18: quarry.roster.Receipt
-	(*catalog.Query)(nil),      // 19: quarry.catalog.Query
-	(*catalog.Look)(nil),       // 20: quarry.catalog.Look
-	(*roster.Node)(nil),        // 21: quarry.roster.Node
-	(*timeline.Point)(nil),     // 22: quarry.timeline.Point
+	(*ProposeAllRequest)(nil),  // 3: quarry.meta.ProposeAllRequest
+	(*AskRequest)(nil),         // 4: quarry.meta.AskRequest
+	(*ProbeRequest)(nil),       // 5: quarry.meta.ProbeRequest
+	(*WatchRequest)(nil),       // 6: quarry.meta.WatchRequest
+	(*ScanRequest)(nil),        // 7: quarry.meta.ScanRequest
+	(*ClaimRequest)(nil),       // 8: quarry.meta.ClaimRequest
+	(*RosterRequest)(nil),      // 9: quarry.meta.RosterRequest
+	(*DirectionsRequest)(nil),  // 10: quarry.meta.DirectionsRequest
+	(*Directions)(nil),         // 11: quarry.meta.Directions
+	(*RefreshBarsRequest)(nil), // 12: quarry.meta.RefreshBarsRequest
+	(*AcceptLossRequest)(nil),  // 13: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),     // 14: quarry.meta.CompareRequest
+	(*Comparison)(nil),         // 15: quarry.meta.Comparison
+	(*catalog.Result)(nil),     // 16: quarry.catalog.Result
+	(*catalog.Answer)(nil),     // 17: quarry.catalog.Answer
+	(*roster.Roster)(nil),      // 18: quarry.roster.Roster
+	(*roster.Receipt)(nil),     // 19: quarry.roster.Receipt
+	(*catalog.Query)(nil),      // 20: quarry.catalog.Query
+	(*catalog.Look)(nil),       // 21: quarry.catalog.Look
+	(*roster.Node)(nil),        // 22: quarry.roster.Node
+	(*timeline.Point)(nil),     // 23: quarry.timeline.Point
 }
 var file_internal_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	15, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	16, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	17, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	18, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
-	19, // 5: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	20, // 6: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
-	20, // 7: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
-	21, // 8: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	22, // 9: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	16, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	17, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	18, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	19, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
+	2,  // 6: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
+	20, // 7: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	21, // 8: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
+	21, // 9: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
+	22, // 10: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	23, // 11: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_meta_proto_init() }
@@ -1042,7 +1117,7 @@ func file_internal_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_meta_proto_rawDesc), len(file_internal_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

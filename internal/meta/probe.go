@@ -2,7 +2,9 @@ package meta
 
 import (
 	"context"
+	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/rpc"
@@ -47,7 +49,7 @@ func (c *Client) withProbes(ctx context.Context, node uint64, request rpc.Messag
 	ctx, cancel := context.WithCancel(ctx)
 	began := c.rt.Elapsed()
 	deadline := began + timeout
-	disarm := c.alarms.set(c.rt, deadline-probeTime, func() {
+	disarm := c.rt.AfterFunc(timeout-probeTime, func() {
 		defer cancel()
 		for next := deadline - probeTime; task.Sleep(ctx, c.rt, next-c.rt.Elapsed()) && c.rt.Elapsed() < deadline; {
 			if c.probe(ctx, node, call, deadline-c.rt.Elapsed()) {
@@ -80,9 +82,24 @@ type callsInProgress struct {
 }
 
 type callInProgress struct {
-	// done is made when the request comes a second time.
 	done     chan struct{}
-	response *Response
+	response atomic.Pointer[Response]
+	// keptUntil is set on a call that outlasts its request, as its sender will come back for it.
+	keptUntil time.Duration
+}
+
+func newCallInProgress() *callInProgress { return &callInProgress{done: make(chan struct{})} }
+
+func (c *callInProgress) finish(response *Response) {
+	c.response.Store(response)
+	close(c.done)
+}
+
+func (c *callInProgress) await(ctx context.Context, rt task.Runtime) *Response {
+	if c == nil || !rt.Wait(ctx, c.done, task.Forever) {
+		return &Response{Status: Status_STATUS_UNKNOWN}
+	}
+	return c.response.Load()
 }
 
 // once serves a request, unless it is being served already. Then both get the same response.
@@ -90,38 +107,65 @@ func (p *callsInProgress) once(ctx context.Context, rt task.Runtime, call uint64
 	if call == 0 {
 		return serve()
 	}
-	p.mu.Lock()
-	if first := p.calls[call]; first != nil {
-		if first.done == nil {
-			first.done = make(chan struct{})
+	c := newCallInProgress()
+	if first := p.keep(call, c, 0); first != c {
+		response := first.await(ctx, rt)
+		if ctx.Err() == nil {
+			p.forget(call) // If that attempt has failed, the next must be a new one.
 		}
-		p.mu.Unlock()
-		if !rt.Wait(ctx, first.done, task.Forever) {
-			return &Response{Status: Status_STATUS_UNKNOWN}
-		}
-		return first.response
+		return response
 	}
+	defer p.forget(call)
+	c.finish(serve())
+	return c.response.Load()
+}
+
+// keep notes a call unless there is one of that number, and returns the one that there is then.
+func (p *callsInProgress) keep(call uint64, c *callInProgress, until time.Duration) *callInProgress {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if p.calls == nil {
 		p.calls = map[uint64]*callInProgress{}
 	}
-	first := &callInProgress{}
-	p.calls[call] = first
-	p.mu.Unlock()
+	if p.calls[call] == nil {
+		p.calls[call], c.keptUntil = c, until
+	}
+	return p.calls[call]
+}
 
-	first.response = serve()
+func (p *callsInProgress) find(call uint64) *callInProgress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if delete(p.calls, call); first.done != nil {
-		close(first.done)
-	}
-	return first.response
+	return p.calls[call]
+}
+
+func (p *callsInProgress) forget(call uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.calls, call)
+}
+
+// forgetUnclaimed drops the calls whose senders have not come back.
+func (p *callsInProgress) forgetUnclaimed(now time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.calls, func(_ uint64, c *callInProgress) bool { return c.keptUntil != 0 && c.keptUntil < now })
 }
 
 func (p *callsInProgress) answerProbe(_ context.Context, request *ProbeRequest) (*Response, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.calls[request.Call] == nil {
+	if p.find(request.Call) == nil {
 		return &Response{Status: Status_STATUS_UNKNOWN}, nil
 	}
 	return &Response{}, nil
+}
+
+// awaitPending answers for a proposal that its round has left pending.
+func (s *Server) awaitPending(ctx context.Context, request *ProbeRequest) (*Response, error) {
+	ctx, cancel := s.rt.WithTimeout(ctx, longestCall)
+	defer cancel()
+	response := s.inProgress.find(request.Call).await(ctx, s.rt)
+	if ctx.Err() == nil {
+		s.inProgress.forget(request.Call)
+	}
+	return response, nil
 }

@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
-
-	"fernhill.example/quarry/internal/task"
 )
 
 // A shard that is offered more than it can do sheds the excess, by the time that requests
@@ -44,79 +43,127 @@ type waiter[Request, T any] struct {
 	ctx      context.Context
 	queuedAt time.Duration
 	requests []Request
+	weight   int
 	done     func(Reply[T])
 }
 
-// queue gathers a client's requests of one kind for one shard into batches.
+// queueLimits bound a queue. Weights are in whatever unit add is given.
+type queueLimits struct {
+	batchesAtOnce, batchWeight, queueWeight int
+	neverSheds                              bool
+}
+
+// queue holds a client's requests of one kind for one shard. They leave at once while few
+// batches are under way, and otherwise together in the next. It has no goroutine of its own.
 type queue[Request, T any] struct {
-	client  *Client
-	shard   uint32
-	send    func(shard uint32, requests []Request) Reply[T]
-	batcher *task.Batcher[*waiter[Request, T]]
-	// neverSheds is set before the queue is used.
-	neverSheds bool
+	client *Client
+	shard  uint32
+	limits queueLimits
+
+	mu       sync.Mutex
+	waiters  []waiter[Request, T]
+	weight   int
+	underWay int
 	// sheddingUntil is longestWait after the last request that was shed, here or by the leader.
-	sheddingUntil atomic.Int64
+	sheddingUntil time.Duration
 }
 
-func newQueue[Request, T any](c *Client, shard uint32, limits task.BatchLimits, send func(uint32, []Request) Reply[T]) *queue[Request, T] {
-	q := &queue[Request, T]{client: c, shard: shard, send: send}
-	q.batcher = task.NewBatcher(c.rt, limits, func(_ int, waiters []*waiter[Request, T]) { q.exchange(waiters) })
-	return q
+// batch is requests that have been taken from a queue. It must be finished.
+type batch[Request, T any] struct {
+	*queue[Request, T]
+	members  []waiter[Request, T]
+	requests []Request
 }
 
-// add does not block. It calls done once and in bounded time.
+// serve makes an empty queue ready for use.
+func (q *queue[Request, T]) serve(c *Client, shard uint32, limits queueLimits) {
+	q.client, q.shard, q.limits = c, shard, limits
+}
+
+// add does not block. It calls done once and in bounded time, provided that its caller then calls take.
 func (q *queue[Request, T]) add(ctx context.Context, requests []Request, weight int, done func(Reply[T])) {
-	now := q.client.rt.Elapsed()
-	for _, w := range q.batcher.Shed(func(w *waiter[Request, T]) bool {
-		if now < time.Duration(q.sheddingUntil.Load()) {
-			return q.overdue(w, now, shortWait)
-		}
-		return q.overdue(w, now, longestWait)
-	}) {
+	w := waiter[Request, T]{ctx, q.client.rt.Elapsed(), requests, weight, done}
+	q.mu.Lock()
+	allowed := longestWait
+	if w.queuedAt < q.sheddingUntil {
+		allowed = shortWait
+	}
+	var shed []waiter[Request, T]
+	for len(q.waiters) > 0 && q.overdue(q.waiters[0], w.queuedAt, allowed) {
+		shed = append(shed, q.pop())
+	}
+	if q.weight >= q.limits.queueWeight {
+		shed = append(shed, w)
+	} else {
+		q.waiters, q.weight = append(q.waiters, w), q.weight+weight
+	}
+	q.mu.Unlock()
+	for _, w := range shed {
 		w.done(Reply[T]{Err: q.client.refuse(q.shard)})
 	}
-	if !q.batcher.Add(&waiter[Request, T]{ctx, now, requests, done}, weight) {
-		done(Reply[T]{Err: q.client.refuse(q.shard)})
-	}
+}
+
+func (q *queue[Request, T]) pop() (w waiter[Request, T]) {
+	w, q.waiters[0] = q.waiters[0], w
+	q.waiters, q.weight = q.waiters[1:], q.weight-w.weight
+	return w
 }
 
 // overdue reports whether a waiter is to be shed. The time that the shard was without a
 // leader does not count, as that is no sign of too much load.
-func (q *queue[Request, T]) overdue(w *waiter[Request, T], now, allowed time.Duration) bool {
+func (q *queue[Request, T]) overdue(w waiter[Request, T], now, allowed time.Duration) bool {
 	g := &q.client.groups[q.shard]
-	if q.neverSheds || g.missedAt.Load() != 0 || now-max(w.queuedAt, time.Duration(g.foundAt.Load())) <= allowed {
+	if q.limits.neverSheds || g.missedAt.Load() != 0 || now-max(w.queuedAt, time.Duration(g.foundAt.Load())) <= allowed {
 		return false
 	}
-	q.sheddingUntil.Store(int64(now + longestWait))
+	q.sheddingUntil = now + longestWait
 	return true
 }
 
-// exchange sends the requests of all who still wait, and deals out the replies.
-func (q *queue[Request, T]) exchange(all []*waiter[Request, T]) {
-	waiters, requests, now := all[:0], []Request(nil), q.client.rt.Elapsed()
-	for _, w := range all {
-		switch {
+// take returns the requests of those who still wait, or nil if there are none or enough batches are under way.
+func (q *queue[Request, T]) take() (b *batch[Request, T]) {
+	var shed, gone []waiter[Request, T]
+	q.mu.Lock()
+	for weight, now := 0, q.client.rt.Elapsed(); len(q.waiters) > 0 && q.underWay < q.limits.batchesAtOnce; {
+		if weight += q.waiters[0].weight; b != nil && weight > q.limits.batchWeight {
+			break
+		}
+		switch w := q.pop(); {
 		case q.overdue(w, now, longestWait):
-			w.done(Reply[T]{Err: q.client.refuse(q.shard)})
+			shed = append(shed, w)
 		case w.ctx.Err() != nil || now-w.queuedAt > patience:
-			w.done(Reply[T]{Err: unavailable(q.shard)})
+			gone = append(gone, w)
+		case b == nil:
+			b = &batch[Request, T]{q, []waiter[Request, T]{w}, slices.Clip(w.requests)}
 		default:
-			waiters, requests = append(waiters, w), append(requests, w.requests...)
+			b.members, b.requests = append(b.members, w), append(b.requests, w.requests...)
 		}
 	}
-	if len(waiters) == 0 {
-		return
+	if b != nil {
+		q.underWay++
 	}
-	reply := q.send(q.shard, requests)
-	if errors.Is(reply.Err, ErrOverloaded) {
+	q.mu.Unlock()
+	for _, w := range shed {
+		w.done(Reply[T]{Err: q.client.refuse(q.shard)})
+	}
+	for _, w := range gone {
+		w.done(Reply[T]{Err: unavailable(q.shard)})
+	}
+	return b
+}
+
+// finish deals out the reply. Its caller then calls take, as others may be waiting for the batch's place.
+func (b *batch[Request, T]) finish(reply Reply[T]) {
+	b.mu.Lock()
+	if b.underWay--; errors.Is(reply.Err, ErrOverloaded) {
 		// Refusals keep the queue empty. Once they end, it must not gather one huge batch all over again.
-		q.sheddingUntil.Store(int64(q.client.rt.Elapsed() + longestWait))
+		b.sheddingUntil = b.client.rt.Elapsed() + longestWait
 	}
-	if reply.Err == nil && len(reply.Each) != len(requests) {
-		reply = Reply[T]{Uncertain: true, Err: fmt.Errorf("%w: %d replies to %d requests", ErrUnavailable, len(reply.Each), len(requests))}
+	b.mu.Unlock()
+	if reply.Err == nil && len(reply.Each) != len(b.requests) {
+		reply = Reply[T]{Uncertain: true, Err: fmt.Errorf("%w: %d replies to %d requests", ErrUnavailable, len(reply.Each), len(b.requests))}
 	}
-	for _, w := range waiters {
+	for _, w := range b.members {
 		share := reply
 		if reply.Err == nil {
 			share.Each, reply.Each = reply.Each[:len(w.requests)], reply.Each[len(w.requests):]

@@ -6,15 +6,17 @@ package meta
 import "fernhill.example/quarry/internal/rpc"
 
 var (
-	proposeRoute = rpc.Route{Name: "meta.propose"}
-	askRoute     = rpc.Route{Name: "meta.ask"}
-	watchRoute   = rpc.Route{Name: "meta.watch"}
-	scanRoute    = rpc.Route{Name: "meta.scan", Lane: rpc.Bulk}
-	claimRoute   = rpc.Route{Name: "meta.claim"}
-	rosterRoute  = rpc.Route{Name: "meta.roster"}
-	probeRoute   = rpc.Route{Name: "meta.probe"}
-	relayRoute   = rpc.Route{Name: "meta.relay"}
-	barsRoute    = rpc.Route{Name: "meta.refresh_bars"}
+	proposeRoute    = rpc.Route{Name: "meta.propose"}
+	proposeAllRoute = rpc.Route{Name: "meta.propose_all"}
+	awaitRoute      = rpc.Route{Name: "meta.await"}
+	askRoute        = rpc.Route{Name: "meta.ask"}
+	watchRoute      = rpc.Route{Name: "meta.watch"}
+	scanRoute       = rpc.Route{Name: "meta.scan", Lane: rpc.Bulk}
+	claimRoute      = rpc.Route{Name: "meta.claim"}
+	rosterRoute     = rpc.Route{Name: "meta.roster"}
+	probeRoute      = rpc.Route{Name: "meta.probe"}
+	relayRoute      = rpc.Route{Name: "meta.relay"}
+	barsRoute       = rpc.Route{Name: "meta.refresh_bars"}
 
 	acceptLossRoute = rpc.Route{Name: "meta.accept_loss"}
 	compareRoute    = rpc.Route{Name: "meta.compare"}

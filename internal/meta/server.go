@@ -61,7 +61,7 @@ type Server struct {
 
 	sluggishness sluggishness
 	load         atomic.Int64 // commands and queries since the last check
-	merger       *task.Batcher[*proposal]
+	merger       *task.Batcher[[]proposal]
 	gateways     atomic.Int64
 
 	inProgress  callsInProgress
@@ -105,6 +105,8 @@ func Open(c Config) (*Server, error) {
 func (s *Server) Register(mux rpc.Mux) {
 	s.host.Register(mux)
 	handle(s, mux, proposeRoute, s.propose)
+	handle(s, mux, proposeAllRoute, s.proposeAll)
+	rpc.Handle(mux, awaitRoute, s.awaitPending)
 	handle(s, mux, askRoute, s.ask)
 	handle(s, mux, watchRoute, s.watch)
 	handle(s, mux, scanRoute, s.scan)
@@ -158,6 +160,7 @@ func (s *Server) Run(ctx context.Context) (err error) {
 		task.Every(ctx, s.rt, time.Second, func() {
 			s.scans.closeIdle(s.rt.Elapsed())
 			s.claims.forgetLapsed(s.rt.Elapsed())
+			s.inProgress.forgetUnclaimed(s.rt.Elapsed())
 			s.countGateways()
 			s.checkSluggishness()
 			s.spreadLeaders()

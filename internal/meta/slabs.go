@@ -89,5 +89,6 @@ func (s *Server) refreshBars(ctx context.Context, request *RefreshBarsRequest) (
 	refreshing, cancel := s.rt.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
 	current, _ := s.client.RefreshRoster(refreshing) // The last one known will do.
-	return s.commit(ctx, request.Shard, rpc.Marshal(&catalog.Batch{Commands: []*catalog.Command{barCommand(current)}}))
+	batch := rpc.Marshal(&catalog.Batch{Commands: []*catalog.Command{barCommand(current)}})
+	return s.propose(ctx, &ProposeRequest{Group: request.Shard, Command: batch, Commands: 1, Essential: true})
 }

@@ -139,7 +139,18 @@ var (
 
 // permittedCommands looks at each proposal alone. Afterwards the leader merges it with
 // those of other nodes, which a malformed one or a wrong count would spoil.
-var permittedCommands = decoded(func(c *call, request *meta.ProposeRequest) error {
+var permittedCommands = decoded(checkProposal)
+
+var permittedRound = decoded(func(c *call, round *meta.ProposeAllRequest) error {
+	for _, request := range round.Proposals {
+		if err := checkProposal(c, request); err != nil {
+			return err
+		}
+	}
+	return nil
+})
+
+func checkProposal(c *call, request *meta.ProposeRequest) error {
 	if request.Group == roster.RootGroup {
 		if err := rosterCommandSchema.Check(request.Command); err != nil {
 			return err
@@ -159,7 +170,7 @@ var permittedCommands = decoded(func(c *call, request *meta.ProposeRequest) erro
 		return fmt.Errorf("a batch of %d commands was announced as one of %d", count, request.Commands)
 	}
 	return permittedInBatch(c, protocol.Field{Bytes: request.Command})
-})
+}
 
 // ownHeartbeat lets a node speak only of itself. A meta node also relays that others are alive.
 var ownHeartbeat = decoded(func(c *call, request *meta.RosterRequest) error {

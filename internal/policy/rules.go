@@ -27,6 +27,8 @@ var routes = map[string]route{
 	"meta.relay":        allow(&meta.RosterRequest{}, everyone, ownHeartbeat),
 	"meta.known_roster": allow(&meta.RosterRequest{}, everyone),
 	"meta.propose":      allow(&meta.ProposeRequest{}, writers|metas, permittedCommands),
+	"meta.propose_all":  allow(&meta.ProposeAllRequest{}, writers|metas, permittedRound),
+	"meta.await":        allow(&meta.ProbeRequest{}, writers|metas),
 	"meta.ask":          allow(&meta.AskRequest{}, everyone, isShard("shard"), each("queries", shardQueries)),
 	"meta.scan":         allow(&meta.ScanRequest{}, gateways, isShard("shard"), within("look", ownLease("reader"))),
 	"meta.watch":        allow(&meta.WatchRequest{}, gateways, watchesAFile, within("look", ownLease("reader"))),

@@ -1,23 +1,15 @@
 package raftgroup
 
 import (
-	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"fernhill.example/quarry/internal/kv"
 	"fernhill.example/quarry/internal/protocol"
-	"fernhill.example/quarry/internal/task"
 	"fernhill.example/quarry/internal/timeline"
 )
-
-// followerRest is about how long a follower lets commands gather. Nobody waits for its
-// results, and a long run is far cheaper than many short ones: a record that several
-// commands change is stored once.
-const followerRest = 200 * time.Millisecond
 
 // job is one thing for an applier to do.
 type job struct {
@@ -38,7 +30,7 @@ type outcome struct {
 	confirms    bool    // it carried this replica's nonce
 }
 
-// applier is the goroutine that changes one group's keys. The library bounds
+// applier changes one group's keys, on one goroutine at a time. The library bounds
 // the entries in its queue.
 type applier struct {
 	group   *group
@@ -46,31 +38,25 @@ type applier struct {
 	machine Machine
 	state   *State
 	history *timeline.History
-	wake    task.Signal
-	hurry   task.Signal // ends a rest
 
-	mu    sync.Mutex
-	queue []job
+	// The rest is guarded by the mutex of the host's appliers.
+	queue       []job
+	queuedBytes int
+	// awaited is set if some job in the queue cannot wait.
+	awaited bool
+	// taken is set while it is among the ready ones or running, and for good once it has ended.
+	taken   bool
+	resting bool
 }
 
 func newApplier(g *group, state *State) *applier {
-	return &applier{group: g, store: g.host.config.Store, state: state, wake: task.NewSignal(), hurry: task.NewSignal()}
+	return &applier{group: g, store: g.host.config.Store, state: state}
 }
 
 func (a *applier) startMachine() {
 	g := a.group
 	keys := kv.ReaderWithin(a.store, slotPrefix(g.id, a.state.Slot))
 	a.history, a.machine = readHistory(keys), g.host.config.NewMachine(g.id, keys)
-}
-
-func (a *applier) submit(j job) {
-	a.mu.Lock()
-	a.queue = append(a.queue, j)
-	a.mu.Unlock()
-	a.wake.Notify()
-	if !j.canWait {
-		a.hurry.Notify()
-	}
 }
 
 // committed hands the applier what the library wants applied.
@@ -84,52 +70,31 @@ func concernsGroup(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryConfChange || kind != commandKind
 }
 
-func (a *applier) run(ctx context.Context) {
-	rt := a.group.host.rt
-	for rt.Wait(ctx, a.wake, task.Forever) && ctx.Err() == nil {
-		a.mu.Lock()
-		jobs := a.queue
-		a.queue = nil
-		a.mu.Unlock()
-		rest := mayRestAfter(jobs)
-		for len(jobs) > 0 {
-			count := 1
-			switch first := jobs[0]; {
-			case first.drop:
-				a.drop()
-				return
-			case first.install != nil:
-				a.install(first.install)
-			case first.discard != 0:
-				a.discard(first.discard)
-			default:
-				for count < len(jobs) && len(jobs[count].entries) > 0 {
-					count++
-				}
-				if err := a.checkEntries(jobs[:count]); err != nil {
-					a.group.host.halt(err)
-					return
-				}
-				a.apply(jobs[:count])
+// do carries out some jobs, and reports false if the applier must never do another.
+func (a *applier) do(jobs []job) bool {
+	for len(jobs) > 0 {
+		count := 1
+		switch first := jobs[0]; {
+		case first.drop:
+			a.drop()
+			return false
+		case first.install != nil:
+			a.install(first.install)
+		case first.discard != 0:
+			a.discard(first.discard)
+		default:
+			for count < len(jobs) && len(jobs[count].entries) > 0 {
+				count++
 			}
-			jobs = jobs[count:]
+			if err := a.checkEntries(jobs[:count]); err != nil {
+				a.group.host.halt(err)
+				return false
+			}
+			a.apply(jobs[:count])
 		}
-		if rest { // For a random time, or a node's followers would all work at once.
-			rt.Wait(ctx, a.hurry, followerRest/2+task.Jitter(rt, followerRest))
-		}
+		jobs = jobs[count:]
 	}
-}
-
-// mayRestAfter is false of a run that is long already. The library hands over no more than
-// maxApplyingBytes at a time, so a rest after each would cap a follower's speed below its leader's.
-func mayRestAfter(jobs []job) bool {
-	var bytes int
-	for _, j := range jobs {
-		for _, entry := range j.entries {
-			bytes += len(entry.Data)
-		}
-	}
-	return len(jobs) > 0 && jobs[len(jobs)-1].canWait && bytes < maxApplyingBytes/4
+	return true
 }
 
 // apply commits the jobs' entries as one batch.
@@ -166,7 +131,7 @@ func (a *applier) apply(jobs []job) {
 	if commands > 0 {
 		a.machine.Committed()
 	}
-	g.do(func() { g.reportApplied(a.state, a.history, jobs, outcomes) })
+	g.doUnsent(func() { g.reportApplied(a.state, a.history, jobs, outcomes) })
 }
 
 // advanceTime returns the time of a command, which has none if it has no stamp.

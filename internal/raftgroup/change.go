@@ -6,15 +6,16 @@ import "slices"
 //
 // A leader does not remove itself, as the others might never learn that it had:
 // it hands over, and names its successor in a NotLeaderError.
-func (g *group) proposeChange(change Change) (*proposal, error) {
+func (g *group) proposeChange(change Change) (*answer, error) {
 	if change.Node == g.self {
 		return nil, g.handOver()
 	}
-	p, err := g.propose(func() error { return g.node.ProposeConfChange(change.confChange()) })
-	if err == nil {
-		g.lead.changeIndex = p.index
+	a := newAnswer()
+	if err := g.propose(a.set, func() error { return g.node.ProposeConfChange(change.confChange()) }); err != nil {
+		return nil, err
 	}
-	return p, err
+	g.lead.changeIndex = g.known.lastIndex
+	return a, nil
 }
 
 func (g *group) handOver() error {

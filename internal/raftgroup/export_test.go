@@ -16,7 +16,7 @@ var ErrBadChange = errors.New("the change does not fit the group's members")
 // already been made succeeds. While an earlier change is under way the answer
 // is ErrOverloaded.
 func (h *Host) ChangeMembers(ctx context.Context, group uint32, change Change) error {
-	var p *proposal
+	var p *answer
 	var err error = &NotLeaderError{}
 	g := h.group(group)
 	if g.do(func() { p, err = g.proposeAnyChange(change) }); p == nil {
@@ -26,7 +26,7 @@ func (h *Host) ChangeMembers(ctx context.Context, group uint32, change Change) e
 	return err
 }
 
-func (g *group) proposeAnyChange(change Change) (*proposal, error) {
+func (g *group) proposeAnyChange(change Change) (*answer, error) {
 	_, possible := g.known.members.with(change)
 	switch {
 	case g.lead == nil:

@@ -110,11 +110,11 @@ func (g *group) do(work func()) bool {
 	if !g.doUnsent(work) {
 		return false
 	}
-	g.host.outbox.flush()
+	g.host.flush()
 	return true
 }
 
-// doUnsent is do for a caller that visits many groups, and then flushes the outbox.
+// doUnsent is do for a caller that visits many groups, and then flushes the host.
 func (g *group) doUnsent(work func()) bool {
 	if g == nil {
 		return false

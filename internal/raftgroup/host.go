@@ -17,6 +17,7 @@ type Host struct {
 	rt       task.Runtime
 	writer   *logWriter
 	outbox   *outbox
+	appliers *appliers
 	clocks   *clocks
 	sendings *flow.Limit   // bounds the snapshots on their way out
 	lastSlot atomic.Uint32 // no key space is used twice in one boot
@@ -42,9 +43,8 @@ func (h *Host) Run(ctx context.Context) error {
 	defer cancel()
 	h.mu.Lock()
 	h.running, h.stop = ctx, cancel
-	for _, g := range h.groups {
-		h.spawnLocked(g.applier.run)
-	}
+	h.spawnLocked(h.appliers.work)
+	h.spawnLocked(h.appliers.serveResting)
 	h.spawnLocked(h.outbox.run)
 	h.spawnLocked(h.runTicker)
 	h.spawnLocked(h.runCheckpoints)
@@ -64,6 +64,19 @@ func (h *Host) Run(ctx context.Context) error {
 		h.rt.Wait(context.WithoutCancel(ctx), h.idle, task.Forever)
 	}
 	return cmp.Or(err, h.halted, h.writer.segment.file.Close())
+}
+
+// flush sets off all that stepping the groups has queued. Whoever steps many groups
+// flushes once, so that they share an fsync, an envelope to each peer and a worker.
+func (h *Host) flush() {
+	h.appliers.serveAdded()
+	h.flushMessages()
+}
+
+// flushMessages is flush for a worker, which goes on to the ready appliers itself.
+func (h *Host) flushMessages() {
+	h.writer.serveSubmitted()
+	h.outbox.sendPosted()
 }
 
 // spawn starts work that Run will wait for, unless the host is not running.
@@ -141,6 +154,5 @@ func (h *Host) groupOrBlank(id uint32) *group {
 	}
 	g := newGroup(h, id, &replicaLog{}, &State{Dropped: h.dropped[id]})
 	h.groups = slices.Insert(slices.Clone(h.groups), at, g)
-	h.spawnLocked(g.applier.run)
 	return g
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"fernhill.example/quarry/internal/task"
 )
@@ -24,6 +25,8 @@ type logWriter struct {
 	wake    task.Signal
 	full    task.Signal // asks for a checkpoint
 	asked   bool
+	// submitted is set if a write was queued since the writer was last woken.
+	submitted atomic.Bool
 
 	mu           sync.Mutex
 	queue        []write
@@ -34,11 +37,18 @@ func newLogWriter(h *Host) *logWriter {
 	return &logWriter{host: h, wake: task.NewSignal(), full: task.NewSignal()}
 }
 
+// submit queues a write. The caller flushes the host afterwards.
 func (w *logWriter) submit(job write) {
 	w.mu.Lock()
 	w.queue = append(w.queue, job)
 	w.mu.Unlock()
-	w.wake.Notify()
+	w.submitted.Store(true)
+}
+
+func (w *logWriter) serveSubmitted() {
+	if w.submitted.Swap(false) {
+		w.wake.Notify()
+	}
 }
 
 func (w *logWriter) run(ctx context.Context) error {
@@ -85,7 +95,7 @@ func (w *logWriter) writeRound(round []write) error {
 	for _, job := range round {
 		job.group.doUnsent(func() { job.group.written(job) })
 	}
-	w.host.outbox.flush()
+	w.host.flush()
 	return nil
 }
 

@@ -55,7 +55,7 @@ func Open(config Config) (*Host, error) {
 		newTimeline:   task.NewSignal(),
 	}
 	h.outbox = newOutbox(config, clocks)
-	h.writer = newLogWriter(h)
+	h.writer, h.appliers = newLogWriter(h), newAppliers(h)
 	for _, id := range slices.Sorted(maps.Keys(states)) {
 		h.recoverGroup(id, cmp.Or(logs[id], &replicaLog{}), states[id])
 	}

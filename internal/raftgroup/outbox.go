@@ -55,9 +55,9 @@ func (o *outbox) post(to uint64, m *Message) {
 	p.messages, p.sizeBytes = append(p.messages, m), p.sizeBytes+size
 }
 
-// flush sends what has been posted, unless somebody is at that already. It does not
+// sendPosted sends what has been posted, unless somebody is at that already. It does not
 // block, and keeps its caller for one round only: what comes meanwhile is left to outbox.run.
-func (o *outbox) flush() {
+func (o *outbox) sendPosted() {
 	o.mu.Lock()
 	if o.sending || len(o.parcels) == 0 {
 		o.mu.Unlock()
@@ -78,7 +78,7 @@ func (o *outbox) flush() {
 
 func (o *outbox) run(ctx context.Context) {
 	for o.config.Runtime.Wait(ctx, o.wake, task.Forever) && ctx.Err() == nil {
-		o.flush()
+		o.sendPosted()
 	}
 }
 

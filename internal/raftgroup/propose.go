@@ -19,68 +19,94 @@ type proposal struct {
 	index, term uint64
 	sinceTick   int
 	deadline    int // in ticks; set once the term is over
-	done        chan struct{}
-	result      any
-	err         error
+	finish      func(result any, err error)
 }
 
-func (p *proposal) finish(result any, err error) {
-	p.result, p.err = result, err
-	close(p.done)
+// Proposal is a command for a group.
+type Proposal struct {
+	Group   uint32
+	Command []byte
+	// Done is called once, with what the machine made of the command. After ErrUnknown the command may
+	// have been applied; after any other error it was not. Done must not block, nor call the host.
+	Done func(result any, err error)
 }
 
-// Propose commits a command, and returns what the machine made of it. After
-// ErrUnknown the command may have been applied; after any other error it was not.
-func (h *Host) Propose(ctx context.Context, group uint32, command []byte) (any, error) {
-	if len(command) > MaxCommandBytes {
-		return nil, ErrTooLarge
+// ProposeAll starts to commit some commands. It does not block.
+func (h *Host) ProposeAll(proposals []Proposal) {
+	for _, p := range proposals {
+		if err := h.propose(p); err != nil {
+			p.Done(nil, err)
+		}
 	}
-	if err := h.config.CheckCommand(group, command); err != nil {
-		return nil, fmt.Errorf("a command was not proposed: %w", err)
+	h.flush()
+}
+
+func (h *Host) propose(p Proposal) (err error) {
+	if len(p.Command) > MaxCommandBytes {
+		return ErrTooLarge
 	}
-	var p *proposal
-	var err error
-	g := h.group(group)
-	if !g.do(func() {
-		p, err = g.propose(func() error {
+	if err := h.config.CheckCommand(p.Group, p.Command); err != nil {
+		return fmt.Errorf("a command was not proposed: %w", err)
+	}
+	g := h.group(p.Group)
+	if !g.doUnsent(func() {
+		err = g.propose(p.Done, func() error {
 			stamp, _ := h.clocks.tell(g.known.members.voters)
-			return g.node.Propose(encodePayload(commandKind, uint64(stamp), command))
+			return g.node.Propose(encodePayload(commandKind, uint64(stamp), p.Command))
 		})
 	}) {
-		return nil, &NotLeaderError{}
+		return &NotLeaderError{}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return h.await(ctx, p)
+	return err
 }
 
-func (h *Host) await(ctx context.Context, p *proposal) (any, error) {
-	if !h.rt.Wait(ctx, p.done, task.Forever) {
+// Propose commits one command, and waits for what Proposal.Done would be told.
+func (h *Host) Propose(ctx context.Context, group uint32, command []byte) (any, error) {
+	answer := newAnswer()
+	h.ProposeAll([]Proposal{{Group: group, Command: command, Done: answer.set}})
+	return h.await(ctx, answer)
+}
+
+// answer is a proposal's, for a caller that waits.
+type answer struct {
+	done   chan struct{}
+	result any
+	err    error
+}
+
+func newAnswer() *answer { return &answer{done: make(chan struct{})} }
+
+func (a *answer) set(result any, err error) {
+	a.result, a.err = result, err
+	close(a.done)
+}
+
+func (h *Host) await(ctx context.Context, a *answer) (any, error) {
+	if !h.rt.Wait(ctx, a.done, task.Forever) {
 		return nil, fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
 	}
-	return p.result, p.err
+	return a.result, a.err
 }
 
-// propose follows the one entry that offer adds to the log.
-func (g *group) propose(offer func() error) (*proposal, error) {
+// propose follows the one entry that offer adds to the log. Unless it fails, finish will be called.
+func (g *group) propose(finish func(result any, err error), offer func() error) error {
 	if g.lead == nil {
-		return nil, g.notLeader()
+		return g.notLeader()
 	}
 	if len(g.proposals) >= maxProposals {
-		return nil, ErrOverloaded
+		return ErrOverloaded
 	}
 	if offer() != nil {
 		if successor := g.node.BasicStatus().LeadTransferee; successor != raft.None {
-			return nil, &NotLeaderError{Leader: successor}
+			return &NotLeaderError{Leader: successor}
 		}
-		return nil, ErrOverloaded
+		return ErrOverloaded
 	}
 	g.drain()
-	p := &proposal{index: g.known.lastIndex, term: g.known.term, sinceTick: g.ticks, deadline: math.MaxInt, done: make(chan struct{})}
+	p := &proposal{index: g.known.lastIndex, term: g.known.term, sinceTick: g.ticks, deadline: math.MaxInt, finish: finish}
 	g.abandonProposals(p.index)
 	g.proposals = append(g.proposals, p)
-	return p, nil
+	return nil
 }
 
 // Backlog is how long the oldest proposal has been waiting in a group that this node leads.

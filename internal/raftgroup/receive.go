@@ -45,7 +45,7 @@ func (h *Host) receiveEnvelope(request []byte) error {
 		}
 		g.doUnsent(func() { g.receive(envelope.From, m) })
 	}
-	h.outbox.flush()
+	h.flush()
 	return nil
 }
 

@@ -28,7 +28,7 @@ func (h *Host) Steer(ctx context.Context, group uint32, course Course) (arrived 
 		return false, err
 	}
 	view.Close()
-	var p *proposal
+	var p *answer
 	err = &NotLeaderError{}
 	g := h.group(group)
 	if g.do(func() { arrived, p, err = g.steer(course) }); p != nil {
@@ -41,7 +41,7 @@ func (h *Host) Steer(ctx context.Context, group uint32, course Course) (arrived 
 	return arrived && err == nil, err
 }
 
-func (g *group) steer(course Course) (arrived bool, p *proposal, err error) {
+func (g *group) steer(course Course) (arrived bool, p *answer, err error) {
 	if !g.established() || g.lead.term != course.Term {
 		return false, nil, g.notLeader()
 	}

@@ -41,7 +41,8 @@ func (h *Host) runTicker(ctx context.Context) {
 		for _, g := range h.allGroups() {
 			g.doUnsent(g.tick)
 		}
-		h.outbox.flush()
+		h.appliers.callWorker()
+		h.flush()
 	}
 }
 

@@ -50,6 +50,13 @@ func (p *Process) Go(work func()) {
 	c.makeRunnable()
 }
 
+// AfterFunc implements task.Runtime.
+func (p *Process) AfterFunc(delay time.Duration, work func()) (stop func()) {
+	due := &timer{fire: func() { p.Go(work) }}
+	p.world.setTimer(due, delay)
+	return func() { p.world.clearTimer(due) }
+}
+
 // WithTimeout implements task.Runtime.
 func (p *Process) WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)

@@ -53,28 +53,6 @@ func (b *Batcher[T]) Add(item T, weight int) bool {
 	return true
 }
 
-// Shed takes items off the head of the queue for as long as overdue says so, and returns
-// them. It takes none while a worker is on its way to the queue.
-func (b *Batcher[T]) Shed(overdue func(T) bool) []T {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	count := 0
-	for ; !b.gathering && count < len(b.items) && overdue(b.items[count]); count++ {
-		b.queued -= b.weights[count]
-	}
-	if count == 0 {
-		return nil
-	}
-	return b.remove(count)
-}
-
-// remove returns the first items, and leaves their weight to the caller.
-func (b *Batcher[T]) remove(count int) []T {
-	removed := slices.Clone(b.items[:count])
-	b.items, b.weights = slices.Delete(b.items, 0, count), slices.Delete(b.weights, 0, count)
-	return removed
-}
-
 // recruit starts the lowest idle worker, if items wait and nobody is coming for them.
 func (b *Batcher[T]) recruit() {
 	if b.gathering || len(b.items) == 0 {
@@ -105,7 +83,8 @@ func (b *Batcher[T]) take() []T {
 	for ; count < len(b.items) && weight+b.weights[count] <= b.limits.BatchWeight; count++ {
 		weight += b.weights[count]
 	}
-	batch := b.remove(count)
+	batch := slices.Clone(b.items[:count])
+	b.items, b.weights = slices.Delete(b.items, 0, count), slices.Delete(b.weights, 0, count)
 	b.queued, b.gathering = b.queued-weight, false
 	if b.limits.Pace != nil && len(b.items) == 0 {
 		b.notBefore = b.rt.Elapsed() + b.limits.Pace(count)

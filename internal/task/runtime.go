@@ -24,6 +24,8 @@ type Runtime interface {
 	Random() uint64
 	// Go runs work concurrently.
 	Go(work func())
+	// AfterFunc runs work concurrently once a delay has passed, unless stop is called first.
+	AfterFunc(delay time.Duration, work func()) (stop func())
 	// Wait reports whether it could receive from ready before ctx ended or
 	// the timeout passed. A nil channel is never ready.
 	Wait(ctx context.Context, ready <-chan struct{}, timeout time.Duration) bool
@@ -40,6 +42,11 @@ func (*system) Now() time.Time           { return time.Now() }
 func (s *system) Elapsed() time.Duration { return time.Since(s.started) }
 func (*system) Random() uint64           { return rand.Uint64() }
 func (*system) Go(work func())           { go work() }
+
+func (*system) AfterFunc(delay time.Duration, work func()) (stop func()) {
+	timer := time.AfterFunc(delay, work)
+	return func() { timer.Stop() }
+}
 
 func (*system) Wait(ctx context.Context, ready <-chan struct{}, timeout time.Duration) bool {
 	select {

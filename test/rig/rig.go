@@ -5,10 +5,13 @@ package rig
 import (
 	"context"
 	"fmt"
+	"iter"
+	"strings"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/sim"
@@ -98,11 +101,29 @@ type overheard struct {
 
 func (o overheard) Call(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
 	err := o.Network.Call(ctx, address, route, request, response)
-	if delay := o.cluster.CommitDelay; err == nil && delay > 0 && route.Name == "meta.propose" && !task.Sleep(ctx, o.cluster.Processes[o.from], delay) {
+	if delay := o.cluster.CommitDelay; err == nil && delay > 0 && strings.HasPrefix(route.Name, "meta.propose") && !task.Sleep(ctx, o.cluster.Processes[o.from], delay) {
 		return ctx.Err()
 	}
 	if err == nil && o.cluster.Overhear != nil {
-		o.cluster.Overhear(o.from, request, response)
+		for request, response := range Unpack(request, response) {
+			o.cluster.Overhear(o.from, request, response)
+		}
 	}
 	return err
+}
+
+// Unpack yields an answered call, or for a round each of its proposals as if that had come alone.
+func Unpack(request, response rpc.Message) iter.Seq2[rpc.Message, rpc.Message] {
+	return func(yield func(request, response rpc.Message) bool) {
+		round, isRound := request.(*meta.ProposeAllRequest)
+		if !isRound {
+			yield(request, response)
+			return
+		}
+		for i, own := range response.(*meta.Response).Each {
+			if !yield(round.Proposals[i], own) {
+				return
+			}
+		}
+	}
 }

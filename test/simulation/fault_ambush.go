@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/config"
@@ -22,7 +23,7 @@ type trap struct {
 func (n *nemesis) spring(from, to string, route rpc.Route) {
 	for _, t := range n.traps {
 		caller := slices.IndexFunc(t.callers, func(m *machine) bool { return m.Address == from })
-		if t.from == nil && t.route == route.Name && caller >= 0 {
+		if t.from == nil && strings.HasPrefix(route.Name, t.route) && caller >= 0 {
 			t.from = t.callers[caller]
 			t.to = n.machines[slices.IndexFunc(n.machines, func(m *machine) bool { return m.Address == to })]
 			close(t.sprung)
@@ -30,7 +31,7 @@ func (n *nemesis) spring(from, to string, route rpc.Route) {
 	}
 }
 
-// lieInWait returns the two ends of the next such call, while it is under way
+// lieInWait returns the two ends of the next call whose route begins so, while it is under way
 // or just over; or nil if none is made soon.
 func (n *nemesis) lieInWait(route string, callers ...config.Role) (from, to *machine) {
 	t := &trap{route: route, callers: n.with(callers...), sprung: make(chan struct{})}

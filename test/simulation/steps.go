@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/rpc"
 	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/test/rig"
 )
 
 // workOnLongFiles is one client of a family of its own. Its files are long by the run's small limits.
@@ -82,8 +83,10 @@ type stepCounter struct {
 
 func (s stepCounter) Call(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
 	err := s.Network.Call(ctx, address, route, request, response)
-	if told, ok := response.(*meta.Response); ok && err == nil {
-		s.count(request, told)
+	if _, ok := response.(*meta.Response); ok && err == nil {
+		for request, response := range rig.Unpack(request, response) {
+			s.count(request, response.(*meta.Response))
+		}
 	}
 	return err
 }
