@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/roster"
 )
 
 const (
@@ -80,6 +81,12 @@ func (c *claims) noteRead(query *catalog.Query, answer *catalog.Answer) {
 	}
 }
 
+func (c *claims) anyWanted(shard uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.wanted[shard]) > 0
+}
+
 // takeWanted returns up to limit of the files that readers found scattered.
 func (c *claims) takeWanted(shard uint32, limit int) []uint64 {
 	c.mu.Lock()
@@ -113,15 +120,41 @@ func (s *Server) claim(_ context.Context, request *ClaimRequest) (*Response, err
 		}
 	}
 	view.Due(offer)
-	response.Answers = []*catalog.Answer{view.Ask(catalog.SummaryQuery())}
 	return response, nil
 }
 
-// Claim returns files whose repack is due, the most wanted first, and the shard's summary.
-func (c *Client) Claim(ctx context.Context, shard uint32, limit int) ([]uint64, *catalog.Answer, error) {
+// Claim returns files whose repack is due, the most wanted first.
+func (c *Client) Claim(ctx context.Context, shard uint32, limit int) ([]uint64, error) {
 	response, _, err := c.call(ctx, shard, claimRoute, &ClaimRequest{Shard: shard, Limit: int32(limit)}, attemptTimeout)
-	if err != nil {
-		return nil, nil, err
+	return response.GetFiles(), err
+}
+
+func (s *Server) backlogs(context.Context, *BacklogsRequest) (*Backlogs, error) {
+	backlogs := &Backlogs{}
+	for shard := uint32(1); int(shard) <= s.cluster.Shards; shard++ {
+		view, err := s.peek(shard)
+		if err != nil {
+			continue
+		}
+		state := view.Ask(catalog.SummaryQuery())
+		backlog := &Backlog{Shard: shard, Due: s.claims.anyWanted(shard), OverdueNanos: state.Overdue, WrittenBytes: state.Summary.WrittenBytes}
+		view.Due(func(uint64, uint64) bool {
+			backlog.Due = true
+			return false
+		})
+		view.Close()
+		backlogs.Shards = append(backlogs.Shards, backlog)
 	}
-	return response.Files, response.Answers[0], nil
+	return backlogs, nil
+}
+
+// Backlogs asks a meta node about the repack queues of the shards that it leads.
+func (c *Client) Backlogs(ctx context.Context, node *roster.Node) ([]*Backlog, error) {
+	ctx, cancel := c.rt.WithTimeout(ctx, patience)
+	defer cancel()
+	backlogs := &Backlogs{}
+	if err := c.network.Call(ctx, node.Target(), backlogsRoute, &BacklogsRequest{}, backlogs); err != nil {
+		return nil, err
+	}
+	return backlogs.Shards, nil
 }

@@ -647,6 +647,160 @@ func (x *ClaimRequest) GetLimit() int32 {
 	return 0
 }
 
+// BacklogsRequest asks a meta node about the repack queues of all the shards that it leads.
+type BacklogsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BacklogsRequest) Reset() {
+	*x = BacklogsRequest{}
+	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogsRequest) ProtoMessage() {}
+
+func (x *BacklogsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogsRequest.ProtoReflect.Descriptor instead.
+func (*BacklogsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{8}
+}
+
+// Backlogs may be a little stale.
+type Backlogs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*Backlog             `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlogs) Reset() {
+	*x = Backlogs{}
+	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlogs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlogs) ProtoMessage() {}
+
+func (x *Backlogs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlogs.ProtoReflect.Descriptor instead.
+func (*Backlogs) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Backlogs) GetShards() []*Backlog {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+// Backlog is the state of one shard's repack queue.
+type Backlog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// A claim would probably get some files.
+	Due bool `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
+	// How late the oldest repack is.
+	OverdueNanos int64 `protobuf:"varint,3,opt,name=overdue_nanos,json=overdueNanos,proto3" json:"overdue_nanos,omitempty"`
+	// What users have written to the shard, ever.
+	WrittenBytes  int64 `protobuf:"varint,4,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_internal_meta_meta_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Backlog) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Backlog) GetDue() bool {
+	if x != nil {
+		return x.Due
+	}
+	return false
+}
+
+func (x *Backlog) GetOverdueNanos() int64 {
+	if x != nil {
+		return x.OverdueNanos
+	}
+	return 0
+}
+
+func (x *Backlog) GetWrittenBytes() int64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
 // RosterRequest asks for the roster. If it holds a heartbeat, the answer may be a
 // little stale; otherwise it is linearizable.
 type RosterRequest struct {
@@ -662,7 +816,7 @@ type RosterRequest struct {
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_meta_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +828,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_meta_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +841,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RosterRequest) GetVersion() uint64 {
@@ -719,7 +873,7 @@ type DirectionsRequest struct {
 
 func (x *DirectionsRequest) Reset() {
 	*x = DirectionsRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_meta_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +885,7 @@ func (x *DirectionsRequest) String() string {
 func (*DirectionsRequest) ProtoMessage() {}
 
 func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_meta_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +898,7 @@ func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectionsRequest.ProtoReflect.Descriptor instead.
 func (*DirectionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{9}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{12}
 }
 
 // Directions are the meta nodes that a node knows of, each an rpc.Target.
@@ -757,7 +911,7 @@ type Directions struct {
 
 func (x *Directions) Reset() {
 	*x = Directions{}
-	mi := &file_internal_meta_meta_proto_msgTypes[10]
+	mi := &file_internal_meta_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +923,7 @@ func (x *Directions) String() string {
 func (*Directions) ProtoMessage() {}
 
 func (x *Directions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[10]
+	mi := &file_internal_meta_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +936,7 @@ func (x *Directions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directions.ProtoReflect.Descriptor instead.
 func (*Directions) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{10}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Directions) GetTargets() []string {
@@ -802,7 +956,7 @@ type RefreshBarsRequest struct {
 
 func (x *RefreshBarsRequest) Reset() {
 	*x = RefreshBarsRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[11]
+	mi := &file_internal_meta_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +968,7 @@ func (x *RefreshBarsRequest) String() string {
 func (*RefreshBarsRequest) ProtoMessage() {}
 
 func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[11]
+	mi := &file_internal_meta_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +981,7 @@ func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshBarsRequest.ProtoReflect.Descriptor instead.
 func (*RefreshBarsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{11}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RefreshBarsRequest) GetShard() uint32 {
@@ -846,7 +1000,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[12]
+	mi := &file_internal_meta_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1012,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[12]
+	mi := &file_internal_meta_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1025,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{12}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{15}
 }
 
 // CompareRequest asks how a meta node's replicas stand to the points that the stores have seen.
@@ -884,7 +1038,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_meta_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1050,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_meta_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1063,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CompareRequest) GetPoints() []*timeline.Point {
@@ -930,7 +1084,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_meta_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1096,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_meta_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1109,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{14}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Comparison) GetCurrent() []uint32 {
@@ -1021,7 +1175,15 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	" \x01(\x06R\x04call\":\n" +
 	"\fClaimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x05R\x05limit\"h\n" +
+	"\x05limit\x18\x02 \x01(\x05R\x05limit\"\x11\n" +
+	"\x0fBacklogsRequest\"8\n" +
+	"\bBacklogs\x12,\n" +
+	"\x06shards\x18\x01 \x03(\v2\x14.quarry.meta.BacklogR\x06shards\"{\n" +
+	"\aBacklog\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
+	"\x03due\x18\x02 \x01(\bR\x03due\x12#\n" +
+	"\roverdue_nanos\x18\x03 \x01(\x03R\foverdueNanos\x12#\n" +
+	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\"h\n" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
@@ -1059,7 +1221,7 @@ func file_internal_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_meta_meta_proto_goTypes = []any{
 	(Status)(0),                // 0: quarry.meta.Status
 	(*Response)(nil),           // 1: quarry.meta.Response
@@ -1070,40 +1232,44 @@ var file_internal_meta_meta_proto_goTypes = []any{
 	(*WatchRequest)(nil),       // 6: quarry.meta.WatchRequest
 	(*ScanRequest)(nil),        // 7: quarry.meta.ScanRequest
 	(*ClaimRequest)(nil),       // 8: quarry.meta.ClaimRequest
-	(*RosterRequest)(nil),      // 9: quarry.meta.RosterRequest
-	(*DirectionsRequest)(nil),  // 10: quarry.meta.DirectionsRequest
-	(*Directions)(nil),         // 11: quarry.meta.Directions
-	(*RefreshBarsRequest)(nil), // 12: quarry.meta.RefreshBarsRequest
-	(*AcceptLossRequest)(nil),  // 13: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),     // 14: quarry.meta.CompareRequest
-	(*Comparison)(nil),         // 15: quarry.meta.Comparison
-	(*catalog.Result)(nil),     // 16: quarry.catalog.Result
-	(*catalog.Answer)(nil),     // 17: quarry.catalog.Answer
-	(*roster.Roster)(nil),      // 18: quarry.roster.Roster
-	(*roster.Receipt)(nil),     // 19: quarry.roster.Receipt
-	(*catalog.Query)(nil),      // 20: quarry.catalog.Query
-	(*catalog.Look)(nil),       // 21: quarry.catalog.Look
-	(*roster.Node)(nil),        // 22: quarry.roster.Node
-	(*timeline.Point)(nil),     // 23: quarry.timeline.Point
+	(*BacklogsRequest)(nil),    // 9: quarry.meta.BacklogsRequest
+	(*Backlogs)(nil),           // 10: quarry.meta.Backlogs
+	(*Backlog)(nil),            // 11: quarry.meta.Backlog
+	(*RosterRequest)(nil),      // 12: quarry.meta.RosterRequest
+	(*DirectionsRequest)(nil),  // 13: quarry.meta.DirectionsRequest
+	(*Directions)(nil),         // 14: quarry.meta.Directions
+	(*RefreshBarsRequest)(nil), // 15: quarry.meta.RefreshBarsRequest
+	(*AcceptLossRequest)(nil),  // 16: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),     // 17: quarry.meta.CompareRequest
+	(*Comparison)(nil),         // 18: quarry.meta.Comparison
+	(*catalog.Result)(nil),     // 19: quarry.catalog.Result
+	(*catalog.Answer)(nil),     // 20: quarry.catalog.Answer
+	(*roster.Roster)(nil),      // 21: quarry.roster.Roster
+	(*roster.Receipt)(nil),     // 22: quarry.roster.Receipt
+	(*catalog.Query)(nil),      // 23: quarry.catalog.Query
+	(*catalog.Look)(nil),       // 24: quarry.catalog.Look
+	(*roster.Node)(nil),        // 25: quarry.roster.Node
+	(*timeline.Point)(nil),     // 26: quarry.timeline.Point
 }
 var file_internal_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	16, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	17, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	18, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	19, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	19, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	20, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	21, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	22, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
 	2,  // 6: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	20, // 7: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	21, // 8: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
-	21, // 9: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
-	22, // 10: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	23, // 11: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	23, // 7: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	24, // 8: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
+	24, // 9: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
+	11, // 10: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	25, // 11: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	26, // 12: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_meta_proto_init() }
@@ -1117,7 +1283,7 @@ func file_internal_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_meta_proto_rawDesc), len(file_internal_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -111,6 +111,7 @@ func (s *Server) Register(mux rpc.Mux) {
 	handle(s, mux, watchRoute, s.watch)
 	handle(s, mux, scanRoute, s.scan)
 	handle(s, mux, claimRoute, s.claim)
+	rpc.Handle(mux, backlogsRoute, s.backlogs)
 	handle(s, mux, rosterRoute, s.roster)
 	handle(s, mux, relayRoute, s.relay)
 	handle(s, mux, barsRoute, s.refreshBars)

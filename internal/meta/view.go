@@ -94,12 +94,20 @@ func (s *Server) fillIn(ctx context.Context, view shardView, class queryClass, q
 	return nil
 }
 
-// Summary returns the summary of a shard that this node leads, perhaps a little stale.
-func (s *Server) Summary(shard uint32) (answer *catalog.Answer, leading bool) {
+// Local is what background work on a meta node may ask of that node's own replicas. Neither
+// method blocks or sends a message.
+type Local interface {
+	Leading(group uint32) (term uint64, ok bool)
+	Peek(shard uint32, query *catalog.Query) (answer *catalog.Answer, leading bool)
+}
+
+// Peek answers a query about a shard that this node leads. It asks no other replica, and so
+// may be a little stale. Background work uses it to learn cheaply that there is nothing to do.
+func (s *Server) Peek(shard uint32, query *catalog.Query) (answer *catalog.Answer, leading bool) {
 	view, err := s.peek(shard)
 	if err != nil {
 		return nil, false
 	}
 	defer view.Close()
-	return view.Ask(catalog.SummaryQuery()), true
+	return view.Ask(query), true
 }

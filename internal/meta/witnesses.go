@@ -127,9 +127,10 @@ func (s *Server) informWitnesses(ctx context.Context) {
 func (s *Server) commitInIdleGroups(ctx context.Context) {
 	ctx, cancel := s.rt.WithTimeout(ctx, patience)
 	defer cancel()
-	for _, p := range s.host.LatestPoints() {
-		_, _ = s.host.Propose(ctx, p.Group, nil) // The next one will do as well.
-	}
+	points := s.host.LatestPoints()
+	task.Each(s.rt, len(points), len(points), func(i int) { // At once, so that they share fsyncs.
+		_, _ = s.host.Propose(ctx, points[i].Group, nil) // The next one will do as well.
+	})
 }
 
 // chooseWitnesses returns all that are not known to be on the groups' timelines, and a

@@ -35,12 +35,12 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	}
 	server.Register(n.Mux)
 	n.sluggish, n.timeline = server.Sluggish, server.Timeline
-	repairer := repair.New(n.census(), server.Leading, w.Logger)
+	repairer := repair.New(n.census(), server, w.Logger)
 	n.jobs = append(n.jobs, server.Run)
 	n.always(repairer.Run)
 	n.always(members.Steward{Operator: n.Operator(), Logger: w.Logger, Leading: server.Leading}.Run)
 	n.collectors = metaMetrics{n, server, repairer}.all()
-	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Leading: server.Leading}.Run)
+	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Local: server}.Run)
 	n.reporters = append(n.reporters, func(report *inspect.Report) {
 		for _, g := range server.Groups() {
 			health := repairer.Health(g.Group)

@@ -64,7 +64,7 @@ type ledShard struct {
 
 func (m metaMetrics) ledShards(yield func(ledShard, ...string)) {
 	for shard := uint32(1); int(shard) <= m.Meta.Shards(); shard++ {
-		if answer, leading := m.server.Summary(shard); leading {
+		if answer, leading := m.server.Peek(shard, catalog.SummaryQuery()); leading {
 			yield(ledShard{answer.Summary, m.repairer.Health(shard), time.Duration(answer.Overdue)}, fmt.Sprint(shard))
 		}
 	}

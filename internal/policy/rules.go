@@ -34,6 +34,7 @@ var routes = map[string]route{
 	"meta.watch":        allow(&meta.WatchRequest{}, gateways, watchesAFile, within("look", ownLease("reader"))),
 	"meta.probe":        allow(&meta.ProbeRequest{}, everyone),
 	"meta.claim":        allow(&meta.ClaimRequest{}, repackers, isShard("shard")),
+	"meta.backlogs":     allow(&meta.BacklogsRequest{}, repackers),
 	"meta.refresh_bars": allow(&meta.RefreshBarsRequest{}, writers, isShard("shard")),
 	"meta.compare":      allow(&meta.CompareRequest{}, metas),
 	"meta.accept_loss":  allow(&meta.AcceptLossRequest{}, gateways),

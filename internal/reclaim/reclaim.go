@@ -11,6 +11,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -39,18 +41,26 @@ type Reclaimer struct {
 	Meta    *meta.Client
 	Stores  store.Client
 	Logger  *slog.Logger
-	// Leading reports whether this node leads a shard, and in which term.
-	Leading func(shard uint32) (term uint64, ok bool)
+	Local   meta.Local
 }
 
 // Run works until ctx ends.
 func (r Reclaimer) Run(ctx context.Context) {
-	_ = r.Meta.EachShard(func(shard uint32) error {
-		s := &shardChores{Reclaimer: r, shard: shard}
-		for pause := passPause; task.Sleep(ctx, r.Runtime, pause); {
-			pause = s.pass(ctx)
+	shards := make([]shardChores, r.Meta.Shards())
+	for i := range shards {
+		shards[i] = shardChores{Reclaimer: r, shard: uint32(i + 1)}
+	}
+	task.Poll(ctx, r.Runtime, passPause, len(shards), func(i int) func() {
+		s := &shards[i]
+		work := s.look()
+		if work == nil {
+			return nil
 		}
-		return nil
+		return func() {
+			for work != nil && s.pass(ctx, work) {
+				work = s.look()
+			}
+		}
 	})
 }
 
@@ -69,30 +79,50 @@ type shardChores struct {
 	sweepsBehind int
 }
 
-// pass does one round of chores, and returns how long to rest.
-func (s *shardChores) pass(ctx context.Context) time.Duration {
-	term, leading := s.Leading(s.shard)
+// agenda is what one pass has to do.
+type agenda struct {
+	*catalog.Chores
+	slabs []*catalog.Slab
+	// tidying are the chores that concern this shard alone.
+	tidying []*catalog.Command
+}
+
+// look returns nil if the shard has nothing to do, or another leader. It sends no message.
+// What it sees may be a little stale, which is no worse than a reclaimer that is a little late.
+func (s *shardChores) look() *agenda {
+	term, leading := s.Local.Leading(s.shard)
 	if !leading {
-		return passPause
+		return nil
 	}
-	ctx, cancel := s.Runtime.WithTimeout(ctx, passTimeout)
-	defer cancel()
-	answer, err := s.Meta.Ask(ctx, s.shard, &catalog.Query{Kind: &catalog.Query_Chores{Chores: &catalog.Page{After: s.after, AfterHold: s.afterDeadHold}}})
-	if err != nil {
-		s.timers = leaseTimers{} // Holders cannot renew while the shard is down.
-		return passPause
+	answer, leading := s.Local.Peek(s.shard, &catalog.Query{Kind: &catalog.Query_Chores{Chores: &catalog.Page{After: s.after, AfterHold: s.afterDeadHold}}})
+	if !leading {
+		return nil
 	}
 	if s.after = 0; answer.More {
 		s.after = answer.LastId
 	}
 	s.afterDeadHold = answer.Chores.LastHold
-	chores, byState := answer.Chores, map[catalog.SlabState][]*catalog.Slab{}
-	for _, slab := range answer.Slabs {
+	a := &agenda{Chores: answer.Chores, slabs: answer.Slabs, tidying: s.tidying(term, answer.Chores)}
+	if !a.Sweep {
+		s.sweepsBehind = 0
+	}
+	if !a.Sweep && len(a.slabs)+len(a.tidying)+len(a.Notices)+len(a.StalledTransactions) == 0 && !placement.Full(s.Meta.Roster()) {
+		return nil
+	}
+	return a
+}
+
+// pass does one round of chores, and reports whether the next should follow at once.
+func (s *shardChores) pass(ctx context.Context, work *agenda) (again bool) {
+	ctx, cancel := s.Runtime.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	chores, byState := work.Chores, map[catalog.SlabState][]*catalog.Slab{}
+	for _, slab := range work.slabs {
 		byState[slab.State] = append(byState[slab.State], slab)
 	}
 	var errs [8]error
 	task.All(s.Runtime,
-		func() { errs[0] = s.tidy(ctx, term, chores) },
+		func() { _, errs[0] = s.Meta.DoAll(ctx, s.shard, work.tidying) },
 		func() { errs[1] = s.sweep(ctx, chores) },
 		func() { errs[2] = s.deliver(ctx, chores.Notices) },
 		func() { errs[3] = s.finish(ctx, chores.StalledTransactions) },
@@ -101,17 +131,14 @@ func (s *shardChores) pass(ctx context.Context) time.Duration {
 		func() { errs[6] = s.delete(ctx, byState[catalog.SlabState_SLAB_STATE_CONDEMNED]) },
 		func() { errs[7] = s.makeRoom(ctx) },
 	)
-	if err := errors.Join(errs[:]...); err != nil {
+	err := errors.Join(errs[:]...)
+	if err != nil {
 		s.Logger.Debug("some chores must wait", "shard", s.shard, "cause", err)
-	} else if s.sweepsBehind > 0 {
-		return 0
 	}
-	return passPause
+	return err == nil && s.sweepsBehind > 0 && ctx.Err() == nil
 }
 
-// tidy does the chores that concern this shard alone.
-func (s *shardChores) tidy(ctx context.Context, term uint64, chores *catalog.Chores) error {
-	var commands []*catalog.Command
+func (s *shardChores) tidying(term uint64, chores *catalog.Chores) (commands []*catalog.Command) {
 	if rules := s.Meta.Roster().Rulebook; rules.GetRevision() > chores.RulesRevision {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: rules}})
 	}
@@ -125,29 +152,28 @@ func (s *shardChores) tidy(ctx context.Context, term uint64, chores *catalog.Cho
 	for _, slab := range chores.ReleasableHolds {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_ReleaseHold{ReleaseHold: slab}})
 	}
-	_, err := s.Meta.DoAll(ctx, s.shard, commands)
-	return err
+	return commands
 }
 
 // deliver carries this shard's notices to the others, and then forgets them.
 func (s *shardChores) deliver(ctx context.Context, notices []*catalog.Notice) error {
-	if len(notices) == 0 {
-		return nil
+	byShard := map[uint32][]*catalog.Notice{}
+	for _, notice := range notices {
+		byShard[notice.Shard] = append(byShard[notice.Shard], notice)
 	}
-	return s.Meta.EachShard(func(to uint32) error {
+	shards := slices.Sorted(maps.Keys(byShard))
+	errs := make([]error, len(shards))
+	task.Each(s.Runtime, len(shards), len(shards), func(i int) {
 		var commands, delivered []*catalog.Command
-		for _, notice := range notices {
-			if notice.Shard == to {
-				commands = append(commands, notice.Command)
-				delivered = append(delivered, &catalog.Command{Kind: &catalog.Command_ForgetNotice{ForgetNotice: notice.Id}})
-			}
+		for _, notice := range byShard[shards[i]] {
+			commands = append(commands, notice.Command)
+			delivered = append(delivered, &catalog.Command{Kind: &catalog.Command_ForgetNotice{ForgetNotice: notice.Id}})
 		}
-		if _, err := s.Meta.DoAll(ctx, to, commands); err != nil {
-			return err
+		if _, errs[i] = s.Meta.DoAll(ctx, shards[i], commands); errs[i] == nil {
+			_, errs[i] = s.Meta.DoAll(ctx, s.shard, delivered)
 		}
-		_, err := s.Meta.DoAll(ctx, s.shard, delivered)
-		return err
 	})
+	return errors.Join(errs...)
 }
 
 func (s *shardChores) finish(ctx context.Context, transactions []uint64) error {

@@ -8,7 +8,8 @@ import (
 )
 
 // leaseTimers measure how long a leader has watched each lease go unrenewed. A new
-// leader keeps the leases and starts these again. No wall clock is involved.
+// leader keeps the leases and starts these again. No wall clock is involved. While a shard
+// is down, so that nobody can renew, it has no leader.
 type leaseTimers struct {
 	term   uint64
 	last   time.Duration

@@ -1,11 +1,9 @@
 package repack
 
 import (
-	"context"
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/roster"
 )
@@ -14,9 +12,8 @@ import (
 // Were all to serve all, each would get a file or two at a time, and keep slabs open
 // in every shard. Like claims, duties only save work: nobody has to agree on them.
 const (
-	deputies    = 2
-	deputyPause = 2 * time.Second
-	helpAfter   = 5 * time.Second
+	deputies  = 2
+	helpAfter = 5 * time.Second
 )
 
 // rank returns a repacker's place in a shard's line, from zero. One that the roster
@@ -31,11 +28,7 @@ func rank(nodes *roster.Roster, repacker string, shard uint32) int {
 }
 
 // onDuty reports whether a repacker should serve a shard now.
-func (r *Repacker) onDuty(ctx context.Context, repacker string, shard uint32) bool {
+func (r *Repacker) onDuty(repacker string, shard uint32) bool {
 	place := rank(r.meta.Roster(), repacker, shard)
-	if place == 0 || place > deputies {
-		return place == 0
-	}
-	state, err := r.meta.Ask(ctx, shard, catalog.SummaryQuery())
-	return err == nil && time.Duration(state.Overdue) > helpAfter
+	return place == 0 || place <= deputies && r.throttle.overdue(shard) > helpAfter
 }

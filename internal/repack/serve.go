@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/meta"
@@ -20,29 +21,49 @@ const (
 	// busyPause lets more files come due, so that they share a round. Its three
 	// fsyncs and two commits cost more than a hundred small files' bytes.
 	busyPause = 500 * time.Millisecond
+	// A shard that had fewer than manyFiles due waits for the next poll. The more shards there
+	// are, the longer it rests first, or the same files would take ever more rounds.
+	manyFiles           = 16
+	sparsePausePerShard = 10 * time.Millisecond
+	longestSparsePause  = 2 * time.Second
 	// Each claimed file may have a full window. looksAtOnce keeps an answer to a few
 	// megabytes, and heldExtents bounds what waits in memory for its round.
 	looksAtOnce = 16
 	heldExtents = 8 * catalog.MaxPage
 )
 
-// Run works off the queues of the named node's shards until ctx ends.
+// Run works off the queues of the named node's shards until ctx ends. It asks each meta
+// node about all its shards at once, so a shard without due files costs no call of its own.
 func (r *Repacker) Run(ctx context.Context, name string) {
-	_ = r.meta.EachShard(func(shard uint32) error {
-		for ctx.Err() == nil {
-			switch {
-			case !r.onDuty(ctx, name, shard):
-				task.Sleep(ctx, r.rt, deputyPause)
-			case placement.Full(r.meta.Roster()):
-				r.makeRoom(ctx, shard)
-				task.Sleep(ctx, r.rt, idlePause)
-			default:
-				_, rest, err := r.serve(ctx, shard, Tiered)
-				r.restAfter(ctx, shard, rest, err)
-			}
+	polls, shards := task.NewJobs[uint64](r.rt), task.NewJobs[uint32](r.rt)
+	task.Every(ctx, r.rt, idlePause, func() {
+		for _, node := range r.meta.Roster().WithRole(config.Meta) {
+			polls.Start(node.Id, func() {
+				backlogs, _ := r.meta.Backlogs(ctx, node) // If it is down, others will lead its shards.
+				for _, backlog := range backlogs {
+					if r.throttle.observe(r.rt.Elapsed(), backlog); backlog.Due && r.onDuty(name, backlog.Shard) {
+						shards.Start(backlog.Shard, func() { r.workOff(ctx, name, backlog.Shard) })
+					}
+				}
+			})
 		}
-		return nil
 	})
+	polls.Wait()
+	shards.Wait()
+}
+
+// workOff serves a shard for as long as it has much to do.
+func (r *Repacker) workOff(ctx context.Context, name string, shard uint32) {
+	for ctx.Err() == nil && r.onDuty(name, shard) {
+		if placement.Full(r.meta.Roster()) {
+			r.makeRoom(ctx, shard)
+			return
+		}
+		round, err := r.serve(ctx, shard, Tiered)
+		if r.restAfter(ctx, shard, round.rest, err); !round.more {
+			return
+		}
+	}
 }
 
 // makeRoom serves a shard of a full cluster for as long as it has slabs to empty. Shards
@@ -54,11 +75,11 @@ func (r *Repacker) makeRoom(ctx context.Context, shard uint32) {
 	}
 	defer turn.Release()
 	for placement.Full(r.meta.Roster()) {
-		busy, rest, err := r.serve(ctx, shard, Freeing)
-		if !busy && err == nil {
+		round, err := r.serve(ctx, shard, Freeing)
+		if !round.busy && err == nil {
 			return
 		}
-		if r.restAfter(ctx, shard, rest, err); !busy {
+		if r.restAfter(ctx, shard, round.rest, err); !round.busy {
 			return
 		}
 	}
@@ -71,38 +92,49 @@ func (r *Repacker) restAfter(ctx context.Context, shard uint32, rest time.Durati
 	task.Sleep(ctx, r.rt, rest)
 }
 
-// serve repacks one window each of the files that are due, and says how long to rest. It
-// was busy if it made a swap, or lacked only the room for one.
-func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (busy bool, rest time.Duration, err error) {
+// served is what came of serving a shard once.
+type served struct {
+	// busy is set if it made a swap, or lacked only the room for one.
+	busy bool
+	// more is set if the shard will have more files due after the rest.
+	more bool
+	rest time.Duration
+}
+
+// serve repacks one window each of the files that are due.
+func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (result served, err error) {
 	if err := r.session.Ensure(ctx, shard); err != nil {
-		return false, idlePause, err
+		return served{rest: idlePause}, err
 	}
-	files, state, err := r.meta.Claim(ctx, shard, claimFiles)
-	if err != nil {
-		return false, idlePause, err
-	}
-	if r.throttle.observe(r.rt.Elapsed(), shard, state); len(files) == 0 {
-		return false, idlePause, nil
-	}
-	if rest = busyPause; len(files) == claimFiles {
-		rest = 0
+	files, err := r.meta.Claim(ctx, shard, claimFiles)
+	switch {
+	case err != nil:
+		return served{rest: idlePause}, err
+	case len(files) == 0:
+		return served{}, nil
+	case len(files) == claimFiles:
+		result = served{more: true}
+	case len(files) >= manyFiles:
+		result = served{more: true, rest: busyPause}
+	default:
+		result = served{rest: min(time.Duration(r.meta.Shards())*sparsePausePerShard, longestSparsePause)}
 	}
 	for len(files) > 0 {
 		var jobs []*job
 		var failure error
 		jobs, files, failure = r.serveSome(ctx, shard, files, effort)
 		if err = errors.Join(err, failure); slices.ContainsFunc(jobs, (*job).starved) {
-			return true, meta.ClaimLength, err // The same files then come first again.
+			return served{busy: true, rest: meta.ClaimLength}, err // The same files then come first again.
 		}
-		busy = busy || slices.ContainsFunc(jobs, (*job).swapped)
+		result.busy = result.busy || slices.ContainsFunc(jobs, (*job).swapped)
 		if slices.ContainsFunc(jobs, func(j *job) bool { return j.plan.Cursor != 0 }) {
-			rest = 0
+			result.more, result.rest = true, 0
 		}
 	}
 	if err != nil {
-		rest = idlePause
+		result.rest = idlePause
 	}
-	return busy, rest, err
+	return result, err
 }
 
 // serveSome repacks and reviews as many files as memory allows, and returns the others.

@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/flow"
+	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -36,8 +36,8 @@ type throttle struct {
 }
 
 type shardPressure struct {
-	urgency      atomic.Int32
-	writtenBytes int64
+	urgency               atomic.Int32
+	writtenBytes, overdue atomic.Int64
 }
 
 func newThrottle(rt task.Runtime, shards int) *throttle {
@@ -47,21 +47,27 @@ func newThrottle(rt task.Runtime, shards int) *throttle {
 	}
 }
 
-// observe takes a shard's summary, from the one goroutine that serves the shard.
-func (t *throttle) observe(now time.Duration, shard uint32, state *catalog.Answer) {
-	s, level := &t.shards[shard], gentle
-	switch overdue := time.Duration(state.Overdue); {
-	case state.Summary.WrittenBytes == s.writtenBytes || overdue > unhinderedAfter:
+// observe takes what a poll has learned about a shard.
+func (t *throttle) observe(now time.Duration, backlog *meta.Backlog) {
+	s, level := &t.shards[backlog.Shard], gentle
+	written := s.writtenBytes.Swap(backlog.WrittenBytes) != backlog.WrittenBytes
+	switch overdue := time.Duration(backlog.OverdueNanos); {
+	case !written || overdue > unhinderedAfter:
 		level = unhindered
 	case overdue > firmAfter:
 		level = firm
 	}
-	if state.Summary.WrittenBytes != s.writtenBytes {
+	if written {
 		t.lastWritten.Store(int64(now))
 	}
 	t.quiet.Store(now-time.Duration(t.lastWritten.Load()) > quietAfter)
-	s.writtenBytes = state.Summary.WrittenBytes
+	s.overdue.Store(backlog.OverdueNanos)
 	s.urgency.Store(int32(level))
+}
+
+// overdue is how late a shard's oldest repack was at the last poll.
+func (t *throttle) overdue(shard uint32) time.Duration {
+	return time.Duration(t.shards[shard].overdue.Load())
 }
 
 // allowance returns the limit that a write for a shard counts against, and its pace.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/task"
 )
 
@@ -17,13 +17,13 @@ func TestRepacksGoAtFullPaceOnlyWhileNoShardIsWritten(t *testing.T) {
 			t.Errorf("%s: pace %v", when, got)
 		}
 	}
-	written := func(bytes int64) *catalog.Answer {
-		return &catalog.Answer{Summary: &catalog.Summary{WrittenBytes: bytes}}
+	written := func(shard uint32, bytes int64) *meta.Backlog {
+		return &meta.Backlog{Shard: shard, WrittenBytes: bytes}
 	}
 	want(chunks.Yielding, "before any shard has been seen")
-	throttle.observe(time.Minute, 2, written(1))
-	throttle.observe(time.Minute+quietAfter, 1, written(0))
+	throttle.observe(time.Minute, written(2, 1))
+	throttle.observe(time.Minute+quietAfter, written(1, 0))
 	want(chunks.Yielding, "while another shard is written")
-	throttle.observe(time.Minute+2*quietAfter, 2, written(1))
+	throttle.observe(time.Minute+2*quietAfter, written(2, 1))
 	want(chunks.Full, "once that has ended")
 }

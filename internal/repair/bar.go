@@ -18,7 +18,7 @@ func (r *Repairer) keepBars(ctx context.Context) {
 		current := r.Meta.Roster()
 		for i := range told {
 			shard := uint32(i + 1)
-			if _, leading := r.leading(shard); leading && told[i] < current.DrainsChangedAt && r.Meta.BarStores(ctx, shard, current) == nil {
+			if _, leading := r.local.Leading(shard); leading && told[i] < current.DrainsChangedAt && r.Meta.BarStores(ctx, shard, current) == nil {
 				told[i] = current.DrainsChangedAt
 			}
 		}

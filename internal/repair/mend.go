@@ -49,7 +49,7 @@ func (r *Repairer) mendAll(ctx context.Context, ids []uint64) int64 {
 }
 
 func (r *Repairer) mend(ctx context.Context, p patient) bool {
-	if _, leading := r.leading(entry.ShardOf(p.slab.Id)); !leading {
+	if _, leading := r.local.Leading(entry.ShardOf(p.slab.Id)); !leading {
 		return false
 	}
 	slab, whole := p.slab, true

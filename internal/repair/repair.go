@@ -14,6 +14,7 @@ import (
 
 	"fernhill.example/quarry/internal/census"
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/task"
@@ -41,10 +42,10 @@ type Health struct {
 // Repairer looks after the slabs of the shards that a meta node leads.
 type Repairer struct {
 	census.Taker
-	logger  *slog.Logger
-	leading func(shard uint32) (term uint64, ok bool)
-	picker  *placement.Picker
-	mended  atomic.Int64
+	logger *slog.Logger
+	local  meta.Local
+	picker *placement.Picker
+	mended atomic.Int64
 
 	mu       sync.Mutex
 	health   map[uint32]Health
@@ -53,10 +54,10 @@ type Repairer struct {
 	outSince map[string]time.Duration
 }
 
-// New returns a Repairer. Leading reports whether this node leads a shard.
-func New(taker census.Taker, leading func(shard uint32) (term uint64, ok bool), logger *slog.Logger) *Repairer {
+// New returns a Repairer.
+func New(taker census.Taker, local meta.Local, logger *slog.Logger) *Repairer {
 	return &Repairer{
-		Taker: taker, logger: logger, leading: leading,
+		Taker: taker, logger: logger, local: local,
 		picker: placement.NewPicker(taker.Runtime, taker.Meta.Roster), health: map[uint32]Health{},
 	}
 }
@@ -79,13 +80,7 @@ func (r *Repairer) setHealth(shard uint32, health Health) {
 
 // Run works until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	task.All(r.Runtime, func() { r.keepBars(ctx) }, func() {
-		_ = r.Meta.EachShard(func(shard uint32) error {
-			w := &watch{Repairer: r, shard: shard}
-			task.All(r.Runtime, func() { w.run(ctx) }, func() { r.scrub(ctx, shard) })
-			return nil
-		})
-	})
+	task.All(r.Runtime, func() { r.keepBars(ctx) }, func() { r.watchShards(ctx) }, func() { r.scrub(ctx) })
 }
 
 // sight is what a survey was made under. A change of it calls for another.

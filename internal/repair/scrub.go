@@ -19,18 +19,20 @@ const (
 	scrubRoundPause     = 30 * time.Second
 )
 
-// scrub reads every copy of every slab of a shard, slowly and for ever. The shard
-// remembers how far it has come, so that a change of leader starves no slab.
-func (r *Repairer) scrub(ctx context.Context, shard uint32) {
-	task.Every(ctx, r.Runtime, scrubRoundPause, func() {
-		for more := true; more; {
-			more = r.scrubPage(ctx, shard)
+// scrub reads every copy of every slab of the shards that this node leads, slowly and for ever.
+// A shard remembers how far it has come, so that a change of leader starves no slab.
+func (r *Repairer) scrub(ctx context.Context) {
+	task.Poll(ctx, r.Runtime, scrubRoundPause, r.Meta.Shards(), func(i int) func() {
+		return func() {
+			for more := true; more; {
+				more = r.scrubPage(ctx, uint32(i+1))
+			}
 		}
 	})
 }
 
 func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
-	if _, leading := r.leading(shard); !leading {
+	if _, leading := r.local.Leading(shard); !leading {
 		return false
 	}
 	answer, err := r.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Unscrubbed{Unscrubbed: &catalog.Page{}}})

@@ -22,10 +22,19 @@ type suspectQueue struct {
 
 func (q *suspectQueue) unmended() int64 { return max(q.left, q.leftBefore) }
 
+func suspectsQuery(after uint64) *catalog.Query {
+	return &catalog.Query{Kind: &catalog.Query_Suspects{Suspects: &catalog.Page{After: after}}}
+}
+
+func (r *Repairer) hasSuspects(shard uint32) bool {
+	answer, _ := r.local.Peek(shard, suspectsQuery(0))
+	return len(answer.GetSlabs()) > 0
+}
+
 // examineSuspects verifies and mends the next few suspects. It reports whether the
 // shard's health has changed.
 func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *suspectQueue) bool {
-	answer, err := r.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Suspects{Suspects: &catalog.Page{After: queue.after}}})
+	answer, err := r.Meta.Ask(ctx, shard, suspectsQuery(queue.after))
 	if err != nil {
 		return false
 	}

@@ -35,21 +35,43 @@ type watch struct {
 	moves     mover
 }
 
-func (w *watch) run(ctx context.Context) {
-	task.Every(ctx, w.Runtime, checkPause, func() { w.check(ctx) })
+func (r *Repairer) watchShards(ctx context.Context) {
+	watches := make([]watch, r.Meta.Shards())
+	for i := range watches {
+		watches[i] = watch{Repairer: r, shard: uint32(i + 1)}
+	}
+	task.Poll(ctx, r.Runtime, checkPause, len(watches), func(i int) func() {
+		if !watches[i].due() {
+			return nil
+		}
+		return func() { watches[i].check(ctx) }
+	})
+}
+
+// due reports whether a check would have anything to do. It sends no message.
+func (w *watch) due() bool {
+	stores, now := w.observeStores(), w.Runtime.Elapsed()
+	if _, leading := w.local.Leading(w.shard); !leading {
+		w.nextSurvey, w.waiting, w.moves.plan, w.suspects = 0, nil, nil, suspectQueue{}
+		if now-w.lastLed > handover {
+			w.setHealth(w.shard, Health{})
+		}
+		return false
+	}
+	w.lastLed = now
+	if w.suspectsDue(now) && w.suspects.unmended() == 0 && !w.hasSuspects(w.shard) {
+		w.nextSuspects = now + troubledSurveyPause
+	}
+	return w.suspectsDue(now) || stores != w.surveyedAt || now >= w.nextSurvey || len(w.waiting) > 0 || w.moves.plan != nil
+}
+
+func (w *watch) suspectsDue(now time.Duration) bool {
+	return now >= max(w.nextSuspects, w.suspects.restUntil)
 }
 
 func (w *watch) check(ctx context.Context) {
 	now, began := w.observeStores(), w.Runtime.Elapsed()
-	if _, leading := w.leading(w.shard); !leading {
-		w.nextSurvey, w.waiting, w.moves.plan, w.suspects = 0, nil, nil, suspectQueue{}
-		if began-w.lastLed > handover {
-			w.setHealth(w.shard, Health{})
-		}
-		return
-	}
-	w.lastLed = began
-	if began >= max(w.nextSuspects, w.suspects.restUntil) {
+	if w.suspectsDue(began) {
 		w.nextSuspects = began + troubledSurveyPause
 		if w.examineSuspects(ctx, w.shard, &w.suspects) {
 			w.nextSurvey = 0
