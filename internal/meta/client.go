@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// attemptTimeout is about how long the others take to replace a frozen leader.
+	// attemptTimeout is about the longest that the others take to replace a silent leader.
 	attemptTimeout = 1500 * time.Millisecond
 	// patience is how long new attempts at one request are made.
 	patience = 10 * time.Second
@@ -42,6 +42,8 @@ type Client struct {
 	groups   []groupClient
 	silent   silences
 	lateness *lateness
+	// inquiries are the waits for a successor, by the node that is silent.
+	inquiries *task.Jobs[uint64]
 
 	adopting sync.Mutex
 	roster   atomic.Pointer[roster.Roster]
@@ -69,7 +71,7 @@ type groupClient struct {
 // NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
 func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Client {
 	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), lateness: newLateness()}
-	c.informed = make(chan struct{})
+	c.informed, c.inquiries = make(chan struct{}), task.NewJobs[uint64](rt)
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
 		g := &c.groups[shard]

@@ -463,6 +463,60 @@ func (x *ProbeRequest) GetCall() uint64 {
 	return 0
 }
 
+// SuccessorRequest is answered, with the leader, once the node suspects this one and
+// knows that another leads the group. After a while it is answered without one.
+type SuccessorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Leader        uint64                 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuccessorRequest) Reset() {
+	*x = SuccessorRequest{}
+	mi := &file_internal_meta_meta_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuccessorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuccessorRequest) ProtoMessage() {}
+
+func (x *SuccessorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_meta_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuccessorRequest.ProtoReflect.Descriptor instead.
+func (*SuccessorRequest) Descriptor() ([]byte, []int) {
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SuccessorRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *SuccessorRequest) GetLeader() uint64 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
 // WatchRequest is a look that first waits, for a while, for the file to leave a version.
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -475,7 +529,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[5]
+	mi := &file_internal_meta_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +541,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[5]
+	mi := &file_internal_meta_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +554,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{5}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchRequest) GetLook() *catalog.Look {
@@ -538,7 +592,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[6]
+	mi := &file_internal_meta_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +604,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[6]
+	mi := &file_internal_meta_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +617,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{6}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanRequest) GetShard() uint32 {
@@ -605,7 +659,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[7]
+	mi := &file_internal_meta_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +671,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[7]
+	mi := &file_internal_meta_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +684,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{7}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClaimRequest) GetShard() uint32 {
@@ -656,7 +710,7 @@ type BacklogsRequest struct {
 
 func (x *BacklogsRequest) Reset() {
 	*x = BacklogsRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_meta_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +722,7 @@ func (x *BacklogsRequest) String() string {
 func (*BacklogsRequest) ProtoMessage() {}
 
 func (x *BacklogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_meta_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +735,7 @@ func (x *BacklogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogsRequest.ProtoReflect.Descriptor instead.
 func (*BacklogsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{9}
 }
 
 // Backlogs may be a little stale.
@@ -694,7 +748,7 @@ type Backlogs struct {
 
 func (x *Backlogs) Reset() {
 	*x = Backlogs{}
-	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_meta_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +760,7 @@ func (x *Backlogs) String() string {
 func (*Backlogs) ProtoMessage() {}
 
 func (x *Backlogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_meta_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +773,7 @@ func (x *Backlogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlogs.ProtoReflect.Descriptor instead.
 func (*Backlogs) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{9}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Backlogs) GetShards() []*Backlog {
@@ -745,7 +799,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_meta_meta_proto_msgTypes[10]
+	mi := &file_internal_meta_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +811,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[10]
+	mi := &file_internal_meta_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +824,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{10}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Backlog) GetShard() uint32 {
@@ -816,7 +870,7 @@ type RosterRequest struct {
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[11]
+	mi := &file_internal_meta_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +882,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[11]
+	mi := &file_internal_meta_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +895,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{11}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RosterRequest) GetVersion() uint64 {
@@ -873,7 +927,7 @@ type DirectionsRequest struct {
 
 func (x *DirectionsRequest) Reset() {
 	*x = DirectionsRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[12]
+	mi := &file_internal_meta_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +939,7 @@ func (x *DirectionsRequest) String() string {
 func (*DirectionsRequest) ProtoMessage() {}
 
 func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[12]
+	mi := &file_internal_meta_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +952,7 @@ func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectionsRequest.ProtoReflect.Descriptor instead.
 func (*DirectionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{12}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{13}
 }
 
 // Directions are the meta nodes that a node knows of, each an rpc.Target.
@@ -911,7 +965,7 @@ type Directions struct {
 
 func (x *Directions) Reset() {
 	*x = Directions{}
-	mi := &file_internal_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_meta_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +977,7 @@ func (x *Directions) String() string {
 func (*Directions) ProtoMessage() {}
 
 func (x *Directions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_meta_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +990,7 @@ func (x *Directions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directions.ProtoReflect.Descriptor instead.
 func (*Directions) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Directions) GetTargets() []string {
@@ -956,7 +1010,7 @@ type RefreshBarsRequest struct {
 
 func (x *RefreshBarsRequest) Reset() {
 	*x = RefreshBarsRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_meta_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1022,7 @@ func (x *RefreshBarsRequest) String() string {
 func (*RefreshBarsRequest) ProtoMessage() {}
 
 func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_meta_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1035,7 @@ func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshBarsRequest.ProtoReflect.Descriptor instead.
 func (*RefreshBarsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{14}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RefreshBarsRequest) GetShard() uint32 {
@@ -1000,7 +1054,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_meta_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1066,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_meta_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1079,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{15}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{16}
 }
 
 // CompareRequest asks how a meta node's replicas stand to the points that the stores have seen.
@@ -1038,7 +1092,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_meta_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1104,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_meta_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1117,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{16}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CompareRequest) GetPoints() []*timeline.Point {
@@ -1084,7 +1138,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_meta_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1150,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_meta_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1163,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_meta_meta_proto_rawDescGZIP(), []int{17}
+	return file_internal_meta_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Comparison) GetCurrent() []uint32 {
@@ -1161,7 +1215,10 @@ const file_internal_meta_meta_proto_rawDesc = "" +
 	" \x01(\x06R\x04call\x12\x12\n" +
 	"\x04long\x18\v \x01(\bR\x04long\"\"\n" +
 	"\fProbeRequest\x12\x12\n" +
-	"\x04call\x18\x01 \x01(\x06R\x04call\"f\n" +
+	"\x04call\x18\x01 \x01(\x06R\x04call\"@\n" +
+	"\x10SuccessorRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06leader\x18\x02 \x01(\x04R\x06leader\"f\n" +
 	"\fWatchRequest\x12(\n" +
 	"\x04look\x18\x01 \x01(\v2\x14.quarry.catalog.LookR\x04look\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1221,7 +1278,7 @@ func file_internal_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_meta_meta_proto_goTypes = []any{
 	(Status)(0),                // 0: quarry.meta.Status
 	(*Response)(nil),           // 1: quarry.meta.Response
@@ -1229,42 +1286,43 @@ var file_internal_meta_meta_proto_goTypes = []any{
 	(*ProposeAllRequest)(nil),  // 3: quarry.meta.ProposeAllRequest
 	(*AskRequest)(nil),         // 4: quarry.meta.AskRequest
 	(*ProbeRequest)(nil),       // 5: quarry.meta.ProbeRequest
-	(*WatchRequest)(nil),       // 6: quarry.meta.WatchRequest
-	(*ScanRequest)(nil),        // 7: quarry.meta.ScanRequest
-	(*ClaimRequest)(nil),       // 8: quarry.meta.ClaimRequest
-	(*BacklogsRequest)(nil),    // 9: quarry.meta.BacklogsRequest
-	(*Backlogs)(nil),           // 10: quarry.meta.Backlogs
-	(*Backlog)(nil),            // 11: quarry.meta.Backlog
-	(*RosterRequest)(nil),      // 12: quarry.meta.RosterRequest
-	(*DirectionsRequest)(nil),  // 13: quarry.meta.DirectionsRequest
-	(*Directions)(nil),         // 14: quarry.meta.Directions
-	(*RefreshBarsRequest)(nil), // 15: quarry.meta.RefreshBarsRequest
-	(*AcceptLossRequest)(nil),  // 16: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),     // 17: quarry.meta.CompareRequest
-	(*Comparison)(nil),         // 18: quarry.meta.Comparison
-	(*catalog.Result)(nil),     // 19: quarry.catalog.Result
-	(*catalog.Answer)(nil),     // 20: quarry.catalog.Answer
-	(*roster.Roster)(nil),      // 21: quarry.roster.Roster
-	(*roster.Receipt)(nil),     // 22: quarry.roster.Receipt
-	(*catalog.Query)(nil),      // 23: quarry.catalog.Query
-	(*catalog.Look)(nil),       // 24: quarry.catalog.Look
-	(*roster.Node)(nil),        // 25: quarry.roster.Node
-	(*timeline.Point)(nil),     // 26: quarry.timeline.Point
+	(*SuccessorRequest)(nil),   // 6: quarry.meta.SuccessorRequest
+	(*WatchRequest)(nil),       // 7: quarry.meta.WatchRequest
+	(*ScanRequest)(nil),        // 8: quarry.meta.ScanRequest
+	(*ClaimRequest)(nil),       // 9: quarry.meta.ClaimRequest
+	(*BacklogsRequest)(nil),    // 10: quarry.meta.BacklogsRequest
+	(*Backlogs)(nil),           // 11: quarry.meta.Backlogs
+	(*Backlog)(nil),            // 12: quarry.meta.Backlog
+	(*RosterRequest)(nil),      // 13: quarry.meta.RosterRequest
+	(*DirectionsRequest)(nil),  // 14: quarry.meta.DirectionsRequest
+	(*Directions)(nil),         // 15: quarry.meta.Directions
+	(*RefreshBarsRequest)(nil), // 16: quarry.meta.RefreshBarsRequest
+	(*AcceptLossRequest)(nil),  // 17: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),     // 18: quarry.meta.CompareRequest
+	(*Comparison)(nil),         // 19: quarry.meta.Comparison
+	(*catalog.Result)(nil),     // 20: quarry.catalog.Result
+	(*catalog.Answer)(nil),     // 21: quarry.catalog.Answer
+	(*roster.Roster)(nil),      // 22: quarry.roster.Roster
+	(*roster.Receipt)(nil),     // 23: quarry.roster.Receipt
+	(*catalog.Query)(nil),      // 24: quarry.catalog.Query
+	(*catalog.Look)(nil),       // 25: quarry.catalog.Look
+	(*roster.Node)(nil),        // 26: quarry.roster.Node
+	(*timeline.Point)(nil),     // 27: quarry.timeline.Point
 }
 var file_internal_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	19, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	20, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	21, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	22, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	20, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	21, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	22, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	23, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
 	2,  // 6: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	23, // 7: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	24, // 8: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
-	24, // 9: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
-	11, // 10: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	25, // 11: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	26, // 12: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	24, // 7: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	25, // 8: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
+	25, // 9: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
+	12, // 10: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	26, // 11: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	27, // 12: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -1283,7 +1341,7 @@ func file_internal_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_meta_proto_rawDesc), len(file_internal_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,7 +52,7 @@ func (c *Client) withProbes(ctx context.Context, node uint64, request rpc.Messag
 	disarm := c.rt.AfterFunc(timeout-probeTime, func() {
 		defer cancel()
 		for next := deadline - probeTime; task.Sleep(ctx, c.rt, next-c.rt.Elapsed()) && c.rt.Elapsed() < deadline; {
-			if c.probe(ctx, node, call, deadline-c.rt.Elapsed()) {
+			if c.awaitSuccessor(node); c.probe(ctx, node, call, deadline-c.rt.Elapsed()) {
 				deadline = min(c.rt.Elapsed()+attemptTimeout, began+longestCall)
 			}
 			next = min(c.rt.Elapsed()+probePause, deadline)

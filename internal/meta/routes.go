@@ -17,6 +17,7 @@ var (
 	probeRoute      = rpc.Route{Name: "meta.probe"}
 	relayRoute      = rpc.Route{Name: "meta.relay"}
 	barsRoute       = rpc.Route{Name: "meta.refresh_bars"}
+	successorRoute  = rpc.Route{Name: "meta.successor"}
 	backlogsRoute   = rpc.Route{Name: "meta.backlogs"}
 
 	acceptLossRoute = rpc.Route{Name: "meta.accept_loss"}

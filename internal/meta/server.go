@@ -117,6 +117,7 @@ func (s *Server) Register(mux rpc.Mux) {
 	handle(s, mux, barsRoute, s.refreshBars)
 	rpc.Handle(mux, hearsayRoute, s.knownRoster)
 	rpc.Handle(mux, probeRoute, s.inProgress.answerProbe)
+	rpc.Handle(mux, successorRoute, s.successor)
 	handle(s, mux, acceptLossRoute, s.acceptLoss)
 	rpc.Handle(mux, compareRoute, s.compare)
 }

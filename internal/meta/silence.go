@@ -71,12 +71,33 @@ func (p pending) timedOut(now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.among.Remove(p.place)
-	if p.among != p.node.attempts || now-p.node.heardAt < silentAfter {
-		return
+	if p.among == p.node.attempts && now-p.node.heardAt >= silentAfter {
+		p.node.giveUp(now)
 	}
-	p.node.silentUntil, p.node.attempts = now+silentFor, list.New()
-	for other := p.among.Front(); other != nil; other = other.Next() {
-		other.Value.(context.CancelFunc)()
+}
+
+// giveUp ends all attempts at the node.
+func (h *hearing) giveUp(now time.Duration) {
+	for attempt := h.attempts.Front(); attempt != nil; attempt = attempt.Next() {
+		attempt.Value.(context.CancelFunc)()
+	}
+	h.silentUntil, h.attempts = now+silentFor, list.New()
+}
+
+// unheard reports whether an attempt has begun at a node, and that has lately answered nothing.
+func (s *silences) unheard(node uint64, now time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.nodes[node]
+	return h != nil && now-h.heardAt >= unheardFor
+}
+
+// replaced notes that another node leads in the place of one that was unheard.
+func (s *silences) replaced(node uint64, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h := s.nodes[node]; now-h.heardAt >= unheardFor {
+		h.giveUp(now)
 	}
 }
 

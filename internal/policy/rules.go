@@ -33,6 +33,7 @@ var routes = map[string]route{
 	"meta.scan":         allow(&meta.ScanRequest{}, gateways, isShard("shard"), within("look", ownLease("reader"))),
 	"meta.watch":        allow(&meta.WatchRequest{}, gateways, watchesAFile, within("look", ownLease("reader"))),
 	"meta.probe":        allow(&meta.ProbeRequest{}, everyone),
+	"meta.successor":    allow(&meta.SuccessorRequest{}, everyone),
 	"meta.claim":        allow(&meta.ClaimRequest{}, repackers, isShard("shard")),
 	"meta.backlogs":     allow(&meta.BacklogsRequest{}, repackers),
 	"meta.refresh_bars": allow(&meta.RefreshBarsRequest{}, writers, isShard("shard")),

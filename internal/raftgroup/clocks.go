@@ -16,8 +16,8 @@ const (
 	// clockMemory is how long a reading outweighs later ones that are behind it.
 	// Those have usually just spent longer on the way.
 	clockMemory = 2 * time.Second
-	// maxClocks bounds the peers whose clocks are remembered.
-	maxClocks = 4096
+	// maxPeers bounds the peers of which anything is remembered.
+	maxPeers = 4096
 )
 
 // clocks estimates the peers' wall clocks, so that no single clock that jumps
@@ -78,7 +78,7 @@ func (c *clocks) hear(e *Envelope) {
 	elapsed := c.rt.Elapsed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if r := c.peers[e.From]; r.known || len(c.peers) < maxClocks {
+	if r := c.peers[e.From]; r.known || len(c.peers) < maxPeers {
 		c.peers[e.From] = r.after(e.ClockUnixNanos, elapsed)
 	}
 	if e.AgreedUnixNanos != 0 {

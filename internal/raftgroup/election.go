@@ -11,6 +11,10 @@ import (
 // kept still, because it draws from a source that no simulation can seed.
 type election struct {
 	deadline int // in ticks
+	// postponedTick is when the replica last heard a leader, voted or campaigned.
+	postponedTick int
+	// Until hurriedUntil it campaigns often, because it suspects the node that led.
+	hurriedUntil int
 	// settled is set once the replica has seen a leader or cast a vote. Until
 	// then it asks around eagerly: a pre-vote disturbs nobody.
 	settled bool
@@ -34,7 +38,7 @@ type grant struct {
 func (g *group) randomTicks(below int) int { return int(g.host.rt.Random() % uint64(below)) }
 
 func (g *group) postponeElection() {
-	g.election.settled = true
+	g.election.settled, g.election.postponedTick, g.election.hurriedUntil = true, g.ticks, 0
 	g.election.deadline = g.ticks + electionTicks + 1 + g.randomTicks(electionTicks/2)
 }
 
@@ -44,14 +48,46 @@ func (g *group) hastenElection() {
 	g.election.deadline = min(g.election.deadline, g.ticks+2+g.randomTicks(eagerTicks))
 }
 
-func (g *group) tickElection() {
-	g.node.TickQuiesced() // The only way to age the library's lease without its timer.
-	if g.ticks < g.election.deadline {
-		return
+// suspectsLeader reports whether the replica follows a node that its host suspects, or will
+// suspect within so many ticks.
+func (g *group) suspectsLeader(within int64) bool {
+	return g.lead == nil && g.known.leader != raft.None && g.host.liveness.suspects(g.known.leader, g.host.ticks.Load()+within)
+}
+
+// hurryElection gives up a suspected leader. The other voters do so at about the same time, so
+// they campaign in turn, a tick apart. The order differs between groups, which shares them out.
+func (g *group) hurryElection() {
+	others := slices.DeleteFunc(slices.Clone(g.known.members.voters), func(node uint64) bool { return node == g.known.leader })
+	if own := slices.Index(others, g.self); own >= 0 {
+		turn := (own + int(g.id)) % len(others)
+		g.election.deadline, g.election.hurriedUntil = min(g.election.deadline, g.ticks+turn), g.ticks+electionTicks
 	}
-	if g.election.settled || g.ticks > eagerForTicks {
+	_ = g.node.ForgetLeader()
+}
+
+// releaseLeader lets the library answer a candidate, which it refuses to while it knows a
+// leader. A voter does so a tick sooner than it would campaign, as its ticks may fall later.
+func (g *group) releaseLeader() {
+	if g.suspectsLeader(1) {
+		g.hurryElection()
+	} else if g.ticks-g.election.postponedTick >= electionTicks {
+		_ = g.node.ForgetLeader() // A leader ignores it.
+	}
+}
+
+func (g *group) tickElection() {
+	if g.suspectsLeader(0) {
+		g.hurryElection()
+	}
+	hurried := g.ticks < g.election.hurriedUntil
+	switch {
+	case g.ticks < g.election.deadline || hurried && g.writes.pending > 0:
+		return
+	case hurried:
+		g.election.deadline = g.ticks + max(len(g.known.members.voters)-1, 2) // Its next turn.
+	case g.election.settled || g.ticks > eagerForTicks:
 		g.postponeElection()
-	} else {
+	default:
 		g.election.deadline = g.ticks + 1 + g.randomTicks(eagerTicks)
 	}
 	g.election.grants = nil
@@ -73,6 +109,7 @@ func (g *group) gateCandidate(from uint64, m *Message) {
 		g.hastenElection() // The vote is split. If the rival wins after all, it will say so.
 	case g.writes.pending < maxPendingWrites:
 		g.election.candidateBoot = m.Boot
+		g.releaseLeader()
 		g.step(toRaftMessage(from, g.self, m))
 	}
 }

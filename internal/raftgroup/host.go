@@ -19,6 +19,7 @@ type Host struct {
 	outbox   *outbox
 	appliers *appliers
 	clocks   *clocks
+	liveness liveness
 	sendings *flow.Limit   // bounds the snapshots on their way out
 	lastSlot atomic.Uint32 // no key space is used twice in one boot
 	ticks    atomic.Int64

@@ -79,7 +79,7 @@ func (g *group) established() bool { return g.leadsIn(g.applied.Term) }
 
 // notLeader names no leader that has gone quiet: whoever went there might wait in vain.
 func (g *group) notLeader() error {
-	if g.known.leader == g.self || g.ticks-g.contacts[g.known.leader].tick > quietTicks {
+	if g.known.leader == g.self || g.ticks-g.contacts[g.known.leader].tick > quietTicks || g.suspectsLeader(0) {
 		return &NotLeaderError{}
 	}
 	return &NotLeaderError{Leader: g.known.leader}
@@ -95,6 +95,17 @@ func (h *Host) Leading(group uint32) (term uint64, ok bool) {
 		}
 	})
 	return term, ok
+}
+
+// Successor returns a group's leader if this host suspects a node and follows another, or else zero.
+func (h *Host) Successor(group uint32, suspect uint64) (leader uint64) {
+	g := h.group(group)
+	g.do(func() {
+		if g.known.leader != suspect && h.liveness.suspects(suspect, h.ticks.Load()+1) {
+			leader = g.known.leader
+		}
+	})
+	return leader
 }
 
 // TransferLeadership asks a voter to take over, if this node leads the group.

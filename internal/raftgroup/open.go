@@ -47,6 +47,7 @@ func Open(config Config) (*Host, error) {
 		config:   config,
 		rt:       config.Runtime,
 		clocks:   clocks,
+		liveness: liveness{nodes: map[uint64]*heardNode{}},
 		sendings: flow.NewSemaphore(config.Runtime, maxSendings),
 		dropped:  map[uint32]bool{},
 		idle:     task.NewSignal(),

@@ -16,15 +16,15 @@ const (
 
 // Register adds the host's handlers.
 func (h *Host) Register(mux rpc.Mux) {
-	mux[envelopeRoute] = func(_ context.Context, request []byte) (rpc.Message, error) {
-		return nil, h.receiveEnvelope(request)
+	mux[envelopeRoute] = func(ctx context.Context, request []byte) (rpc.Message, error) {
+		return nil, h.receiveEnvelope(ctx, request)
 	}
 	rpc.Handle(mux, rpc.Route{Name: pageRoute, Lane: rpc.Bulk}, h.receivePage)
 }
 
 func (h *Host) isPeer(node uint64) bool { return isNodeID(node) && node != h.config.ID }
 
-func (h *Host) receiveEnvelope(request []byte) error {
+func (h *Host) receiveEnvelope(connection context.Context, request []byte) error {
 	var envelope Envelope
 	// Entries stay in memory for long, so they must not share the request's buffer.
 	if err := envelope.UnmarshalVT(request); err != nil {
@@ -34,6 +34,7 @@ func (h *Host) receiveEnvelope(request []byte) error {
 		return nil
 	}
 	h.clocks.hear(&envelope)
+	h.liveness.hear(connection, envelope.From, h.ticks.Load())
 	for _, m := range envelope.Messages {
 		if !m.wellFormed() {
 			continue

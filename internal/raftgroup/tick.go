@@ -14,7 +14,8 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// restTicks lie between the heartbeats to a follower that lacks nothing.
 	restTicks = 3
-	// electionTicks of silence, and up to half as many more, start an election.
+	// electionTicks of silence, and up to half as many more, start an election. Usually
+	// the host suspects the leader's node before that (see liveness).
 	electionTicks = 10
 	// For its first eagerForTicks, a replica that has found no leader campaigns
 	// every eagerTicks at most.
@@ -32,7 +33,8 @@ const (
 	// abandonTicks without a page end an incoming snapshot.
 	abandonTicks = 2 * int(pageTimeout/tickInterval)
 
-	_ = uint(quietTicks - restTicks - 1) // Asserts that a leader at rest does not seem quiet, however the ticks fall.
+	_ = uint(overdueTicks - restTicks - 1) // Asserts that a busy node that comes to rest is not suspected.
+	_ = uint(quietTicks - restTicks - 1)   // Asserts that a leader at rest does not seem quiet, however the ticks fall.
 )
 
 func (h *Host) runTicker(ctx context.Context) {

@@ -18,9 +18,10 @@ var errConnectionBroke = errors.New("connection broke")
 
 // endpoint is one process's rpc.Network.
 type endpoint struct {
-	network *Network
-	process *Process
-	host    *host
+	network     *Network
+	process     *Process
+	host        *host
+	connections map[*host]context.Context
 }
 
 // Send implements rpc.Network.
@@ -36,14 +37,26 @@ func (e *endpoint) Send(target string, route rpc.Route, message rpc.Message) err
 	}
 	// A message belongs to a connection, so no later boot of the peer gets it.
 	receiver, handler := peer.process, n.handler(e.host, peer, route)
+	connection := e.connectionTo(peer)
 	deliver := func(buffer []byte) func() {
-		return func() { receiver.Go(func() { _, _ = handler(context.Background(), buffer) }) }
+		return func() { receiver.Go(func() { _, _ = handler(connection, buffer) }) }
 	}
 	if n.carry(e.host.linkTo(peer), deliver(buffer)) && n.world.Chance(n.Conditions.Duplicates) {
 		longest := n.Conditions.LongestDelay + n.Conditions.StragglerDelay
 		n.world.After(n.world.Between(0, longest), deliver(slices.Clone(buffer)))
 	}
 	return nil
+}
+
+// connectionTo returns the context of the handlers of sent messages. It ends when this
+// process has been killed, unless the peer cannot hear of that.
+func (e *endpoint) connectionTo(peer *host) context.Context {
+	if e.connections[peer] == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		e.connections[peer] = ctx
+		e.process.atDeath = append(e.process.atDeath, func() { e.network.carry(e.host.linkTo(peer), cancel) })
+	}
+	return e.connections[peer]
 }
 
 // Call implements rpc.Network.

@@ -79,7 +79,7 @@ func (n *Network) Certify(address string, identity rpc.Identity) { n.host(addres
 
 // From returns the network as a process at an address sees it.
 func (n *Network) From(p *Process, address string) rpc.Network {
-	return &endpoint{network: n, process: p, host: n.host(address)}
+	return &endpoint{network: n, process: p, host: n.host(address), connections: map[*host]context.Context{}}
 }
 
 // Cut drops all that one address sends to another. The way back stays open.

@@ -19,6 +19,7 @@ type Process struct {
 	waiters []waiter
 	held    []*coroutine // Would run, but for a pause.
 	serving []*call
+	atDeath []func()
 }
 
 var _ task.Runtime = (*Process)(nil)
@@ -97,7 +98,10 @@ func (p *Process) Kill() {
 	for _, call := range p.serving {
 		call.breakLater()
 	}
-	p.waiters, p.serving = nil, nil
+	for _, closeConnection := range p.atDeath {
+		closeConnection()
+	}
+	p.waiters, p.serving, p.atDeath = nil, nil, nil
 }
 
 // Alive reports whether the process has not been killed.
