@@ -24,16 +24,16 @@ func TestACopyThatWasNeverPutInPlaceIsReclaimed(t *testing.T) {
 		reserve := &catalog.ReserveCopy{Slab: all.Slabs[0].Id, Store: "store-1"}
 		reserved, err := c.Meta.Do(ctx, 1, &catalog.Command{Kind: &catalog.Command_ReserveCopy{ReserveCopy: reserve}})
 		c.Must(err)
-		slab, disk := reserved.Slab, c.Disks["store-1"]
-		before, shape := disk.Names(), census.Shape(slab, slab.Pending)
+		slab := reserved.Slab
+		before, shape := c.Copies("store-1"), census.Shape(slab, slab.Pending)
 		c.Must(c.Inspector.Stores.Grant(ctx, slab.Copies[0].Store, census.CopyID(slab, slab.Copies[0]), "store-1"))
 		stores := c.Inspector.Stores
 		stores.Timeline = func(uint32) uint64 { return c.Timeline(slab.Id) }
 		c.Must(stores.Fetch(ctx, "store-1", &store.FetchRequest{
 			Id: shape.Id, Shape: shape.Shape, Sources: []*store.Source{{Address: slab.Copies[0].Store, Copy: slab.Copies[0].Id}},
 		}))
-		c.Check(len(disk.Names()) == len(before)+1, "no copy was made")
+		c.Check(len(c.Copies("store-1")) == len(before)+1, "no copy was made")
 
-		c.Until("the copy to go", 10*time.Minute, func() bool { return slices.Equal(disk.Names(), before) })
+		c.Until("the copy to go", 10*time.Minute, func() bool { return slices.Equal(c.Copies("store-1"), before) })
 	})
 }

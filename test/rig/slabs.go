@@ -3,6 +3,7 @@ package rig
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -48,9 +49,10 @@ func (c *Cluster) PlantSlabs(count int, stores ...string) []*catalog.Slab {
 	return records
 }
 
-// Copies names all that a store has on its disk, but for its one record of how far the metadata has come.
+// Copies names all that a store has on its disk, but for its one record of how far the metadata has come,
+// and the draft that replaces it.
 func (c *Cluster) Copies(name string) []string {
-	return slices.DeleteFunc(c.Disks[name].Names(), func(file string) bool { return file == store.WitnessFile })
+	return slices.DeleteFunc(c.Disks[name].Names(), func(file string) bool { return strings.HasPrefix(file, store.WitnessFile) })
 }
 
 // Timeline returns the timeline of a slab's home shard.
