@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/task"
@@ -39,6 +38,8 @@ type Session struct {
 	shards []shardLease
 	// floor is the highest of the shards' floors.
 	floor atomic.Uint64
+	// hurry is notified when some lease wants a renewal now.
+	hurry task.Signal
 
 	mu          sync.Mutex
 	nextSerial  uint64
@@ -48,8 +49,6 @@ type Session struct {
 // shardLease is this process's side of its lease in one shard.
 type shardLease struct {
 	live atomic.Bool
-	// hurry asks for a renewal now.
-	hurry task.Signal
 
 	mu       sync.Mutex
 	sequence uint64
@@ -60,36 +59,25 @@ type shardLease struct {
 	reads map[*Read]struct{}
 	// renewed is closed after the next renewal that has not been started yet.
 	renewed chan struct{}
+	// wanted asks for that one at once.
+	wanted bool
+	// current is the renewal under way, if any.
+	current *renewal
 }
 
 // NewSession returns a holder without leases, for the node with that id. Run gets and keeps them.
 func NewSession(rt task.Runtime, client *meta.Client, node uint64) *Session {
 	s := &Session{rt: rt, meta: client, holder: entry.NewHolder(node, rt.Random()), shards: make([]shardLease, client.Shards()+1)}
+	s.hurry = task.NewSignal()
 	for i := range s.shards {
 		l := &s.shards[i]
-		l.hurry, l.reads, l.renewed = task.NewSignal(), map[*Read]struct{}{}, make(chan struct{})
+		l.reads, l.renewed = map[*Read]struct{}{}, make(chan struct{})
 	}
 	return s
 }
 
 // Holder is the id that the session writes and reads under.
 func (s *Session) Holder() uint64 { return s.holder }
-
-// Run renews the leases until ctx ends.
-func (s *Session) Run(ctx context.Context) {
-	_ = s.meta.EachShard(func(shard uint32) error {
-		for ctx.Err() == nil {
-			if s.renew(ctx, shard) {
-				holders := s.meta.Roster().Count(config.Gateway, config.Repacker)
-				pause := min(max(time.Duration(holders)*pausePerHolder, shortestPause), LongestPause)
-				s.rt.Wait(ctx, s.shards[shard].hurry, pause-task.Jitter(s.rt, pause/4))
-			} else {
-				task.Sleep(ctx, s.rt, 20*time.Millisecond)
-			}
-		}
-		return nil
-	})
-}
 
 // Ensure waits until the session has, as far as it knows, a lease in a shard.
 func (s *Session) Ensure(ctx context.Context, shard uint32) error {
@@ -105,43 +93,13 @@ func (s *Session) Refresh(ctx context.Context, shard uint32) error {
 	l := &s.shards[shard]
 	l.mu.Lock()
 	renewed := l.renewed
+	l.wanted = true
 	l.mu.Unlock()
-	l.hurry.Notify()
+	s.hurry.Notify()
 	if !s.rt.Wait(ctx, renewed, patience) || !l.live.Load() {
 		return fmt.Errorf("%w: no lease in shard %d", meta.ErrUnavailable, shard)
 	}
 	return nil
-}
-
-// renew reports whether the shard has taken a renewal.
-func (s *Session) renew(ctx context.Context, shard uint32) bool {
-	l := &s.shards[shard]
-	l.mu.Lock()
-	renewed := l.renewed
-	l.renewed = make(chan struct{})
-	l.mu.Unlock()
-	defer close(renewed)
-
-	// Tickets change when other holders' leases end, so a few tries may be needed.
-	const tries = 8
-	var ticket *uint64
-	for range tries {
-		renewal := &catalog.Renew{Lease: s.describe(l, ticket), Ticket: ticket}
-		result, err := s.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_Renew{Renew: renewal}})
-		if err != nil {
-			return false
-		}
-		if result.Outcome == catalog.Outcome_OUTCOME_DONE {
-			l.mu.Lock()
-			l.index = result.Index
-			l.mu.Unlock()
-			l.live.Store(true)
-			return true
-		}
-		l.live.Store(false)
-		ticket = &result.Ticket
-	}
-	return false
 }
 
 // describe returns the lease as it should now stand. With a ticket it is a new
