@@ -108,7 +108,7 @@ type witness struct {
 // informWitnesses keeps the stores' points fresh, until ctx ends.
 func (s *Server) informWitnesses(ctx context.Context) {
 	known := map[string]*witness{}
-	for ; ctx.Err() == nil; s.rt.Wait(ctx, s.host.NewTimeline(), witnessPause-task.Jitter(s.rt, witnessPause/4)) {
+	for ; ctx.Err() == nil; s.rt.Wait(ctx, s.host.NewTimeline(), task.ToGrain(s.rt, witnessPause-task.Jitter(s.rt, witnessPause/4))) {
 		before, all := known, []*witness(nil)
 		known = map[string]*witness{}
 		for _, store := range s.client.Roster().WithRole(config.Store) {

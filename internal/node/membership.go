@@ -29,7 +29,7 @@ func (n *Node) join() {
 			if err := n.checkMembership(); err != nil {
 				return err
 			}
-			if !task.Sleep(ctx, n.Runtime, time.Second) {
+			if !task.Sleep(ctx, n.Runtime, task.ToGrain(n.Runtime, time.Second)) {
 				return nil
 			}
 			seeker.Seek(ctx)

@@ -38,7 +38,7 @@ const (
 )
 
 func (h *Host) runTicker(ctx context.Context) {
-	for task.Sleep(ctx, h.rt, tickInterval) {
+	for task.Sleep(ctx, h.rt, task.ToGrain(h.rt, tickInterval)) {
 		h.ticks.Add(1)
 		for _, g := range h.allGroups() {
 			g.doUnsent(g.tick)

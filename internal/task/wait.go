@@ -96,10 +96,27 @@ func (b *Backoff) Sleep(ctx context.Context, rt Runtime) bool {
 	return Sleep(ctx, rt, b.last/2+Jitter(rt, b.last))
 }
 
-// Every calls work with a pause in between, until ctx ends. The pauses vary a little.
+// Grain is the spacing of the moments at which a process's periodic work wakes up. In an idle
+// process, waking costs more than the work does, so timers that are close should fire together.
+const Grain = 100 * time.Millisecond
+
+// ToGrain shortens or lengthens a pause by up to half a Grain, so that it ends at such a moment.
+func ToGrain(rt Runtime, pause time.Duration) time.Duration {
+	now := rt.Elapsed()
+	return (now + pause).Round(Grain) - now
+}
+
+// Every calls work with a pause in between, until ctx ends. A pause may be up to a quarter shorter.
 func Every(ctx context.Context, rt Runtime, pause time.Duration, work func()) {
 	for ctx.Err() == nil {
 		work()
-		Sleep(ctx, rt, pause-Jitter(rt, pause/4))
+		next := pause - Jitter(rt, pause/4)
+		for _, near := range []time.Duration{next, next - Grain/2, next + Grain/2} {
+			if aligned := ToGrain(rt, near); aligned > pause-pause/4 && aligned <= pause {
+				next = aligned
+				break
+			}
+		}
+		Sleep(ctx, rt, next)
 	}
 }
