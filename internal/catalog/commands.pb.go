@@ -2965,6 +2965,8 @@ type Result struct {
 	// To Renew: the log index, or with NO_LEASE the ticket.
 	Index  uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
 	Ticket uint64 `protobuf:"varint,10,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// To Renew: the lease may keep a dead hold from being released, so the next renewal should come soon.
+	RenewSoon bool `protobuf:"varint,40,opt,name=renew_soon,json=renewSoon,proto3" json:"renew_soon,omitempty"`
 	// With INPUTS_CHANGED.
 	ChangedInput uint32 `protobuf:"varint,11,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
 	// To Freeze.
@@ -3075,6 +3077,13 @@ func (x *Result) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *Result) GetRenewSoon() bool {
+	if x != nil {
+		return x.RenewSoon
+	}
+	return false
 }
 
 func (x *Result) GetChangedInput() uint32 {
@@ -3318,7 +3327,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xd5\x04\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xf4\x04\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -3330,7 +3339,9 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\v2\x14.quarry.catalog.HoldR\x04hold\x12\x14\n" +
 	"\x05index\x18\t \x01(\x04R\x05index\x12\x16\n" +
 	"\x06ticket\x18\n" +
-	" \x01(\x04R\x06ticket\x12#\n" +
+	" \x01(\x04R\x06ticket\x12\x1d\n" +
+	"\n" +
+	"renew_soon\x18( \x01(\bR\trenewSoon\x12#\n" +
 	"\rchanged_input\x18\v \x01(\rR\fchangedInput\x124\n" +
 	"\blifespan\x18\x14 \x01(\v2\x18.quarry.catalog.LifespanR\blifespan\x12\x1f\n" +
 	"\vsweep_again\x18\f \x01(\bR\n" +

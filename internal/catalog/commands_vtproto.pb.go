@@ -1084,6 +1084,7 @@ func (m *Result) CloneVT() *Result {
 	r.Hold = m.Hold.CloneVT()
 	r.Index = m.Index
 	r.Ticket = m.Ticket
+	r.RenewSoon = m.RenewSoon
 	r.ChangedInput = m.ChangedInput
 	r.Lifespan = m.Lifespan.CloneVT()
 	r.SweepAgain = m.SweepAgain
@@ -2950,6 +2951,9 @@ func (this *Result) EqualVT(that *Result) bool {
 		return false
 	}
 	if this.Editing != that.Editing {
+		return false
+	}
+	if this.RenewSoon != that.RenewSoon {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5702,6 +5706,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RenewSoon {
+		i--
+		if m.RenewSoon {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Editing != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Editing))
 		i--
@@ -7084,6 +7100,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.Editing != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Editing))
+	}
+	if m.RenewSoon {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13203,6 +13222,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewSoon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RenewSoon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19363,6 +19402,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewSoon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RenewSoon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

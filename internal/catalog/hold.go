@@ -54,7 +54,7 @@ func (s *Shard) loseBytes(x *entry.Extent) {
 	}
 	s.holds.put(slab, hold)
 	if hold.LiveBytes == 0 {
-		hold.DiedAt = s.index
+		hold.DiedAt, s.summary.LastHoldDiedAt = s.index, s.index
 		s.w.Set(deadQueue.key(slab), nil)
 	}
 	s.noticeDecline(hold)

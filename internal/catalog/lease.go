@@ -33,7 +33,7 @@ func (s *Shard) renew(c *Renew) *Result {
 		// A new lease opens nothing that its holder wrote before.
 		lease.OpenSerials, s.holders = nil, nil
 	case lease.Sequence <= old.Sequence:
-		return &Result{Index: s.index}
+		return &Result{Index: s.index, RenewSoon: true}
 	default:
 		// A fence is final, whatever the holder says.
 		lease.NextSerial = max(lease.NextSerial, old.NextSerial)
@@ -46,7 +46,7 @@ func (s *Shard) renew(c *Renew) *Result {
 	slices.Sort(lease.Pins)
 	s.leases.put(lease.Holder, lease)
 	s.w.Set(leaseSpace.key(lease.Holder), nil) // Lets allLeases see a new holder before the flush.
-	return &Result{Index: s.index}
+	return &Result{Index: s.index, RenewSoon: lease.Watermark < s.summary.LastHoldDiedAt || len(lease.Pins) > 0}
 }
 
 func (s *Shard) expireLease(c *ExpireLease) {

@@ -167,9 +167,11 @@ type Summary struct {
 	// No file's repack is due before this time.
 	RepacksFrom int64 `protobuf:"varint,20,opt,name=repacks_from,json=repacksFrom,proto3" json:"repacks_from,omitempty"`
 	// The scrub's current round reads no slab after this one.
-	ScrubEnd      uint64 `protobuf:"varint,21,opt,name=scrub_end,json=scrubEnd,proto3" json:"scrub_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ScrubEnd uint64 `protobuf:"varint,21,opt,name=scrub_end,json=scrubEnd,proto3" json:"scrub_end,omitempty"`
+	// The log index at which a hold last lost its last live byte.
+	LastHoldDiedAt uint64 `protobuf:"varint,40,opt,name=last_hold_died_at,json=lastHoldDiedAt,proto3" json:"last_hold_died_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -345,6 +347,13 @@ func (x *Summary) GetRepacksFrom() int64 {
 func (x *Summary) GetScrubEnd() uint64 {
 	if x != nil {
 		return x.ScrubEnd
+	}
+	return 0
+}
+
+func (x *Summary) GetLastHoldDiedAt() uint64 {
+	if x != nil {
+		return x.LastHoldDiedAt
 	}
 	return 0
 }
@@ -2004,7 +2013,7 @@ var File_internal_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\xb7\x05\n" +
+	"\x1einternal/catalog/records.proto\x12\x0equarry.catalog\x1a\x1ainternal/entry/entry.proto\"\xe2\x05\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2029,7 +2038,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x0funstriped_files\x18\x12 \x01(\x03R\x0eunstripedFiles\x12#\n" +
 	"\rexpiries_from\x18\x13 \x01(\fR\fexpiriesFrom\x12!\n" +
 	"\frepacks_from\x18\x14 \x01(\x03R\vrepacksFrom\x12\x1b\n" +
-	"\tscrub_end\x18\x15 \x01(\x04R\bscrubEnd\"=\n" +
+	"\tscrub_end\x18\x15 \x01(\x04R\bscrubEnd\x12)\n" +
+	"\x11last_hold_died_at\x18( \x01(\x04R\x0elastHoldDiedAt\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +

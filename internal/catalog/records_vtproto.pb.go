@@ -46,6 +46,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.UnstripedFiles = m.UnstripedFiles
 	r.RepacksFrom = m.RepacksFrom
 	r.ScrubEnd = m.ScrubEnd
+	r.LastHoldDiedAt = m.LastHoldDiedAt
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -691,6 +692,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.ScrubEnd != that.ScrubEnd {
+		return false
+	}
+	if this.LastHoldDiedAt != that.LastHoldDiedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1541,6 +1545,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastHoldDiedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHoldDiedAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ScrubEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubEnd))
@@ -3261,6 +3272,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.ScrubEnd != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScrubEnd))
 	}
+	if m.LastHoldDiedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastHoldDiedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4373,6 +4387,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScrubEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastHoldDiedAt", wireType)
+			}
+			m.LastHoldDiedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastHoldDiedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8759,6 +8792,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScrubEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastHoldDiedAt", wireType)
+			}
+			m.LastHoldDiedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastHoldDiedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,25 +27,37 @@ type renewal struct {
 
 // Run renews the leases until ctx ends. It renews all at the same moment, so that those
 // of one leader share a call and an fsync. A shard that does not answer holds up no other.
+// A lease that covers no slab and no read, and that its shard does not wait for, is renewed
+// only once in LongestPause.
 func (s *Session) Run(ctx context.Context) {
-	for next := s.rt.Elapsed(); ctx.Err() == nil; s.rt.Wait(ctx, s.hurry, max(next-s.rt.Elapsed(), 0)) {
+	next := s.rt.Elapsed()
+	for allBy := next; ctx.Err() == nil; s.rt.Wait(ctx, s.hurry, max(next-s.rt.Elapsed(), 0)) {
 		if now := s.rt.Elapsed(); now >= next {
 			holders := s.meta.Roster().Count(config.Gateway, config.Repacker)
 			pause := min(max(time.Duration(holders)*pausePerHolder, shortestPause), LongestPause)
 			next = now + pause - task.Jitter(s.rt, pause/4)
-			s.wantAll()
+			all := s.hasWritten() || next > allBy
+			if all {
+				allBy = now + LongestPause
+			}
+			for shard := 1; shard < len(s.shards); shard++ {
+				l := &s.shards[shard]
+				l.mu.Lock()
+				l.wanted = l.wanted || all || l.awaited || len(l.reads) > 0
+				l.mu.Unlock()
+			}
 		}
 		s.sendWanted(ctx)
 	}
 }
 
-func (s *Session) wantAll() {
-	for shard := 1; shard < len(s.shards); shard++ {
-		l := &s.shards[shard]
-		l.mu.Lock()
-		l.wanted = l.wanted || l.current == nil
-		l.mu.Unlock()
-	}
+// hasWritten reports whether a slab has been open since the last call.
+func (s *Session) hasWritten() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	written := s.closedAny || len(s.openSerials) > 0
+	s.closedAny = false
+	return written
 }
 
 func (s *Session) sendWanted(ctx context.Context) {
@@ -85,7 +97,7 @@ func (s *Session) endTry(l *shardLease, reply meta.Reply[*catalog.Result]) {
 	switch r := l.current; {
 	case err == nil && l.live.Load():
 		close(r.done)
-		if l.index, l.current = result.Index, nil; l.wanted {
+		if l.index, l.awaited, l.current = result.Index, result.RenewSoon, nil; l.wanted {
 			s.hurry.Notify()
 		}
 	case err == nil && r.tries < mostTries:

@@ -44,6 +44,7 @@ type Session struct {
 	mu          sync.Mutex
 	nextSerial  uint64
 	openSerials []uint64
+	closedAny   bool
 }
 
 // shardLease is this process's side of its lease in one shard.
@@ -61,6 +62,8 @@ type shardLease struct {
 	renewed chan struct{}
 	// wanted asks for that one at once.
 	wanted bool
+	// awaited is set if the shard has asked for it to come soon.
+	awaited bool
 	// current is the renewal under way, if any.
 	current *renewal
 }
@@ -137,7 +140,7 @@ func (s *Session) CloseSerial(serial uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i, open := slices.BinarySearch(s.openSerials, serial); open {
-		s.openSerials = slices.Delete(s.openSerials, i, i+1)
+		s.openSerials, s.closedAny = slices.Delete(s.openSerials, i, i+1), true
 	}
 }
 
