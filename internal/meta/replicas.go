@@ -15,13 +15,41 @@ const (
 	steerPause   = 250 * time.Millisecond
 	steerTimeout = 5 * time.Second
 	steersAtOnce = 8
+	// calmPause lies between two looks at the replicas, while they and the roster agree.
+	calmPause = 2 * time.Second
 )
+
+// steer follows the roster until ctx ends.
+func (s *Server) steer(ctx context.Context) {
+	var calmUnder *roster.Roster
+	var calmUntil time.Duration
+	task.Every(ctx, s.rt, steerPause, func() {
+		current, now := s.client.Roster(), s.rt.Elapsed()
+		if current == calmUnder && now < calmUntil {
+			return
+		}
+		statuses := s.host.Status()
+		if slices.ContainsFunc(statuses, func(status raftgroup.GroupStatus) bool { return !s.isInPlace(status, current.Groups) }) {
+			s.followRoster(ctx, statuses)
+		} else {
+			calmUnder, calmUntil = current, now+calmPause
+		}
+	})
+}
+
+func (s *Server) isInPlace(status raftgroup.GroupStatus, groups []*roster.Group) bool {
+	if int(status.Group) >= len(groups) {
+		return true
+	}
+	g := groups[status.Group]
+	return g.Involves(s.id) && len(g.Joining) == 0 && settled(status, g)
+}
 
 // followRoster makes this node's replicas what the roster says: it moves the groups
 // that it leads, asks to be admitted to those that it joins, and drops those that it has left.
-func (s *Server) followRoster(ctx context.Context) {
+func (s *Server) followRoster(ctx context.Context, statuses []raftgroup.GroupStatus) {
 	known := s.client.Roster().Groups
-	astray := slices.DeleteFunc(s.host.Status(), func(status raftgroup.GroupStatus) bool {
+	astray := slices.DeleteFunc(statuses, func(status raftgroup.GroupStatus) bool {
 		return int(status.Group) >= len(known) || !s.isAstray(status, known[status.Group])
 	})
 	if len(astray) == 0 {

@@ -169,7 +169,7 @@ func (s *Server) Run(ctx context.Context) (err error) {
 			s.markSilentNodes(ctx)
 		})
 	}, func() {
-		task.Every(ctx, s.rt, steerPause, func() { s.followRoster(ctx) })
+		s.steer(ctx)
 	}, func() {
 		s.informWitnesses(ctx)
 	}, func() {

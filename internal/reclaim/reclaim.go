@@ -27,10 +27,14 @@ import (
 const (
 	passPause   = time.Second
 	passTimeout = 5 * time.Second
+	// A shard without chores is passed over once for each shardsPerSkip that there are, so
+	// that looking for work costs little more with many shards than with few.
+	shardsPerSkip = 64
+	mostSkips     = 3
 
 	// The longest that an orphan lives in a healthy cluster: its writer keeps the
 	// slab open, dies, and loses its lease; a few passes follow; a late write is swept.
-	longestOrphanLife = chunks.LongestSlabAge + lease.LongestPause + lease.Length + 4*(passPause+passTimeout) + longestStraysPause
+	longestOrphanLife = chunks.LongestSlabAge + lease.LongestPause + lease.Length + 4*((1+mostSkips)*passPause+passTimeout) + longestStraysPause
 
 	_ = uint64(10*time.Minute/3 - longestOrphanLife) // Asserts that the promised ten minutes have slack.
 )
@@ -52,12 +56,17 @@ func (r Reclaimer) Run(ctx context.Context) {
 	}
 	task.Poll(ctx, r.Runtime, passPause, len(shards), func(i int) func() {
 		s := &shards[i]
+		if s.skips > 0 {
+			s.skips--
+			return nil
+		}
 		work := s.look()
 		if work == nil {
+			s.skips = min(len(shards)/shardsPerSkip, mostSkips)
 			return nil
 		}
 		return func() {
-			for work != nil && s.pass(ctx, work) {
+			for work != nil && s.pass(ctx, work) && ctx.Err() == nil {
 				work = s.look()
 			}
 		}
@@ -77,6 +86,8 @@ type shardChores struct {
 	afterHold uint64
 	// sweepsBehind counts the passes in a row whose sweeps left work undone.
 	sweepsBehind int
+	// skips is how many more times the shard is passed over.
+	skips int
 }
 
 // agenda is what one pass has to do.
@@ -135,7 +146,7 @@ func (s *shardChores) pass(ctx context.Context, work *agenda) (again bool) {
 	if err != nil {
 		s.Logger.Debug("some chores must wait", "shard", s.shard, "cause", err)
 	}
-	return err == nil && s.sweepsBehind > 0 && ctx.Err() == nil
+	return err == nil && s.sweepsBehind > 0
 }
 
 func (s *shardChores) tidying(term uint64, chores *catalog.Chores) (commands []*catalog.Command) {
