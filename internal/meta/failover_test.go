@@ -51,6 +51,23 @@ func TestALeaderThatFallsSilentPausesWritesBriefly(t *testing.T) {
 	}
 }
 
+func TestAFrozenLeaderPausesWritesForLessThanASecond(t *testing.T) {
+	t.Parallel()
+	const rounds = 12
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 6}, func(c *rig.Cluster) {
+		for round := range rounds {
+			victim := c.Processes[fmt.Sprint("meta-", round%3+1)]
+			c.Runtime.Go(func() {
+				c.Sleep(12*time.Second + time.Duration(c.Runtime.Random()%uint64(time.Second)))
+				victim.Pause()
+			})
+			pause := slowestAppend(c, 16*time.Second)
+			c.Check(pause > time.Second/3 && pause < time.Second, "in round %d, writes paused for %v", round, pause)
+			victim.Resume()
+		}
+	})
+}
+
 // slowestAppend writes to every shard for a while.
 func slowestAppend(c *rig.Cluster, length time.Duration) (slowest time.Duration) {
 	ctx, cancel := c.Runtime.WithTimeout(context.Background(), length)
