@@ -45,12 +45,16 @@ func (s Steward) leads() bool {
 
 func (s Steward) planGroups(ctx context.Context) {
 	var downFor map[uint64]int
+	var fine *roster.Roster // It needs no moves, and has no node whose grace could end.
 	task.Every(ctx, s.Runtime, planPause, func() {
 		if !s.leads() {
 			downFor = nil
 			return
 		}
 		current, before := s.Meta.Roster(), downFor
+		if current == fine {
+			return
+		}
 		downFor = map[uint64]int{}
 		for _, n := range current.Nodes {
 			if n.Down {
@@ -59,6 +63,9 @@ func (s Steward) planGroups(ctx context.Context) {
 		}
 		moves := placement.PlanGroups(current, func(n *roster.Node) bool { return downFor[n.Id] > graceChecks })
 		if len(moves) == 0 {
+			if len(downFor) == 0 {
+				fine = current
+			}
 			return
 		}
 		if _, err := s.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Moves{Moves: &roster.Moves{Moves: moves}}}); err == nil {

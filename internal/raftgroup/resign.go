@@ -4,7 +4,9 @@ import "go.etcd.io/raft/v3/raftpb"
 
 // tickLeadership goes on leading only while that can lead to commits.
 func (g *group) tickLeadership() {
-	g.lead.followers[g.self].heardTick = g.ticks
+	if g.lead.followers[g.self].heardTick = g.ticks; g.mayRest() {
+		return
+	}
 	supported := isQuorum(g.known.members.voters, g.supporting)
 	switch {
 	case !supported && isQuorum(g.known.members.voters, g.willing):

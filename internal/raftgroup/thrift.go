@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -18,7 +19,7 @@ func (g *group) worthSending(to uint64, m *Message) (worth bool) {
 	case m.Reads > f.read:
 		worth = !g.lead.reads.holdsBack(to, f, m)
 	default:
-		worth = g.needsHeartbeat(f, m)
+		worth = g.needsHeartbeat(f, m.Commit)
 	}
 	if worth {
 		f.commitSent = max(f.commitSent, m.Commit)
@@ -47,7 +48,24 @@ func (f *follower) needsAppend(m *Message, tick int) bool {
 // needsHeartbeat spares a follower that lacks nothing all but one heartbeat in restTicks.
 // The host's ticks choose which, so that its groups still share their envelopes. A
 // heartbeat that gets no answer is repeated at every tick.
-func (g *group) needsHeartbeat(f *follower, m *Message) bool {
-	lacks := f.standing != Confirmed || f.appended < g.known.lastIndex || f.commitSent < m.Commit
+func (g *group) needsHeartbeat(f *follower, commit uint64) bool {
+	lacks := f.standing != Confirmed || f.appended < g.known.lastIndex || f.commitSent < commit
 	return lacks || g.ticks-f.heardTick > restTicks || g.host.ticks.Load()%restTicks == 0
+}
+
+// mayRest reports whether a leader can leave out a tick altogether, because it waits for
+// nothing and none of its heartbeats would be sent.
+func (g *group) mayRest() bool {
+	if g.standing != Confirmed || g.writes.pending > 0 || g.lead.reads.asking != nil || g.lead.timeless {
+		return false
+	}
+	for _, nodes := range [][]uint64{g.known.members.voters, g.known.members.learners} {
+		for _, node := range nodes {
+			if node != g.self && g.needsHeartbeat(g.lead.followers[node], g.known.commit) {
+				return false
+			}
+		}
+	}
+	// The library counts ticks to give up a transfer. A group of one has no heartbeats to wake it.
+	return g.host.ticks.Load()%restTicks != 0 && g.node.BasicStatus().LeadTransferee == raft.None
 }

@@ -32,11 +32,8 @@ func (r *Repairer) scrub(ctx context.Context) {
 }
 
 func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
-	if _, leading := r.local.Leading(shard); !leading {
-		return false
-	}
-	answer, err := r.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Unscrubbed{Unscrubbed: &catalog.Page{}}})
-	if err != nil || len(answer.Slabs) == 0 && answer.Summary.ScrubbedTo == 0 {
+	answer, leading := r.local.Peek(shard, &catalog.Query{Kind: &catalog.Query_Unscrubbed{Unscrubbed: &catalog.Page{}}})
+	if !leading || ctx.Err() != nil || len(answer.Slabs) == 0 && answer.Summary.ScrubbedTo == 0 {
 		return false
 	}
 	perSecond := scrubBytesPerSecond * len(r.Meta.Roster().WithRole(config.Store)) / r.Meta.Shards()
@@ -57,7 +54,7 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
 			break
 		}
 	}
-	_, err = r.Meta.DoAll(ctx, shard, append(commands, &catalog.Command{Kind: &catalog.Command_ScrubbedTo{ScrubbedTo: reached}}))
+	_, err := r.Meta.DoAll(ctx, shard, append(commands, &catalog.Command{Kind: &catalog.Command_ScrubbedTo{ScrubbedTo: reached}}))
 	return err == nil && reached != 0
 }
 
