@@ -28,7 +28,7 @@ released, and it cannot know of those. So the shard's answer says when it is wai
 A process with an open slab or a read renews as often as before, so it can be paused for as long as before.
 
 **What it costs elsewhere.** With 64 shards or more, a shard that had no chores is looked at every 2 to 4 s, so an expired file's space also returns that much later.
-A shard that had few files to repack rests for up to 2 s, so that more share a round.
+A shard that had few files to repack rests for up to 3.5 s, so that more share a round.
 
 **Not built: quiescence,** as in CockroachDB and TiKV, where a group at rest sends no heartbeats and the nodes' own stand in for them. A node's groups already share their envelopes,
 so it would save no wake-up, only the stepping of each group. It gains nothing under load, when no group is at rest. And a follower would have to find out by other

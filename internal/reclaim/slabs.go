@@ -18,8 +18,7 @@ func (s *shardChores) close(ctx context.Context, slabs []*catalog.Slab) error {
 	if len(slabs) == 0 {
 		return nil
 	}
-	shards := s.Meta.Shards()
-	fences, results := make([][]*catalog.Command, shards+1), make([][]*catalog.Result, shards+1)
+	shards, fences := s.Meta.Shards(), map[uint32][]*catalog.Command{}
 	for _, slab := range slabs {
 		fence := &catalog.Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial}
 		for _, shard := range slab.Namers(shards) {
@@ -29,10 +28,7 @@ func (s *shardChores) close(ctx context.Context, slabs []*catalog.Slab) error {
 	// Half the time, so that a shard that is down leaves some for closing the other slabs.
 	fencing, cancel := s.Runtime.WithTimeout(ctx, passTimeout/2)
 	defer cancel()
-	fenceErr := s.Meta.EachShard(func(shard uint32) (err error) {
-		results[shard], err = s.Meta.DoAll(fencing, shard, fences[shard])
-		return err
-	})
+	results, fenceErr := s.fanOut(fencing, fences)
 
 	var commands []*catalog.Command
 	for _, slab := range slabs {

@@ -24,8 +24,8 @@ const (
 	// A shard that had fewer than manyFiles due waits for the next poll. The more shards there
 	// are, the longer it rests first, or the same files would take ever more rounds.
 	manyFiles           = 16
-	sparsePausePerShard = 10 * time.Millisecond
-	longestSparsePause  = 2 * time.Second
+	sparsePausePerShard = 15 * time.Millisecond
+	longestSparsePause  = helpAfter - 3*idlePause/2 // A rest must not call the deputies.
 	// Each claimed file may have a full window. looksAtOnce keeps an answer to a few
 	// megabytes, and heldExtents bounds what waits in memory for its round.
 	looksAtOnce = 16
