@@ -2,9 +2,12 @@ package lifecycle_test
 
 import (
 	"fmt"
+	"maps"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -97,7 +100,9 @@ func TestFsckCountsAllDeadBytesOfASharedSlab(t *testing.T) {
 		}
 	}
 	cluster.WaitFsck(t, "live and dead bytes that add up to the stored", func(report testcluster.Fsck) bool {
-		unexplained := cluster.StoreDiskBytes() - copies*live - report.DeadBytes
+		use := measureDisk(cluster)
+		maps.DeleteFunc(use, func(path string, _ int64) bool { return filepath.Base(path) == store.WitnessFile })
+		unexplained := use.total() - copies*live - report.DeadBytes
 		return report.OrphanBytes == 0 && report.DeadBytes > 0 && max(unexplained, -unexplained) < 64*kib
 	})
 }
