@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -86,10 +87,11 @@ func (w *witness) update(u *timeline.Update) {
 	group, wasDisputed := u.Latest.Group, len(w.disputed) > 0
 	seen := w.seen.Of(group)
 	sameTimeline, checked := seen.GetTimeline() == u.Latest.Timeline, seen != nil && seen.EqualVT(u.Checked)
+	later := cmp.Or(cmp.Compare(u.Latest.Recoveries, seen.GetRecoveries()), cmp.Compare(u.Latest.Index, seen.GetIndex())) > 0
 	switch {
 	case checked && u.LacksChecked:
 		w.disputed[group] = true
-	case seen == nil, checked && !sameTimeline, sameTimeline && u.Latest.Index > seen.Index && !w.disputed[group]:
+	case seen == nil, later && checked && !sameTimeline, later && sameTimeline && !w.disputed[group]:
 		w.seen.Set(u.Latest)
 		w.unsaved = true
 		delete(w.disputed, group)
