@@ -65,9 +65,17 @@ worse of the two kinds, counted from when a request was due. Memory is the most 
 
 Before, the operator failed 19 of 22 times under `idle-follows`; after, never. The attacker pays: it got 1,294 pages of 10,000 names instead of 5,205, and 53 layouts instead of 234.
 
-Four attacks have no figures from the idle machine as they now stand. `idle-connections` with the mended driver had a p99 of 52 ms on a busy one; with the old driver
-nothing failed, and the gateway took 780 MiB. The first, harmless form of `expiry-flips` had a p99 of 8 ms, with a meta node at 738 MiB for the file of 400,000 pieces;
-[bounded commands](bounded-commands.md) has runs of the harmful one. That form, `append-flood` and `batch-flood` pass in `test/attacks`, which does not look at speed.
+Four attacks were measured only after the change, and on a machine that others kept busy (a load of about 80 on 32 cores), for 15 s or, the first, 10 s:
+
+| attack | failed | p99 ms | of that, the driver's lateness | gateway, meta node |
+|---|---|---|---|---|
+| `idle-connections` | 0 (idle machine, old driver) | 52 | 8 | 780, 115 (likewise) |
+| `expiry-flips`, 400,000 pieces | 0 | 30 | 3 | 475, 666 |
+| `batch-flood` | 0 | 80 | 6 | 345, 775 |
+| `append-flood` | 0 | **159** | 54 | 691, 765 |
+
+`append-flood` misses the 100 ms. Its 109,000 appends a second are ordinary requests, and nothing shares the gateway's cores between keys.
+The present `expiry-flips` was not run against eca90d5; [bounded commands](bounded-commands.md) has such a run with another driver.
 
 **The ordinary path.** `scripts/bench.sh appends --rate 50000 --duration 30s --quick`, three runs each in turn: the gateway took 100.0 µs an append at
 eca90d5 (96.7 to 106.4) and 103.8 after (103.0 to 105.9).
