@@ -30,8 +30,8 @@ store follows only a history that contains its own point. The first timeline's i
 two fsyncs. Now each meta node tells three stores a second, chosen at random among those that lack a change, which costs the same at any size. Renewals of leases do not count
 as changes, so an idle cluster writes the file only after each minute's empty commit. The price is the window in `docs/guarantees.md`.
 
-**Any one store may object, and half must answer.** With "a majority must agree", one intact store could be outvoted by empty ones. The price is that
-a single store with a foreign folder keeps a restarted cluster from starting until it is stopped. The status names it.
+**Any one store may object, and a majority must answer.** With "a majority must agree", one intact store could be outvoted by empty ones. The price is that
+a single store with a foreign folder stops the cluster until it is stopped itself. The status names it.
 
 ## Wrong guesses
 
@@ -43,6 +43,17 @@ a single store with a foreign folder keeps a restarted cluster from starting unt
 - I expected running nodes to follow the right metadata after wrong metadata had run (the case of the empty stores). They do not, because they have seen higher
   versions of the roster. The stores go back into service by themselves, but the status now advises a restart of all nodes.
 - A restarted store makes callers wait up to a second for its first roster, which needs the root group, which now needs the store. The question to a witness is exempt from that wait.
+
+## What the check from outside found
+
+With all stores up, it could not make old folders do harm. With stores down it could, in four ways. The simulation had missed them, because it waits until every store has heard of a change.
+
+| what happened | why | now |
+|---|---|---|
+| Old metadata deleted a file that had been made permanent, and the right folders were then refused | I had let *half* of the stores suffice, so that two of four could serve reads after a power cut. Three of six were down during the change, and the other three at the restart | A majority must answer. Two stores of four no longer start a cluster |
+| `quarry recover` accepted folders that were founded again | It refused only if a store objected, and all were down | It refuses any group that has never had a timeline |
+| Empty folders without `founding` got "wait, as an election takes a few seconds" | Nobody campaigns on them, so no store was asked | The status names them |
+| Wrong metadata acknowledged thousands of writes after a store that knew better had returned | I had only the store withdraw, so that one store could not stop a running cluster | The groups stop too. Each further write would have been lost with the right folders |
 
 ## Going on from old folders
 

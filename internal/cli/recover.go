@@ -31,7 +31,7 @@ This command makes the old copy the truth, and cannot be undone:
   - Files expire as the copy says, even if they have been made permanent since.
   - Keys that were revoked or rotated since, and nodes that were removed, are back.
 
-It also starts a cluster that waits because over half of its stores are gone for good.`,
+It also starts a cluster that waits because half of its stores or more are gone for good.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !accepted {

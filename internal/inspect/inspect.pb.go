@@ -331,8 +331,10 @@ type GroupReport struct {
 	// Set on a replica that has the votes to lead, but not the stores' consent.
 	Objection      timeline.Objection `protobuf:"varint,32,opt,name=objection,proto3,enum=quarry.timeline.Objection" json:"objection,omitempty"`
 	ObjectingStore string             `protobuf:"bytes,33,opt,name=objecting_store,json=objectingStore,proto3" json:"objecting_store,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica knows of its group's founding. One on an empty folder does not.
+	Founded       bool `protobuf:"varint,34,opt,name=founded,proto3" json:"founded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -477,6 +479,13 @@ func (x *GroupReport) GetObjectingStore() string {
 	return ""
 }
 
+func (x *GroupReport) GetFounded() bool {
+	if x != nil {
+		return x.Founded
+	}
+	return false
+}
+
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -567,7 +576,7 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xc4\x04\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xde\x04\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -587,7 +596,8 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\x0fbacklog_seconds\x18\x1e \x01(\x01R\x0ebacklogSeconds\x12\x1b\n" +
 	"\tno_quorum\x18\x1f \x01(\bR\bnoQuorum\x128\n" +
 	"\tobjection\x18  \x01(\x0e2\x1a.quarry.timeline.ObjectionR\tobjection\x12'\n" +
-	"\x0fobjecting_store\x18! \x01(\tR\x0eobjectingStore\"X\n" +
+	"\x0fobjecting_store\x18! \x01(\tR\x0eobjectingStore\x12\x18\n" +
+	"\afounded\x18\" \x01(\bR\afounded\"X\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

@@ -149,6 +149,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.NoQuorum = m.NoQuorum
 	r.Objection = m.Objection
 	r.ObjectingStore = m.ObjectingStore
+	r.Founded = m.Founded
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -438,6 +439,9 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		return false
 	}
 	if this.ObjectingStore != that.ObjectingStore {
+		return false
+	}
+	if this.Founded != that.Founded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -795,6 +799,18 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Founded {
+		i--
+		if m.Founded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.ObjectingStore) > 0 {
 		i -= len(m.ObjectingStore)
@@ -1171,6 +1187,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	l = len(m.ObjectingStore)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Founded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2450,6 +2469,26 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ObjectingStore = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Founded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3863,6 +3902,26 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ObjectingStore = stringValue
 			iNdEx = postIndex
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Founded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

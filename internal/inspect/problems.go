@@ -43,7 +43,7 @@ func (o observation) problems() []Problem {
 				"Its slabs are being copied to other stores.", "Replace the disk, and start the store on an empty directory."})
 		case node.Disk == roster.Disk_DISK_FOREIGN:
 			problems = append(problems, Problem{node.Name + "'s folder belongs to newer metadata than the cluster runs on, or to another founding's.",
-				"It serves nothing, and leaves its folder untouched. The cluster counts its copies as lost.",
+				"It serves nothing, and leaves its folder untouched. The metadata groups stop while it answers.",
 				"If the meta nodes run on the wrong folders, stop all nodes, put the right ones back, and start again. If not, start the store on an empty directory."})
 		case node.Disk == roster.Disk_DISK_FULL:
 			problems = append(problems, Problem{node.Name + " is full.",

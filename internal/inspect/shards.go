@@ -16,7 +16,7 @@ const overloadedAfter = 1
 // shardProblems tells the groups that have stopped from those that are merely slow.
 func (o observation) shardProblems() (problems []Problem) {
 	var stopped, slow []uint32
-	leaders, objections := Leaders(o.reports), Objections(o.reports)
+	leaders, objections := Leaders(o.reports), Objections(o.roster, o.reports)
 	for group := range uint32(len(o.roster.Groups)) {
 		switch leader := leaders[group]; {
 		case objections[group] != nil: // That is a problem of its own.

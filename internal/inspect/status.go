@@ -72,7 +72,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 	status := Status{Problems: seen.problems(), Repack: RepackStatus{RefusedByCause: map[string]int64{}}}
 	status.Healthy, status.Cold = len(status.Problems) == 0, newColdStatus(seen.roster)
 	status.Buckets = seen.roster.Buckets
-	for _, report := range Objections(seen.reports) {
+	for _, report := range Objections(seen.roster, seen.reports) {
 		if report.Objection >= timeline.Objection_OBJECTION_OUTDATED {
 			status.OutdatedGroups++
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"fernhill.example/quarry/internal/config"
 	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/task"
 	"fernhill.example/quarry/internal/timeline"
@@ -15,21 +14,21 @@ import (
 // they have. The groups that run are told too, because their writers may be using slabs
 // whose records the others have lost. If no group is kept from starting, it does nothing.
 func (o Operator) AcceptLoss(ctx context.Context) error {
-	metas := o.Meta.Roster().WithRole(config.Meta)
-	reports := o.Reports(ctx, metas)
-	objections := inspect.Objections(reports)
+	known := o.Meta.Roster()
+	reports := o.Reports(ctx, known.Nodes)
+	objections := inspect.Objections(known, reports)
 	if len(objections) == 0 {
 		return nil
 	}
 	for _, report := range objections {
-		if report.Objection == timeline.Objection_OBJECTION_OTHER_FOUNDING {
+		if !report.Founded || report.Objection == timeline.Objection_OBJECTION_OTHER_FOUNDING {
 			return fmt.Errorf("%w: the meta nodes' folders know nothing of the stores' data, so going on would delete all of it", ErrRefused)
 		}
 	}
-	errs := make([]error, len(metas))
-	task.Each(o.Runtime, len(metas), len(metas), func(i int) {
-		if reports[i] != nil {
-			errs[i] = o.Meta.AcceptLoss(ctx, metas[i])
+	errs := make([]error, len(reports))
+	task.Each(o.Runtime, len(reports), len(reports), func(i int) {
+		if len(reports[i].GetGroups()) > 0 {
+			errs[i] = o.Meta.AcceptLoss(ctx, known.Nodes[i])
 		}
 	})
 	return errors.Join(errs...)

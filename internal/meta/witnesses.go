@@ -44,7 +44,7 @@ func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.Testimony) {
 		}
 	})
 	t.Witnesses = slices.DeleteFunc(t.Witnesses, func(w raftgroup.Witness) bool { return w.Seen == nil })
-	t.Enough = 2*len(t.Witnesses) >= len(stores)
+	t.Enough = 2*len(t.Witnesses) > len(stores)
 	t.Outdated, t.Unheard = s.compareReplicas(ctx, furthestPoints(t.Witnesses))
 	return t
 }
@@ -108,7 +108,7 @@ type witness struct {
 // informWitnesses keeps the stores' points fresh, until ctx ends.
 func (s *Server) informWitnesses(ctx context.Context) {
 	known := map[string]*witness{}
-	for ; ctx.Err() == nil; s.rt.Wait(ctx, s.host.NewTimeline(), task.ToGrain(s.rt, witnessPause-task.Jitter(s.rt, witnessPause/4))) {
+	for ; ctx.Err() == nil; s.rt.Wait(ctx, s.host.NewLead(), task.ToGrain(s.rt, witnessPause-task.Jitter(s.rt, witnessPause/4))) {
 		before, all := known, []*witness(nil)
 		known = map[string]*witness{}
 		for _, store := range s.client.Roster().WithRole(config.Store) {
@@ -193,6 +193,11 @@ func (s *Server) inform(ctx context.Context, w *witness, latest []*timeline.Poin
 		}
 		updates[i].LacksChecked = !contained
 	})
+	lacking := slices.DeleteFunc(slices.Clone(updates), func(u *timeline.Update) bool { return u.Checked == nil || !u.LacksChecked })
+	if len(lacking) > 0 {
+		s.host.Dispute()
+		updates = lacking // The store is not to follow the other groups either.
+	}
 	return errors.Join(append(errs, tell(updates))...)
 }
 

@@ -12,6 +12,7 @@ import (
 	"fernhill.example/quarry/internal/census"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/store"
 	"fernhill.example/quarry/test/rig"
 )
@@ -115,8 +116,8 @@ func TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt(t *testing.T) {
 
 		restart(c, allStores, intact)
 		before := c.Copies("store-1")
-		c.Until("the status to say so", 5*time.Second, says(c, "store-1's folder belongs to newer metadata"))
-		c.Check(c.Append("default/other", []byte("other")) != nil, "a write was taken")
+		c.Until("the status to say so", 10*time.Second, func() bool { return status(c).OutdatedGroups == 3 })
+		c.Check(c.Write(catalog.Verb_VERB_PUT, "default/empty", 0, nil) != nil, "a write was taken")
 		c.Sleep(10 * time.Minute)
 		c.Check(len(before) > 0 && slices.Equal(c.Copies("store-1"), before), "store-1 had %v, and has %v", before, c.Copies("store-1"))
 
@@ -146,7 +147,7 @@ func TestAStoreTakesNoOrderFromAnotherTimeline(t *testing.T) {
 	})
 }
 
-func TestRestartedMetaNodesWaitForHalfOfTheStoresButAFailoverDoesNot(t *testing.T) {
+func TestRestartedMetaNodesWaitForMostStoresButAFailoverDoesNot(t *testing.T) {
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		c.Must(c.Append("default/file", []byte("bytes")))
 		c.CutPower("store-2")
@@ -158,8 +159,76 @@ func TestRestartedMetaNodesWaitForHalfOfTheStoresButAFailoverDoesNot(t *testing.
 			c.Sleep(5 * time.Second)
 		}
 		restart(c, allMetas, backUp(c, allMetas))
-		c.Until("the status to say so", 10*time.Second, says(c, "fewer than half of the stores answer"))
+		c.Until("the status to say so", 10*time.Second, says(c, "no majority of the stores answers"))
 		c.Start("store-2")
 		c.Check(string(c.Read("default/file")) == "bytes", "the file is damaged")
+	})
+}
+
+// The stores that know of the change are down when the old folders start, and the others were down when it was made.
+func TestHalfOfTheStoresCannotVouchForOldMetadata(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 6}, func(c *rig.Cluster) {
+		backup := backUp(c, allMetas)
+		for _, name := range allStores {
+			c.CutPower(name)
+		}
+		c.Must(c.Append("default/later", []byte("later")))
+		c.Sleep(2 * witnessWindow)
+		for _, name := range []string{"store-4", "store-5", "store-6"} {
+			c.CutPower(name)
+		}
+		newest := restart(c, allMetas, backup)
+		for _, name := range allStores {
+			c.Start(name)
+		}
+		c.Sleep(time.Minute)
+		c.Check(says(c, "no majority of the stores answers")(), "the status says %q", status(c).Problems)
+		c.Start("store-4")
+		c.Until("the status to say so", 10*time.Second, says(c, "an old copy"))
+
+		c.Start("store-5")
+		c.Start("store-6")
+		restart(c, allMetas, newest)
+		c.Check(string(c.Read("default/later")) == "later", "the file is damaged")
+	})
+}
+
+func TestEmptyFoldersAreNamedAndNeverRecoveredFrom(t *testing.T) {
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		for _, name := range allMetas {
+			c.CutPower(name)
+			c.Wipe(name)
+			c.Start(name)
+		}
+		c.Until("the status to say so", 5*time.Second, says(c, "folders are empty"))
+		c.Check(errors.Is(c.Operator().AcceptLoss(context.Background()), members.ErrRefused), "empty folders were accepted")
+
+		// With the stores down, nobody can say that a second founding is not the first.
+		for _, name := range slices.Concat(allStores, allMetas) {
+			c.CutPower(name)
+		}
+		for _, name := range allMetas {
+			c.Wipe(name)
+			delete(c.Processes, name) // It takes itself for a founder again.
+			c.Start(name)
+		}
+		c.Until("the status to say so", 10*time.Second, says(c, "no majority of the stores answers"))
+		c.Check(errors.Is(c.Operator().AcceptLoss(context.Background()), members.ErrRefused), "a second founding was accepted")
+	})
+}
+
+func TestStoppingAStoreWithAWrongFolderLetsTheClusterGoOn(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
+		everyone := slices.Concat(allMetas, allStores, []string{"store-4"})
+		backup := backUp(c, everyone)
+		c.Must(c.Append("default/later", []byte("later")))
+		c.Sleep(time.Minute)
+		ahead := restart(c, everyone, backup)
+		c.Until("a write", 10*time.Second, func() bool { return c.Write(catalog.Verb_VERB_PUT, "default/empty", 0, nil) == nil })
+
+		restart(c, []string{"store-4"}, ahead)
+		c.Until("the groups to stop", 10*time.Second, func() bool { return status(c).OutdatedGroups == 2 })
+		c.CutPower("store-4")
+		c.Until("a write", 20*time.Second, func() bool { return c.Write(catalog.Verb_VERB_PUT, "default/empty", 0, nil) == nil })
 	})
 }

@@ -48,7 +48,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 				Group: g.Group, Term: g.Term, Waiting: g.Waiting, Timeless: g.Timeless, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
 				SurveyedEpoch: health.Epoch, EndangeredSlabs: health.Endangered, UnreadableSlabs: health.Unreadable,
 				NoQuorum: g.NoQuorum, BacklogSeconds: g.Backlog.Seconds(),
-				Objection: g.Objection.Kind, ObjectingStore: g.Objection.Witness,
+				Objection: g.Objection.Kind, ObjectingStore: g.Objection.Witness, Founded: g.Founded,
 				Remainders: remainders(health), RebalancedRound: health.RebalancedRound,
 			})
 		}

@@ -144,9 +144,10 @@ func (a *applier) advanceTime(stamp int64) time.Time {
 }
 
 func (g *group) reportApplied(state *State, history *timeline.History, jobs []job, outcomes []outcome) {
-	if history != g.history && g.lead != nil {
-		g.host.newTimeline.Notify()
+	if g.lead != nil && (history != g.history || state.Term != g.applied.Term) {
+		g.host.newLead.Notify()
 	}
+	g.disputed = g.disputed && history == g.history
 	g.applied, g.history = state, history
 	for _, o := range outcomes {
 		if o.change != nil {

@@ -147,7 +147,7 @@ func (g *group) countVotes() {
 	if _, own := e.granted(g.self); !own || g.voteless() || !isQuorum(voters, e.granted) {
 		return
 	}
-	if e.witnessed = !isConfirmedMajority(voters, e.granted); e.witnessed && !g.witnessesAllow() {
+	if e.witnessed = g.disputed || !isConfirmedMajority(voters, e.granted); e.witnessed && !g.witnessesAllow() {
 		return
 	}
 	for _, held := range e.grants {

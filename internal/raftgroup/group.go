@@ -36,6 +36,7 @@ type group struct {
 	applied  *State            // replaced, never changed
 	history  *timeline.History // as of applied; replaced, never changed
 	accepted acceptance
+	disputed bool   // a witness has seen what this node lacks, since the last timeline began
 	flushed  uint64 // the store would survive a crash with this index applied
 	standing Standing
 	ticks    int

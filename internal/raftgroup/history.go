@@ -43,8 +43,8 @@ func (a *applier) beginTimeline(keys kv.Writer, index, id uint64, encodedRecover
 	}
 }
 
-// NewTimeline is notified when a group that this node leads has begun a timeline.
-func (h *Host) NewTimeline() task.Signal { return h.newTimeline }
+// NewLead is notified when this node has begun to lead a group, or a timeline in it.
+func (h *Host) NewLead() task.Signal { return h.newLead }
 
 // Timeline returns the id of the timeline that this node's replica is in, or zero.
 func (h *Host) Timeline(group uint32) (id uint64) {

@@ -24,8 +24,8 @@ type Host struct {
 	lastSlot atomic.Uint32 // no key space is used twice in one boot
 	ticks    atomic.Int64
 
-	testimony                  atomic.Pointer[datedTestimony]
-	wantTestimony, newTimeline task.Signal
+	testimony              atomic.Pointer[datedTestimony]
+	wantTestimony, newLead task.Signal
 
 	mu      sync.RWMutex
 	groups  []*group // sorted; replaced, never changed

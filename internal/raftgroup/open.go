@@ -53,7 +53,7 @@ func Open(config Config) (*Host, error) {
 		idle:     task.NewSignal(),
 
 		wantTestimony: task.NewSignal(),
-		newTimeline:   task.NewSignal(),
+		newLead:       task.NewSignal(),
 	}
 	h.outbox = newOutbox(config, clocks)
 	h.writer, h.appliers = newLogWriter(h), newAppliers(h)

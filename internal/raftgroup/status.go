@@ -26,6 +26,8 @@ type GroupStatus struct {
 	Backlog time.Duration
 	// Objection is set on a replica that has the votes to lead, but not the witnesses' consent.
 	Objection Objection
+	// Founded is set once the replica has applied the beginning of its group's first timeline.
+	Founded bool
 	// Timeless is set on a leader that cannot tell the time.
 	Timeless bool
 }
@@ -48,7 +50,7 @@ func (g *group) status() GroupStatus {
 	return GroupStatus{
 		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, Standing: g.standing,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
-		CaughtUp: g.caughtUp(), Timeless: g.established() && g.lead.timeless, Backlog: g.backlog(), Objection: g.objection(),
+		CaughtUp: g.caughtUp(), Timeless: g.established() && g.lead.timeless, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
 		Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"fernhill.example/quarry/internal/task"
 	"fernhill.example/quarry/internal/timeline"
 )
@@ -172,12 +174,25 @@ func (o Objection) String() string {
 	case timeline.Objection_OBJECTION_OTHER_GROUP:
 		return "in another group, all replicas that answer are behind the stores"
 	default:
-		return "fewer than half of the stores answer, so it cannot tell whether the meta nodes' folders are current"
+		return "no majority of the stores answers, so it cannot tell whether the meta nodes' folders are current"
+	}
+}
+
+// Dispute says that a witness, which was away when the groups started, has seen what one of them
+// lacks. They stop, and this node's replicas lead again only with the witnesses' consent.
+func (h *Host) Dispute() {
+	h.testimony.Store(nil)
+	for _, g := range h.allGroups() {
+		g.do(func() {
+			if g.disputed = true; g.lead != nil {
+				g.resign("a store has seen changes that the metadata lacks", raftpb.MsgHeartbeatResp)
+			}
+		})
 	}
 }
 
 // AcceptLoss has each group go on from what it has, whatever the witnesses have seen
-// beyond that. A group of another founding than theirs stays as it is.
+// beyond that. A group that was never founded, or by another founding than theirs, stays as it is.
 func (h *Host) AcceptLoss(ctx context.Context) {
 	t := h.askWitnesses(ctx)
 	for _, g := range h.allGroups() {
@@ -186,7 +201,7 @@ func (h *Host) AcceptLoss(ctx context.Context) {
 			for _, witness := range t.Witnesses {
 				recoveries = max(recoveries, witness.Seen.Of(g.id).GetRecoveries())
 			}
-			if recoveries >= timeline.MaxRecoveries || g.objectionIn(t).Kind == timeline.Objection_OBJECTION_OTHER_FOUNDING {
+			if g.history == nil || recoveries >= timeline.MaxRecoveries || g.objectionIn(t).Kind == timeline.Objection_OBJECTION_OTHER_FOUNDING {
 				return
 			}
 			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + acceptanceLife}); g.lead != nil {

@@ -90,7 +90,7 @@ func TestMetaNodesThatAreFoundedAgainTouchNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	wantStandstill(t, cluster, "new or of another founding", 0)
+	wantStandstill(t, cluster, "empty, new or of another founding", 0)
 	if output, err := quarryRecover(t, cluster, "--accept-loss"); err == nil || !strings.Contains(output, "would delete all of it") {
 		t.Errorf("quarry recover: %v: %s", err, output)
 	}
