@@ -15,6 +15,7 @@ import (
 
 const (
 	// A read goes through its range in windows, fetching a few ahead of its client.
+	// The one that the client is taking counts among them.
 	windowBytes  = 1 << 20
 	windowsAhead = 4
 	// Those are borrowed. A read's own memory is one small window, with which it goes on
@@ -99,9 +100,6 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 			return written, err
 		}
 		r.windows = r.windows[1:]
-		if err := r.fetchAhead(); err != nil {
-			return written, err
-		}
 		if err := keyring.From(r.ctx).Check(r.ctx); err != nil {
 			return written, err
 		}

@@ -3,8 +3,10 @@ package files
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"fernhill.example/quarry/internal/catalog"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/rpc"
 )
 
@@ -26,6 +28,17 @@ func (s *spool) add(page *catalog.Answer) error {
 		return fmt.Errorf("keep a long layout: %w", err)
 	}
 	s.ends = append(s.ends, end+int64(len(encoded)))
+	return nil
+}
+
+// addInShortPages is for a read, which keeps its current page in memory for as long as
+// its client stalls, and needs nothing of a page but the extents.
+func (s *spool) addInShortPages(extents []*entry.Extent) error {
+	for part := range slices.Chunk(extents, shortLayout) {
+		if err := s.add(&catalog.Answer{Extents: part}); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -117,8 +117,11 @@ func (s *Service) fetchPages(ctx context.Context, shard uint32, look *catalog.Lo
 		slabs = append(slabs, entry.Slabs(page.Extents)...)
 		slices.Sort(slabs)
 		slabs = slices.Compact(slabs)
-		if v.first != nil {
+		switch {
+		case v.first != nil && look.Detail:
 			return v.rest.add(page)
+		case v.first != nil:
+			return v.rest.addInShortPages(page.Extents)
 		}
 		if v.first = page; !page.More {
 			return v.memory.Grow(ctx, layoutBytes(len(page.Extents)))
@@ -126,7 +129,16 @@ func (s *Service) fetchPages(ctx context.Context, shard uint32, look *catalog.Lo
 		if v.rest, err = s.newSpool(ctx); err != nil {
 			return err
 		}
-		return v.memory.Grow(ctx, 2*layoutBytes(len(page.Extents))) // The first page stays while a later one is read.
+		if !look.Detail && len(page.Extents) > shortLayout {
+			if err := v.rest.addInShortPages(page.Extents[shortLayout:]); err != nil {
+				return err
+			}
+			v.first = &catalog.Answer{ // The page itself must stay whole, as the scan goes on from its end.
+				Result: page.Result, Entry: page.Entry, Origin: page.Origin, From: page.From, To: page.To,
+				Extents: slices.Clone(page.Extents[:shortLayout]),
+			}
+		}
+		return v.memory.Grow(ctx, 2*layoutBytes(len(v.first.Extents))) // The first page stays while a later one is read.
 	})
 	v.cover.Needs(slabs)
 	return err
