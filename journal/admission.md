@@ -45,6 +45,36 @@ may have come along with that request, in a buffer of net/http or of TLS. So a h
 - `idle-connections` first showed a p99 of 434 ms, and 235 ms on the old servers. That was the driver: past 14,000 sockets Linux searches long for a port. With
   a port range set on the attacker's sockets, the driver's own lateness fell from 222 ms to 8 ms.
 
+## A gateway that is short of CPU
+
+In a run of all tests at a load average of about 100, `unfinished-headers` took the gateway to 4,017 MiB, and the other key's dials timed out. The same test
+failed at once with the gateway confined by `taskset` to two cores, beside two busy loops. There were two causes.
+
+**Parsing crowded out accepting.** The lobby bounded the memory of long heads, but not their cost. Each one that it closed came back and was parsed again. The dials
+that timed out point to the one goroutine that accepts falling behind all those that parse, until the kernel's queue was full. Now a head's bytes beyond the first 4 KiB are parsed in turns, one at a time and fairly between addresses.
+A turn begins after a read and ends at the next read or write, so a client cannot keep it. A connection that loses its seat stops waiting, so its memory does not outlive its charge.
+The price is that an honest long head, or a large first TLS record, queues behind an attacker at the same address.
+
+**Garbage had no bound.** `GODEBUG=gctrace=1` showed about 900 MB live and a heap goal of 2,500. On a starved machine collections look dear, so the pacer allowed more headroom. It also sets a
+percentage only once a second, and 400 % of a heap that has meanwhile grown to 800 MB would explain the 4,017 MiB. A gateway now has a soft memory limit, which the runtime applies at once. A fixed one
+would make the collector run without pause when the limits are honestly full, so it rises with what is in use.
+
+| confined to two cores with two busy loops, one run each | peak, MiB | the other key's failures |
+|---|---|---|
+| before | 2,430 | 88 of 592 |
+| a memory limit alone (`GOMEMLIMIT`) | 1,535 | 169 of 535 |
+| turns alone | 1,786 | 0 |
+| both | 1,402 | 0 |
+| one core: before | 2,488 | 78 of 590, and one of the operator's |
+| one core: both | 1,525 | 0 |
+
+Two options were judged on paper only. Keeping a head unparsed until it is complete would be cheaper still, but the connection lies below TLS and cannot see where a head ends, and
+a flood of complete heads would remain. Accepting more slowly would keep out the operator too. I had expected that closed connections which had not yet ended held most of the memory; the live heap was too small for that to explain it.
+
+**Stalled readers of a long layout.** In the same run `TestLongLayoutPassesThroughBoundedMemory` took 382 MiB, against a limit of 351. A heap profile showed windows first and layouts second. A reader held five windows, as
+the one being sent was not counted among its four, and two decoded pages of 4,096 extents. It now holds four windows, and pages of 512. The peak went from 282 to 299 MiB (four runs) to 206 to 224 (three), and on two cores
+with a busy loop from 343 to 219. My first version cut the first page short in place; the scan went on from its new end, and that test failed with a broken read.
+
 ## The runs
 
 `scripts/bench.sh attacks --keep --attack NAME --duration 20s` (30 s for `layouts`), each on a fresh cluster, on an otherwise idle machine of 32 cores. `QUARRY` was

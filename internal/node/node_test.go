@@ -70,3 +70,13 @@ func TestADiskMountedInTheWrongPlaceIsRefused(t *testing.T) {
 		t.Error("slabs were taken for a log")
 	}
 }
+
+func TestAGatewaysMemoryLimitKeepsItsBoundAndLeavesTheCollectorRoom(t *testing.T) {
+	const mib, statedBound = 1 << 20, 2 << 30
+	for used := int64(0); used < 16<<30; used += 10 * mib {
+		limit := memoryLimit(used)
+		if limit < used+used/4 || used <= 1<<30 && limit > statedBound-256*mib {
+			t.Fatalf("with %d MiB in use, the limit is %d MiB", used/mib, limit/mib)
+		}
+	}
+}

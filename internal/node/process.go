@@ -81,6 +81,9 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	if c.Role == config.Gateway || c.Role == config.Meta {
 		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime) })
 	}
+	if c.Role == config.Gateway {
+		n.always(func(ctx context.Context) { limitGarbage(ctx, n.Runtime) })
+	}
 	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen, "protocol", protocol.Version)
 	return n.Run(ctx)
 }

@@ -78,3 +78,30 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 		}
 	})
 }
+
+// limitGarbage keeps garbage from taking a gateway beyond its stated memory. The pacer
+// cannot do that alone: it sets a percentage once a second, and under attack the heap to
+// which that applies grows tenfold in less. The limit rises with what is really in use,
+// because the collector would run without pause if that came near it.
+func limitGarbage(ctx context.Context, rt task.Runtime) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	limit := memoryLimit(0)
+	debug.SetMemoryLimit(limit)
+	task.Every(ctx, rt, time.Second, func() {
+		metrics.Read(samples)
+		used := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+		if wanted := memoryLimit(used); wanted != limit { // Each change stops the world.
+			limit = wanted
+			debug.SetMemoryLimit(limit)
+		}
+	})
+}
+
+// memoryLimit is the memory at which a gateway collects its garbage, whatever the pacer says.
+func memoryLimit(usedBytes int64) int64 {
+	const leastBytes, spareBytes, stepBytes = 3 << 29, 256 << 20, 128 << 20
+	return max(leastBytes, (usedBytes+usedBytes/4+spareBytes)/stepBytes*stepBytes)
+}

@@ -2,6 +2,7 @@ package patient
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"time"
 
@@ -17,6 +18,10 @@ const (
 	headFactor = 20
 	// operatorRequests is how many requests the operator can make of a server that is full.
 	operatorRequests = 32
+	// longHeadBytes is what net/http reads at a time. Nearly every head is shorter.
+	longHeadBytes = 4 << 10
+	// longHeadTurns is how many long heads are parsed at once.
+	longHeadTurns = 1
 )
 
 // Admission bounds the connections and the requests of all of a process's HTTP ports.
@@ -25,17 +30,22 @@ const (
 // be closed to make room for a new one: while it shakes hands, sends its head, is idle, or
 // is served without a key. Requests can take only seven eighths of the room, so there is
 // always a connection to close, and the operator can always connect.
+//
+// Long heads are parsed in turns. They need no key and cost a hundred times as much as
+// short ones, so a flood of them would otherwise keep the server from accepting anyone.
 type Admission struct {
-	lobby    *flow.Lobby
-	requests *flow.Limit
+	lobby     *flow.Lobby
+	requests  *flow.Limit
+	longHeads *flow.Limit
 }
 
 // NewAdmission returns room for a number of ordinary connections.
 func NewAdmission(rt task.Runtime, connections int) *Admission {
 	capacity, operatorRoom := int64(connections)*connBytes, int64(min(operatorRequests, connections/16))*connBytes
 	return &Admission{
-		lobby:    flow.NewLobby(capacity),
-		requests: flow.NewLimit(rt, flow.Config{Capacity: capacity / 8 * 7, OperatorRoom: operatorRoom}),
+		lobby:     flow.NewLobby(capacity),
+		requests:  flow.NewLimit(rt, flow.Config{Capacity: capacity / 8 * 7, OperatorRoom: operatorRoom}),
+		longHeads: flow.NewSemaphore(rt, longHeadTurns),
 	}
 }
 
@@ -102,18 +112,41 @@ func (c *conn) weigh(bytes int64) {
 	}
 }
 
-// beforeRead charges for a head that is not yet complete. Where in the stream it began
-// cannot be seen from here, so all that the connection has received may be part of it.
-// A head that comes in one piece never gets here.
-func (c *conn) beforeRead() {
-	if phase(c.phase.Load()) == readingHead {
-		c.weigh(headFactor * min(c.received.Load(), maxHeaderBytes))
+// beforeRead charges for a head that is not yet complete, and reports whether that may be
+// a long one. Where in the stream it began cannot be seen from here, so all that the
+// connection has received may be part of it. A head that comes in one piece is not charged.
+func (c *conn) beforeRead() (longHead bool) {
+	c.endTurn()
+	if phase(c.phase.Load()) != readingHead {
+		return false
+	}
+	received := c.received.Load()
+	c.weigh(headFactor * min(received, maxHeaderBytes))
+	return received >= longHeadBytes
+}
+
+// awaitTurn waits until more of a long head, which has just been read, may be parsed. The
+// turn ends at the next read or write, so no client can keep it by standing still.
+func (c *conn) awaitTurn() error {
+	turn, err := c.admission.longHeads.Acquire(c.open, c.address, 1)
+	if err != nil {
+		return net.ErrClosed
+	}
+	c.turn.Store(&turn)
+	return nil
+}
+
+// endTurn may be called from any goroutine.
+func (c *conn) endTurn() {
+	if turn := c.turn.Load(); turn != nil && c.turn.CompareAndSwap(turn, nil) {
+		turn.Release()
 	}
 }
 
 // beginRequest charges for a head that has been parsed.
 func (c *conn) beginRequest(r *http.Request) {
 	const separatorBytes = 2
+	c.endTurn()
 	bytes := len(r.RequestURI)
 	for _, header := range [...]http.Header{r.Header, r.Trailer} {
 		for name, values := range header {
@@ -172,5 +205,19 @@ func (c *conn) revocation() error {
 // Close may be called from any goroutine.
 func (c *conn) Close() error {
 	c.seat.Leave()
+	c.endTurn()
+	c.markClosed()
 	return c.socket.Close()
+}
+
+// eviction is how the lobby closes a connection. It also ends the wait for a turn, since
+// the memory of a connection that has lost its seat is no longer counted.
+type eviction struct {
+	socket     net.Conn
+	markClosed context.CancelFunc
+}
+
+func (e eviction) Close() error {
+	e.markClosed()
+	return e.socket.Close()
 }

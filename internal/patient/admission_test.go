@@ -24,10 +24,11 @@ const testConnections = 64
 
 // site is a small server. A request's path is its key, and its query says what it does.
 type site struct {
-	t       *testing.T
-	address string
-	secure  *tls.Config
-	revoked atomic.Bool
+	t         *testing.T
+	admission *Admission
+	address   string
+	secure    *tls.Config
+	revoked   atomic.Bool
 }
 
 var errRevoked = errors.New("revoked")
@@ -48,6 +49,8 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "stay":
 		_ = http.NewResponseController(w).Flush()
 		<-Connection(r).Done()
+	case "wait":
+		<-s.t.Context().Done()
 	case "revoke":
 		s.revoked.Store(true)
 	default:
@@ -63,11 +66,12 @@ func forEachScheme(t *testing.T, test func(s *site)) {
 	defer certified.Close()
 	for _, scheme := range []string{"http", "https"} {
 		t.Run(scheme, func(t *testing.T) {
-			public, err := NewAdmission(task.System(), testConnections).Listen("127.0.0.1:0")
+			admission := NewAdmission(task.System(), testConnections)
+			public, err := admission.Listen("127.0.0.1:0")
 			if err != nil {
 				t.Fatal(err)
 			}
-			s := &site{t: t, address: public.Addr().String()}
+			s := &site{t: t, admission: admission, address: public.Addr().String()}
 			if scheme == "https" {
 				public = tls.NewListener(public, certified.TLS)
 				s.secure = &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"}
@@ -155,6 +159,54 @@ func TestAnUnfinishedHeadIsChargedEvenBehindAnotherRequest(t *testing.T) {
 			s.t.Error("the oldest was not closed")
 		}
 	})
+}
+
+var longHead = "GET /key HTTP/1.1\r\nHost: h\r\n" + strings.Repeat("a:\r\n", 6000)
+
+func (s *site) awaitWaitingHeads(count int) {
+	s.t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); s.admission.longHeads.Usage().Waiting != count; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("%d long heads wait for a turn, want %d", s.admission.longHeads.Usage().Waiting, count)
+		}
+	}
+}
+
+func TestOnlyLongHeadsWaitForATurnAndOnlyWhileTheyHaveASeat(t *testing.T) {
+	forEachScheme(t, func(s *site) {
+		all, _ := s.admission.longHeads.TryAcquire(flow.NoKey, longHeadTurns)
+		defer all.Release()
+		_, _ = io.WriteString(s.dial(), longHead)
+		s.awaitWaitingHeads(1)
+		if status := s.dial().ask("key", ""); status != http.StatusOK {
+			s.t.Errorf("a short head got %d", status)
+		}
+		for i := range testConnections { // Each has its own key, so the long head is the heaviest party.
+			s.dial().ask(fmt.Sprint("key", i), "")
+		}
+		s.awaitWaitingHeads(0)
+	})
+}
+
+func TestNoClientKeepsTheTurnOfALongHead(t *testing.T) {
+	for name, rest := range map[string]string{
+		"unfinished": "", "malformed": "no colon\r\n\r\n", "too long": longHead[len("GET /key HTTP/1.1\r\n"):] + "\r\n",
+		"served for long": "Content-Length: 1\r\n\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachScheme(t, func(s *site) {
+				_, _ = io.WriteString(s.dial(), strings.Replace(longHead, "/key", "/key?wait", 1)+rest)
+				for range 10 {
+					next := s.dial()
+					_, _ = io.WriteString(next, longHead+"\r\n")
+					if answer, err := http.ReadResponse(next.answers, nil); err != nil || answer.StatusCode != http.StatusOK {
+						s.t.Fatalf("the next long head got %v, %v", answer, err)
+					}
+					_ = next.Close()
+				}
+			})
+		})
+	}
 }
 
 func TestAConnectionWhoseKeyWasRevokedServesTheNext(t *testing.T) {

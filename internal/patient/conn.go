@@ -3,6 +3,7 @@
 package patient
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -42,11 +43,13 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 	// Should this fail, so does the first read.
 	_ = accepted.SetDeadline(time.Now().Add(l.check))
-	seat := l.admission.lobby.Enter(flow.AddressKey(accepted.RemoteAddr().String()), connBytes, accepted)
+	address := flow.AddressKey(accepted.RemoteAddr().String())
+	open, markClosed := context.WithCancel(context.Background())
+	seat := l.admission.lobby.Enter(address, connBytes, eviction{accepted, markClosed})
 	holding := &holdingSocket{socket: accepted.(socket)}
 	return &conn{
 		socket: holding, holding: holding, check: l.check, writerStall: l.writerStall,
-		admission: l.admission, seat: seat, weight: connBytes,
+		admission: l.admission, address: address, seat: seat, weight: connBytes, open: open, markClosed: markClosed,
 	}, nil
 }
 
@@ -73,9 +76,15 @@ type conn struct {
 	answerOptional atomic.Bool
 
 	admission *Admission
+	address   flow.Key
 	seat      *flow.Seat
 	phase     atomic.Int32
 	received  atomic.Int64
+	// open ends when the connection is closed.
+	open       context.Context
+	markClosed context.CancelFunc
+	// turn is set while a part of a long head is parsed.
+	turn atomic.Pointer[flow.Claim]
 	// weight and request belong to the goroutine that serves the connection.
 	weight  int64
 	request flow.Claim
@@ -121,11 +130,16 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	if c.watch.dismisses(buffer) {
 		return 0, nil
 	}
-	c.beforeRead()
+	longHead := c.beforeRead()
 	for {
 		count, err := c.socket.Read(buffer)
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			c.received.Add(int64(count))
+			if longHead && err == nil {
+				if err := c.awaitTurn(); err != nil {
+					return 0, err
+				}
+			}
 			return count, err
 		}
 		if err := c.readOn(err); err != nil {
@@ -140,6 +154,7 @@ func (*conn) SetWriteDeadline(time.Time) error { return nil }
 // Write times the client's stalls, not the write: one window of a file may take
 // a slow reader an hour.
 func (c *conn) Write(data []byte) (written int, err error) {
+	c.endTurn()
 	c.watch.allow()
 	for stalled, waited := -c.check, false; stalled < readerStall; stalled, waited = stalled+c.check, true {
 		var count int

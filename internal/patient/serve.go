@@ -69,7 +69,7 @@ func newServer(handler http.Handler) *http.Server {
 	noteState := func(c net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew: // This is called in the order of acceptance.
-			address := flow.AddressKey(c.RemoteAddr().String())
+			address := belowTLS(c).address
 			belowTLS(c).arrival = accepted.add(address)
 			belowTLS(c).holding.memory = heldAnswers.Claim(address)
 		case http.StateIdle:
