@@ -161,6 +161,9 @@ func TestADetourOnABusyClusterCostsOneCommit(t *testing.T) {
 				opening = slabs.recordedAt[first] - began
 			}
 			c.Check(opening < 2*commit+50*time.Millisecond, "replacing an old slab took %v of simulated time", opening)
+			if !slices.ContainsFunc(slabs.written, func(slab uint64) bool { return slab != slabs.written[0] }) {
+				opening = 0 // The next slab avoided the paused store, so there was no detour to pay for as well.
+			}
 			c.Check(took-opening < 4*commit+50*time.Millisecond, "a write waited %v of simulated time", took)
 			total += took
 		})
