@@ -28,7 +28,8 @@ const (
 const warmCopy = 0
 
 // append sends frames to one copy in slices, so that network and disk work at the same time.
-func (c *Client) append(ctx context.Context, record *catalog.Slab, copyIndex int, offset int64, frames []byte, pace Pace) error {
+func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset int64, frames []byte, pace Pace) error {
+	record := to.record
 	held, synced := record.Copies[copyIndex], store.Durability_DURABILITY_SYNCED
 	if copyIndex >= warmCopy+record.Code.Needed() && record.Kind != catalog.SlabKind_SLAB_KIND_STAGING {
 		synced = store.Durability_DURABILITY_SHELVED
@@ -39,6 +40,9 @@ func (c *Client) append(ctx context.Context, record *catalog.Slab, copyIndex int
 	}
 	for len(frames) > 0 {
 		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: held.Id}, Offset: offset, Durability: durability, Room: roomFor(record, pace)}
+		if offset == 0 {
+			request.ExpectedBytes = to.expectedBytes
+		}
 		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
 			request.Durability = synced
 		}

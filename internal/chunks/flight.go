@@ -35,7 +35,7 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pa
 	var sent atomic.Int32
 	for i, held := range to.record.Copies {
 		c.rt.Go(func() {
-			err := c.append(ctx, to.record, i, offset, frames[i], pace)
+			err := c.append(ctx, to, i, offset, frames[i], pace)
 			if int(sent.Add(1)) == len(to.record.Copies) {
 				c.buffers.Put(buffer)
 			}

@@ -34,6 +34,8 @@ type Lane struct {
 
 	turn    *flow.Limit
 	current *openSlab
+	// lastBytes is the length of the slab before.
+	lastBytes int64
 	// left is closed when the lane leaves the current slab.
 	left chan struct{}
 }
@@ -155,7 +157,7 @@ func (l *Lane) enter(slab *openSlab) {
 func (l *Lane) leave() {
 	if l.current != nil {
 		l.current.release()
-		l.current = nil
+		l.current, l.lastBytes = nil, l.current.length
 		close(l.left)
 	}
 }

@@ -17,6 +17,8 @@ import (
 type openSlab struct {
 	record  *catalog.Slab
 	session *lease.Session
+	// expectedBytes is the length of the slab that its lane wrote before.
+	expectedBytes int64
 	// length and chunks belong to the lane that writes the slab.
 	length int64
 	chunks int

@@ -79,6 +79,7 @@ func (r *race) run(ctx context.Context) (*flight, error) {
 			continue
 		}
 		if to, err := r.open(ctx, stores); err == nil {
+			to.expectedBytes = r.lastBytes
 			r.flights = append(r.flights, c.launch(ctx, to, r.payloads, r.pace, over))
 		} else {
 			r.failure = err

@@ -21,49 +21,63 @@ const (
 	Shelved
 )
 
-// Append adds whole frames at the exact end of a copy; offset zero creates it.
+// Addition is whole frames for the end of a copy.
+type Addition struct {
+	Offset     int64
+	Frames     []byte
+	Durability Durability
+	Room       Room
+	// ExpectedBytes guesses how long a new staging copy will get, to choose a file to reuse.
+	ExpectedBytes int64
+}
+
+// Append adds frames at the exact end of a copy; offset zero creates it.
 // A copy takes appends until it is sealed or deleted, or the engine restarts.
-func (e *Engine) Append(ctx context.Context, id ID, offset int64, frames []byte, durability Durability, room Room) error {
-	if sound := len(SoundPrefix(id.Salt(), offset, frames)); sound < len(frames) {
-		return damagedAt(id.Slab, offset+int64(sound))
+func (e *Engine) Append(ctx context.Context, id ID, add Addition) error {
+	if sound := len(SoundPrefix(id.Salt(), add.Offset, add.Frames)); sound < len(add.Frames) {
+		return damagedAt(id.Slab, add.Offset+int64(sound))
 	}
 	return e.handles.inTurn(ctx, id, func(h *handle) error {
-		if err := e.openForAppend(h, offset, room); err != nil {
+		if err := e.openForAppend(h, add); err != nil {
 			return err
 		}
-		if err := e.write(h, offset, frames); err != nil {
+		if err := e.write(h, add.Offset, add.Frames); err != nil {
 			return err
 		}
-		if room == Twice {
-			e.ledger.book(id, int64(len(frames)))
+		if add.Room == Twice {
+			e.ledger.book(id, int64(len(add.Frames)))
 		}
-		if durability == Deferred {
-			startWriting(h.file, offset, frames)
-			return nil
-		}
-		err := e.flush(h)
-		if cached, ok := h.file.(disk.Cached); ok && err == nil && durability == Shelved {
-			cached.Evict(offset + int64(len(frames)))
-		}
-		return err
+		return e.persist(h, add.Offset, add.Frames, add.Durability)
 	})
 }
 
-func (e *Engine) openForAppend(h *handle, offset int64, room Room) error {
-	if err := e.hasRoom(room); err != nil {
+// persist does what a durability promises for frames that were just written.
+func (e *Engine) persist(h *handle, offset int64, frames []byte, durability Durability) error {
+	if durability == Deferred {
+		startWriting(h.file, offset, frames)
+		return nil
+	}
+	err := e.flush(h)
+	if cached, ok := h.file.(disk.Cached); ok && err == nil && durability == Shelved {
+		cached.Evict(offset + int64(len(frames)))
+	}
+	return err
+}
+
+func (e *Engine) openForAppend(h *handle, add Addition) (err error) {
+	if err := e.hasRoom(add.Room); err != nil {
 		return err
 	}
-	accepted, fresh := e.ledger.appendable(h.id, offset)
-	if !accepted {
+	switch accepted, fresh := e.ledger.appendable(h.id, add.Offset); {
+	case !accepted, fresh && h.file != nil:
 		return ErrClosed
-	}
-	if !fresh {
+	case !fresh:
 		return h.open(e.dir.Open)
+	case add.Room == Twice:
+		err = e.createPadded(h, add.ExpectedBytes)
+	default:
+		err = h.open(e.dir.Create)
 	}
-	if h.file != nil {
-		return ErrClosed
-	}
-	err := h.open(e.dir.Create)
 	if errors.Is(err, fs.ErrExist) {
 		return ErrClosed
 	}
@@ -84,7 +98,9 @@ func (e *Engine) write(h *handle, offset int64, frames []byte) error {
 		}
 		return writeError(err)
 	}
-	e.ledger.grow(h.id, offset+int64(len(frames)))
+	end := offset + int64(len(frames))
+	h.pad(offset, end)
+	e.ledger.grow(h.id, end)
 	return nil
 }
 

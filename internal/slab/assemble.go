@@ -59,6 +59,9 @@ func (e *Engine) fill(file disk.File, id ID, shape Shape, supply Supply) error {
 
 func (e *Engine) install(h *handle, draft string) error {
 	e.ledger.close(h.id)
+	if err := e.unpad(h); err != nil {
+		return err
+	}
 	if err := e.dir.Rename(draft, h.id.FileName()); err != nil {
 		return err
 	}

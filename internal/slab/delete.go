@@ -1,12 +1,6 @@
 package slab
 
-import (
-	"context"
-	"errors"
-	"io/fs"
-
-	"fernhill.example/quarry/internal/disk"
-)
+import "context"
 
 // Delete durably removes copies, whether or not they are there. While the file
 // system frees one copy's blocks, no other copy waits for the engine.
@@ -24,20 +18,24 @@ func (e *Engine) Delete(ctx context.Context, ids []ID) error {
 
 func (e *Engine) remove(h *handle) error {
 	e.ledger.close(h.id)
-	name := h.id.FileName()
-	info, _ := e.dir.Stat(name)
-	var file disk.File
-	if info.AllocatedBytes > freedAtOnceBytes {
-		file, _ = e.dir.Open(name) // Without it, the blocks are simply freed at once.
-	}
-	err := e.dir.Remove(name)
-	if file != nil && (err != nil || !e.freer.add(unlinkedFile{file, info.SizeBytes})) {
-		_ = file.Close()
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	h.deleted.Store(true)
+	if !e.spare(h.id) {
+		if err := e.freer.remove(h.id.FileName()); unlessMissing(err) != nil {
+			h.deleted.Store(false)
+			return err
+		}
 	}
 	e.ledger.forget(h.id)
-	e.handles.retire(h)
-	return nil
+	defer e.handles.retire(h)
+	return unlessMissing(e.dir.Remove(h.id.markerName()))
+}
+
+// spare keeps a staging copy's file for reuse if the disk has plenty of room, and
+// reports whether it did.
+func (e *Engine) spare(id ID) bool {
+	if !e.ledger.staged(id) || e.Usage().RoomBytes < 2*mostSpareBytes {
+		return false
+	}
+	info, err := e.dir.Stat(id.FileName())
+	return err == nil && e.spares.keep(id.FileName(), info.SizeBytes)
 }

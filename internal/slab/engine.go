@@ -23,6 +23,7 @@ type Engine struct {
 	handles *handleCache
 	ledger  *ledger
 	freer   *freer
+	spares  *spares
 
 	failed, suspended atomic.Bool
 	drafts            atomic.Uint64
@@ -35,7 +36,8 @@ type Engine struct {
 // Open takes stock of the directory, and removes what a crash left half made.
 func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	e := &Engine{dir: dir, logger: logger, ledger: newLedger(), directoryTurn: flow.NewSemaphore(rt, 1)}
-	e.freer = newFreer(rt, e.hasRoom)
+	e.freer = newFreer(rt, dir, e.hasRoom)
+	e.spares = &spares{rt: rt, dir: dir, freer: e.freer}
 	e.handles = newHandleCache(rt, e.closeHandle)
 	names, err := dir.List()
 	if err != nil {
@@ -45,6 +47,11 @@ func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	shares := slices.Collect(slices.Chunk(names, 4096))
 	errs := make([]error, len(shares))
 	task.Each(rt, len(shares), 16, func(i int) { errs[i] = e.takeStock(shares[i]) })
+	for _, name := range names {
+		if id, ok := parseMarkerName(name); ok {
+			errs = append(errs, e.measure(id))
+		}
+	}
 	if err := cmp.Or(errs...); err != nil {
 		return nil, fmt.Errorf("take stock of copies: %w", err)
 	}
@@ -55,7 +62,7 @@ func (e *Engine) takeStock(names []string) (err error) {
 	for _, name := range names {
 		if id, ok := parseFileName(name); ok {
 			err = e.weigh(id)
-		} else if strings.HasSuffix(name, draftSuffix) {
+		} else if strings.HasSuffix(name, draftSuffix) || strings.HasSuffix(name, spareSuffix) {
 			err = e.dir.Remove(name)
 		}
 		if err != nil {

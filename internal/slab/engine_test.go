@@ -26,6 +26,7 @@ type watchedDir struct {
 	disk.Dir
 	open, reads atomic.Int64
 	syncError   error
+	beforeRead  func()
 }
 
 type watchedFile struct {
@@ -45,7 +46,9 @@ func (d *watchedDir) watch(file disk.File, err error) (disk.File, error) {
 }
 
 func (f watchedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	f.dir.reads.Add(1)
+	if f.dir.reads.Add(1); f.dir.beforeRead != nil {
+		f.dir.beforeRead()
+	}
 	return f.File.ReadAt(buffer, offset)
 }
 
@@ -79,7 +82,7 @@ func TestAdjacentSpansAreOneRead(t *testing.T) {
 	engine, dir := openWatched(t)
 	id, frames, got := ID{Slab: 7}, AppendChunk(nil, 7, 0, noise(100)), make([]byte, 35)
 	err := errors.Join(
-		engine.Append(t.Context(), id, 0, frames, Deferred, Once),
+		engine.Append(t.Context(), id, Addition{Offset: 0, Frames: frames, Durability: Deferred}),
 		engine.Read(t.Context(), id, []Span{{50, 10}, {60, 20}, {0, 2}, {2, 3}}, got))
 	if err != nil || !bytes.Equal(got, append(frames[50:80:80], frames[:5]...)) || dir.reads.Load() != 2 {
 		t.Errorf("got %x in %d reads; error %v", got, dir.reads.Load(), err)
@@ -91,7 +94,7 @@ func TestOpenFilesAreBoundedAndCopiesGrowRegardless(t *testing.T) {
 	engine.handles.capacity = 3
 	for _, offset := range []int64{0, StoredLength(1)} {
 		for slabID := range uint64(10) {
-			err := engine.Append(t.Context(), ID{Slab: slabID}, offset, AppendChunk(nil, slabID, offset, noise(1)), Deferred, Once)
+			err := engine.Append(t.Context(), ID{Slab: slabID}, Addition{Offset: offset, Frames: AppendChunk(nil, slabID, offset, noise(1)), Durability: Deferred})
 			if err != nil || dir.open.Load() > 3 {
 				t.Fatalf("%d files are open; error %v", dir.open.Load(), err)
 			}
@@ -103,11 +106,11 @@ func TestWriteErrorIsNotLostWithAnEvictedFile(t *testing.T) {
 	engine, dir := openWatched(t)
 	engine.handles.capacity = 0
 	dir.syncError = syscall.EIO
-	if err := engine.Append(t.Context(), ID{Slab: 7}, 0, AppendChunk(nil, 7, 0, noise(1)), Deferred, Once); err != nil {
+	if err := engine.Append(t.Context(), ID{Slab: 7}, Addition{Offset: 0, Frames: AppendChunk(nil, 7, 0, noise(1)), Durability: Deferred}); err != nil {
 		t.Fatal(err)
 	}
 	dir.syncError = nil
-	if err := engine.Append(t.Context(), ID{Slab: 7}, StoredLength(1), nil, Synced, Once); !errors.Is(err, ErrFailed) {
+	if err := engine.Append(t.Context(), ID{Slab: 7}, Addition{Offset: StoredLength(1), Frames: nil, Durability: Synced}); !errors.Is(err, ErrFailed) {
 		t.Errorf("the sync after a lost write gave %v", err)
 	}
 }
@@ -126,7 +129,7 @@ func TestReadersSeeRightBytesOrNoneWhileCopiesComeAndGo(t *testing.T) {
 		everyone.Go(func() {
 			var err error
 			for offset := int64(0); offset < shape.length; offset += stored {
-				err = errors.Join(err, engine.Append(t.Context(), id, offset, chunkAt(id, offset), Synced, Once))
+				err = errors.Join(err, engine.Append(t.Context(), id, Addition{Offset: offset, Frames: chunkAt(id, offset), Durability: Synced}))
 				acknowledged.Store(offset + stored)
 			}
 			err = errors.Join(err, engine.Seal(t.Context(), id, shape),
@@ -154,13 +157,26 @@ func TestReadersSeeRightBytesOrNoneWhileCopiesComeAndGo(t *testing.T) {
 	}
 }
 
+func TestReaderOfADeletedCopyGetsNoBytesOfTheNextInItsFile(t *testing.T) {
+	engine, dir := openWatched(t)
+	stage := func(slabID uint64) error {
+		frames := AppendChunk(nil, slabID, 0, noise(100))
+		return engine.Append(t.Context(), ID{Slab: slabID}, Addition{Frames: frames, Room: Twice, ExpectedBytes: int64(len(frames))})
+	}
+	err := stage(7)
+	dir.beforeRead = func() { err = errors.Join(err, engine.Delete(t.Context(), []ID{{Slab: 7}}), stage(8)) }
+	if readErr := engine.Read(t.Context(), ID{Slab: 7}, []Span{{0, 100}}, make([]byte, 100)); err != nil || !errors.Is(readErr, ErrMissing) {
+		t.Errorf("the read gave %v, and the other calls %v", readErr, err)
+	}
+}
+
 func BenchmarkSyncedAppend(b *testing.B) {
 	engine, _ := openWatched(b)
 	payload := noise(4 << 10)
 	var frames []byte
 	for offset := int64(0); b.Loop(); offset += int64(len(frames)) {
 		frames = AppendChunk(frames[:0], 7, offset, payload)
-		if err := engine.Append(b.Context(), ID{Slab: 7}, offset, frames, Synced, Once); err != nil {
+		if err := engine.Append(b.Context(), ID{Slab: 7}, Addition{Offset: offset, Frames: frames, Durability: Synced}); err != nil {
 			b.Fatal(err)
 		}
 	}

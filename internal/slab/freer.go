@@ -29,19 +29,49 @@ type unlinkedFile struct {
 // once, with its discards, can stop a disk's fsyncs for a tenth of a second.
 type freer struct {
 	rt      task.Runtime
+	dir     disk.Dir
 	hasRoom func(Room) error
 	queue   *task.Batcher[unlinkedFile]
 	steps   atomic.Int64
 }
 
-func newFreer(rt task.Runtime, hasRoom func(Room) error) *freer {
-	f := &freer{rt: rt, hasRoom: hasRoom}
+func newFreer(rt task.Runtime, dir disk.Dir, hasRoom func(Room) error) *freer {
+	f := &freer{rt: rt, dir: dir, hasRoom: hasRoom}
 	limits := task.BatchLimits{Workers: 1, BatchWeight: 1, QueueWeight: mostQueuedSteps}
 	f.queue = task.NewBatcher(rt, limits, func(_ int, files []unlinkedFile) { f.free(files[0]) })
 	return f
 }
 
 func (file unlinkedFile) steps() int64 { return 1 + (file.size-1)/freeStepBytes }
+
+// remove unlinks a file at once, and frees its blocks in due course.
+func (f *freer) remove(name string) error {
+	info, _ := f.dir.Stat(name)
+	var file disk.File
+	if info.AllocatedBytes > freedAtOnceBytes {
+		file, _ = f.dir.Open(name) // Without it, the blocks are simply freed at once.
+	}
+	err := f.dir.Remove(name)
+	if file != nil && (err != nil || !f.add(unlinkedFile{file, info.SizeBytes})) {
+		_ = file.Close()
+	}
+	return err
+}
+
+// cut shortens a file for a caller who waits, and so rests only as long as each step took.
+func (f *freer) cut(file disk.File, size, length int64) error {
+	for size > length {
+		began := f.rt.Elapsed()
+		size = max(size-freeStepBytes, length)
+		if err := file.Truncate(size); err != nil {
+			return err
+		}
+		if size > length {
+			task.Sleep(context.Background(), f.rt, f.rt.Elapsed()-began)
+		}
+	}
+	return nil
+}
 
 // add takes over a file, and reports whether there was room for it.
 func (f *freer) add(file unlinkedFile) bool {

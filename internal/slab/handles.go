@@ -24,11 +24,16 @@ type handle struct {
 	// file is set once, in a turn. Whoever sees opened may read it without one.
 	file   disk.File
 	opened atomic.Bool
+	// deleted is set before the file can pass to another copy.
+	deleted atomic.Bool
 
 	// These belong to whoever has the turn.
 	dirty       bool // It has appends that were not synced.
 	nameDurable bool
 	retired     bool // The name no longer leads to this file.
+	// padded is set if appends keep the file padded, up to fileBytes.
+	padded    bool
+	fileBytes int64
 
 	// These belong to the cache.
 	users int

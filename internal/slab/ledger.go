@@ -21,7 +21,18 @@ const rememberedCopies = 1 << 16
 type holding struct {
 	id ID
 	// length is entry.Growing from the copy's first append until it is sealed.
+	// Meanwhile storedBytes is where its frames end.
 	length, storedBytes int64
+}
+
+func growingTo(id ID, end int64) holding { return holding{id, entry.Growing, end} }
+
+// framesEnd leaves a growing copy's padding out of the size of its file.
+func (h holding) framesEnd(fileBytes int64) int64 {
+	if h.length == entry.Growing {
+		return min(fileBytes, h.storedBytes)
+	}
+	return fileBytes
 }
 
 func (h holding) before(other holding) bool {
@@ -70,7 +81,7 @@ func (l *ledger) grow(id ID, end int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.growing.Add(id, end)
-	l.put(holding{id, entry.Growing, end})
+	l.put(growingTo(id, end))
 }
 
 func (l *ledger) book(id ID, bytes int64) {
@@ -87,6 +98,12 @@ func (l *ledger) rebook(id ID) {
 		l.bookedBytes += held.storedBytes - l.bookings[id]
 		l.bookings[id] = held.storedBytes
 	}
+}
+
+func (l *ledger) staged(id ID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bookings[id] > 0
 }
 
 func (l *ledger) booked() int64 {

@@ -13,10 +13,14 @@ import (
 // It verifies nothing, and does not wait for an append in progress.
 func (e *Engine) Read(ctx context.Context, id ID, spans []Span, dst []byte) error {
 	return e.withFile(ctx, id, func(file disk.File) error {
+		held, _ := e.ledger.find(id)
 		for len(spans) > 0 {
 			run := spans[0]
 			for spans = spans[1:]; len(spans) > 0 && spans[0].Offset == run.End(); spans = spans[1:] {
 				run.Length += spans[0].Length
+			}
+			if run.Length > 0 && held.framesEnd(run.End()) < run.End() {
+				return ErrMissing
 			}
 			if err := readFully(file, dst[:run.Length], run.Offset); err != nil {
 				return err
@@ -63,7 +67,11 @@ func (e *Engine) withFile(ctx context.Context, id ID, use func(disk.File) error)
 	if !h.opened.Load() { // An assembled file took the name meanwhile, under a new handle.
 		return e.withFile(ctx, id, use)
 	}
-	return use(h.file)
+	err := use(h.file)
+	if h.deleted.Load() { // Another copy may have been writing to the file.
+		return ErrMissing
+	}
+	return err
 }
 
 func readFully(file disk.File, dst []byte, offset int64) error {

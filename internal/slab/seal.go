@@ -15,6 +15,9 @@ func (e *Engine) Seal(ctx context.Context, id ID, shape Shape) error {
 		if err := e.covers(id, shape); err != nil {
 			return err
 		}
+		if err := e.unpad(h); err != nil {
+			return fmt.Errorf("cut off the padding: %w", err)
+		}
 		if err := h.open(e.dir.Open); err != nil {
 			if errors.Is(err, ErrMissing) && shape.neededBytes() == 0 {
 				return nil

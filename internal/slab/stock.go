@@ -12,11 +12,12 @@ import (
 	"fernhill.example/quarry/internal/entry"
 )
 
-// Info describes a copy as the directory has it.
+// Info describes a copy as the directory has it. The size leaves out any padding.
 type Info struct {
 	ID      ID
 	Present bool
-	// Growing is set from its first append until it is sealed, or the engine restarts.
+	// Growing is set from its first append until it is sealed. A restart clears it,
+	// unless the copy's file is padded.
 	Growing bool
 	disk.Info
 }
@@ -31,6 +32,7 @@ func (e *Engine) Stat(id ID) (Info, error) {
 		return Info{ID: id}, nil
 	}
 	held, _ := e.ledger.find(id)
+	info.SizeBytes = held.framesEnd(info.SizeBytes)
 	return Info{ID: id, Present: err == nil, Growing: held.length == entry.Growing, Info: info}, err
 }
 

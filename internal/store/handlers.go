@@ -17,7 +17,9 @@ func (s *Server) append(ctx context.Context, request *AppendRequest) error {
 	if err := errors.Join(idErr, durabilityErr, roomErr, span.Validate()); err != nil {
 		return err
 	}
-	return s.engine.Append(ctx, id, request.Offset, request.Frames, durability, room)
+	return s.engine.Append(ctx, id, slab.Addition{
+		Offset: request.Offset, Frames: request.Frames, Durability: durability, Room: room, ExpectedBytes: request.ExpectedBytes,
+	})
 }
 
 func (s *Server) read(ctx context.Context, request *ReadRequest) (rpc.Message, error) {

@@ -396,12 +396,15 @@ func (x *Ack) GetRefusal() Refusal {
 
 // AppendRequest adds whole frames at the end of a copy. Offset zero creates it.
 type AppendRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Durability    Durability             `protobuf:"varint,3,opt,name=durability,proto3,enum=quarry.store.Durability" json:"durability,omitempty"`
-	Frames        []byte                 `protobuf:"bytes,4,opt,name=frames,proto3" json:"frames,omitempty"`
-	Room          Room                   `protobuf:"varint,5,opt,name=room,proto3,enum=quarry.store.Room" json:"room,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Offset     int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Durability Durability             `protobuf:"varint,3,opt,name=durability,proto3,enum=quarry.store.Durability" json:"durability,omitempty"`
+	Frames     []byte                 `protobuf:"bytes,4,opt,name=frames,proto3" json:"frames,omitempty"`
+	Room       Room                   `protobuf:"varint,5,opt,name=room,proto3,enum=quarry.store.Room" json:"room,omitempty"`
+	// The first append to a staging copy may guess how long the copy will get.
+	// That helps the store to choose a file to reuse, and promises nothing.
+	ExpectedBytes int64 `protobuf:"varint,6,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +472,13 @@ func (x *AppendRequest) GetRoom() Room {
 		return x.Room
 	}
 	return Room_ROOM_ONCE
+}
+
+func (x *AppendRequest) GetExpectedBytes() int64 {
+	if x != nil {
+		return x.ExpectedBytes
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -1234,7 +1244,7 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"\x06length\x18\x01 \x01(\x03R\x06length\x12&\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x12.quarry.store.SpanR\x04gaps\"6\n" +
 	"\x03Ack\x12/\n" +
-	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\xc7\x01\n" +
+	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\xee\x01\n" +
 	"\rAppendRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x128\n" +
@@ -1242,7 +1252,8 @@ const file_internal_store_store_proto_rawDesc = "" +
 	"durability\x18\x03 \x01(\x0e2\x18.quarry.store.DurabilityR\n" +
 	"durability\x12\x16\n" +
 	"\x06frames\x18\x04 \x01(\fR\x06frames\x12&\n" +
-	"\x04room\x18\x05 \x01(\x0e2\x12.quarry.store.RoomR\x04room\"g\n" +
+	"\x04room\x18\x05 \x01(\x0e2\x12.quarry.store.RoomR\x04room\x12%\n" +
+	"\x0eexpected_bytes\x18\x06 \x01(\x03R\rexpectedBytes\"g\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\x03R\aoffsets\x12\x18\n" +

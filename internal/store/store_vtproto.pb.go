@@ -108,6 +108,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.Offset = m.Offset
 	r.Durability = m.Durability
 	r.Room = m.Room
+	r.ExpectedBytes = m.ExpectedBytes
 	if rhs := m.Frames; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -517,6 +518,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 		return false
 	}
 	if this.Room != that.Room {
+		return false
+	}
+	if this.ExpectedBytes != that.ExpectedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1099,6 +1103,11 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedBytes))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Room != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Room))
@@ -1932,6 +1941,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.Room != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Room))
 	}
+	if m.ExpectedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2697,6 +2709,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Room |= Room(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedBytes", wireType)
+			}
+			m.ExpectedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4858,6 +4889,25 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Room |= Room(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedBytes", wireType)
+			}
+			m.ExpectedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
