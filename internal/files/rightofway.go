@@ -15,6 +15,10 @@ const (
 	windowCredit = 2 * time.Millisecond
 	// Reads that were given up keep their turns, which must not pile up without end.
 	longestWindowWait = 2 * time.Second
+	// The first byte of a read is held back for at most longestFirstWait, and not at
+	// all if the read is of promptBytes or less, as when a log is tailed.
+	longestFirstWait = 150 * time.Millisecond
+	promptBytes      = 64 << 10
 )
 
 // rightOfWay makes long reads yield to small writes. A few scans at full speed would
@@ -24,7 +28,7 @@ type rightOfWay struct {
 	// Small writes are counted by the second.
 	second          int64
 	current, before int
-	nextWindow      time.Duration
+	first, later    turns
 }
 
 func (r *rightOfWay) advance(now time.Duration) {
@@ -47,9 +51,34 @@ func (r *rightOfWay) noteWrites(now time.Duration, count int) {
 func (r *rightOfWay) book(now time.Duration, bytes int) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.later.book(now, r.gap(now, bytes), longestWindowWait)
+}
+
+// bookFirst is book for the window with which a read begins. Hundreds of files of a MiB
+// cost as much as one long file, so these count too. But they wait only for each other,
+// and the later windows of long reads wait for them.
+func (r *rightOfWay) bookFirst(now time.Duration, bytes int) time.Duration {
+	if bytes <= promptBytes {
+		return 0
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	gap := r.gap(now, bytes)
+	r.later.book(now, gap, longestWindowWait)
+	return r.first.book(now, gap, longestFirstWait)
+}
+
+// gap is how long so many bytes keep the next window waiting.
+func (r *rightOfWay) gap(now time.Duration, bytes int) time.Duration {
 	r.advance(now)
-	gap := min(time.Duration(max(r.before, r.current))*windowGapPerWrite, longestWindowGap)
-	turn := min(max(r.nextWindow, now-windowCredit), now+longestWindowWait)
-	r.nextWindow = turn + gap*time.Duration(bytes)/windowBytes
+	return min(time.Duration(max(r.before, r.current))*windowGapPerWrite, longestWindowGap) * time.Duration(bytes) / windowBytes
+}
+
+// turns is a queue of windows, kept as the time of the next free turn.
+type turns struct{ next time.Duration }
+
+func (t *turns) book(now, gap, longestWait time.Duration) (wait time.Duration) {
+	turn := min(max(t.next, now-windowCredit), now+longestWait)
+	t.next = turn + gap
 	return max(turn-now, 0)
 }

@@ -1,8 +1,6 @@
 package files
 
 import (
-	"time"
-
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/chunks"
 	"fernhill.example/quarry/internal/task"
@@ -49,10 +47,11 @@ func (r *Reader) fetchAhead() error {
 		if err != nil {
 			return err
 		}
-		var wait time.Duration
-		if !first {
-			wait = s.rightOfWay.book(s.rt.Elapsed(), len(data))
+		book := s.rightOfWay.book
+		if first {
+			book = s.rightOfWay.bookFirst
 		}
+		wait := book(s.rt.Elapsed(), len(data))
 		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(s.rt, func() ([]byte, error) {
 			if wait > 0 && !task.Sleep(r.ctx, s.rt, wait) {
 				return nil, r.ctx.Err()
