@@ -32,3 +32,23 @@ func TestLongReadsYieldToSmallWritesButAreNotStarved(t *testing.T) {
 		}
 	}
 }
+
+func TestManyShortReadsYieldToSmallWritesButNotToLongReads(t *testing.T) {
+	const gap = 2 * time.Millisecond
+	var r rightOfWay
+	r.noteWrites(time.Minute-time.Second, 40_000)
+	for range 400 {
+		r.book(time.Minute, windowBytes)
+	}
+	for i := range time.Duration(200) {
+		if got, want := r.bookFirst(time.Minute, windowBytes), min(max(i*gap-windowCredit, 0), longestFirstWait); got != want {
+			t.Fatalf("read %d waits %v for its first window, not %v", i, got, want)
+		}
+	}
+	if wait := r.bookFirst(time.Minute, promptBytes); wait != 0 {
+		t.Errorf("a small read waits %v", wait)
+	}
+	if got, want := r.book(time.Minute, windowBytes), 600*gap-windowCredit; got != want {
+		t.Errorf("a long read waits %v, not %v", got, want)
+	}
+}
