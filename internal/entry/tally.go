@@ -15,6 +15,9 @@ const (
 	Growing int64 = -1
 	// Reserved is that of a copy that repair is making. No store ever marks one so.
 	Reserved int64 = -2
+	// Interrupted is that of a padded copy whose store has restarted. No shard ever marks
+	// one so, and repair therefore looks whether it is short or has lost its seal.
+	Interrupted int64 = -3
 )
 
 // BinOf returns a slab's bin, which is the same on all its stores.

@@ -20,16 +20,16 @@ const rememberedCopies = 1 << 16
 // holding is one copy in the ledger.
 type holding struct {
 	id ID
-	// length is entry.Growing from the copy's first append until it is sealed.
-	// Meanwhile storedBytes is where its frames end.
+	// length is entry.Growing from the copy's first append until it is sealed, or after a
+	// restart entry.Interrupted if it is padded. Meanwhile storedBytes is where its frames end.
 	length, storedBytes int64
 }
 
-func growingTo(id ID, end int64) holding { return holding{id, entry.Growing, end} }
+func (h holding) unsealed() bool { return h.length == entry.Growing || h.length == entry.Interrupted }
 
-// framesEnd leaves a growing copy's padding out of the size of its file.
+// framesEnd leaves an unsealed copy's padding out of the size of its file.
 func (h holding) framesEnd(fileBytes int64) int64 {
-	if h.length == entry.Growing {
+	if h.unsealed() {
 		return min(fileBytes, h.storedBytes)
 	}
 	return fileBytes
@@ -81,7 +81,7 @@ func (l *ledger) grow(id ID, end int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.growing.Add(id, end)
-	l.put(growingTo(id, end))
+	l.put(holding{id, entry.Growing, end})
 }
 
 func (l *ledger) book(id ID, bytes int64) {

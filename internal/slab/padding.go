@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/disk"
+	"fernhill.example/quarry/internal/entry"
 )
 
 // An fsync that makes a file longer must also write the file system's metadata, and takes
@@ -114,8 +115,7 @@ func (e *Engine) unpad(h *handle) error {
 	return e.syncDirectory()
 }
 
-// measure records a copy that has a marker as the engine starts. The copy takes no
-// appends, but counts as growing, so that it is sealed even if it comes from an old disk.
+// measure records a copy that has a marker as the engine starts. It takes no more appends.
 func (e *Engine) measure(id ID) error {
 	info, err := e.dir.Stat(id.FileName())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -132,7 +132,7 @@ func (e *Engine) measure(id ID) error {
 		e.logger.Warn("a copy cannot be read to its end, and is kept whole", "file", id.FileName(), "error", err)
 		end = info.SizeBytes
 	}
-	e.ledger.record(growingTo(id, end))
+	e.ledger.record(holding{id, entry.Interrupted, end})
 	return file.Close()
 }
 

@@ -33,7 +33,7 @@ func (e *Engine) Stat(id ID) (Info, error) {
 	}
 	held, _ := e.ledger.find(id)
 	info.SizeBytes = held.framesEnd(info.SizeBytes)
-	return Info{ID: id, Present: err == nil, Growing: held.length == entry.Growing, Info: info}, err
+	return Info{ID: id, Present: err == nil, Growing: held.unsealed(), Info: info}, err
 }
 
 // List describes up to limit copies in order of id, from the first or, given

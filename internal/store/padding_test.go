@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/slab"
 	"fernhill.example/quarry/internal/task"
 )
@@ -72,6 +73,17 @@ func TestRestartClosesPaddedCopies(t *testing.T) {
 	eachPadding(t, func(n *node, frames []byte) {
 		n.cutPower()
 		expect(ErrClosed, n.append(7, len(frames), staged(7, 21)[len(frames):], synced))
+	})
+}
+
+// The disk may be an old one. Then an open slab's copy is short, and a sealed slab's needs its seal again.
+func TestTallyOfARestartedPaddedCopyMatchesNoRecord(t *testing.T) {
+	eachPadding(t, func(n *node, frames []byte) {
+		n.cutPower()
+		tally := must(n.server.Stock().Tally(entry.ShardOf(7)))
+		for _, recorded := range []int64{entry.Growing, entry.Reserved, int64(len(frames))} {
+			check(tally[entry.BinOf(7)] != entry.Mark(7, 1, recorded), "it passes for a copy of length %d", recorded)
+		}
 	})
 }
 
