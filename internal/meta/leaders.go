@@ -1,9 +1,7 @@
 package meta
 
 import (
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 
 	"fernhill.example/quarry/internal/config"
@@ -108,11 +106,6 @@ func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []
 		return slices.ContainsFunc(sluggish, func(n *roster.Node) bool { return n.Id == id })
 	}
 	replicas := current.Groups[group].Replicas
-	if leadingNodes > 0 {
-		replicas = slices.Sorted(slices.Values(replicas))
-		first := int(group) % min(leadingNodes, len(replicas))
-		replicas[0], replicas[first] = replicas[first], replicas[0]
-	}
 	fit := slices.DeleteFunc(slices.Clone(replicas), func(id uint64) bool { return excused(id) || id != leader && !slices.Contains(caughtUp, id) })
 	switch {
 	case slices.Contains(fit, replicas[0]):
@@ -123,6 +116,3 @@ func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []
 		return fit[int(group)/len(metas)%len(fit)] // A node's groups go to different ones.
 	}
 }
-
-// leadingNodes, if it is set, is how many meta nodes lead all groups between them.
-var leadingNodes, _ = strconv.Atoi(os.Getenv("QUARRY_LEADING_NODES"))
