@@ -24,7 +24,7 @@ type server struct {
 	config     *tls.Config
 	mux        Mux
 	buffers    BufferPool
-	workers    workers
+	running    sync.WaitGroup
 	handshakes *flow.Lobby
 	bulkCalls  *flow.Limit
 }
@@ -34,12 +34,10 @@ type server struct {
 // contexts, and returns once they all have.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux) error {
 	s := &server{config: config, mux: mux, handshakes: flow.NewLobby(maxHandshakes), bulkCalls: flow.NewSemaphore(task.System(), maxBulkCalls)}
-	defer s.workers.stop()
-	var running sync.WaitGroup
-	defer running.Wait()
+	defer s.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	running.Go(func() {
+	s.running.Go(func() {
 		<-ctx.Done()
 		_ = listener.Close() // It fails only if closed already.
 	})
@@ -47,7 +45,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux M
 		plain, err := listener.Accept()
 		switch {
 		case err == nil:
-			running.Go(func() { s.serve(ctx, plain) })
+			s.running.Go(func() { s.serve(ctx, plain) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
