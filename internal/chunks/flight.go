@@ -2,16 +2,12 @@ package chunks
 
 import (
 	"context"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/store"
 )
-
-var callBack = os.Getenv("TRY_START") != ""
 
 // flight is one attempt to append some chunks to all copies of one slab.
 type flight struct {
@@ -38,7 +34,8 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pa
 	}
 	var sent atomic.Int32
 	for i, held := range to.record.Copies {
-		done := func(err error) {
+		c.rt.Go(func() {
+			err := c.append(ctx, to, i, offset, frames[i], pace)
 			if int(sent.Add(1)) == len(to.record.Copies) {
 				c.buffers.Put(buffer)
 			}
@@ -48,11 +45,7 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pa
 			if f.answered(held.Store, err) {
 				over(err)
 			}
-		}
-		request := &store.AppendRequest{Id: &store.CopyID{Slab: to.record.Id, Copy: held.Id}, Offset: offset, Durability: store.Durability_DURABILITY_SYNCED, Room: roomFor(to.record, pace), Frames: frames[i]}
-		if !callBack || to.record.Kind != catalog.SlabKind_SLAB_KIND_STAGING || !c.stores.StartAppend(ctx, c.address(held.Store), request, done) {
-			c.rt.Go(func() { done(c.append(ctx, to, i, offset, frames[i], pace)) })
-		}
+		})
 	}
 	return f
 }

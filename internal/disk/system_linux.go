@@ -3,15 +3,12 @@ package disk
 import (
 	"errors"
 	"io/fs"
-	"os"
-	"syscall"
-	_ "unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // Sync flushes the bytes and the size, and leaves out the timestamps.
-func (f systemFile) Sync() error { return f.call("fdatasync", fdatasync) }
+func (f systemFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
 
 func (f systemFile) Punch(offset, length int64) error {
 	if length == 0 {
@@ -55,33 +52,6 @@ func (f systemFile) call(operation string, systemCall func(descriptor int) error
 	}
 	if result != nil {
 		return &fs.PathError{Op: operation, Path: f.Name(), Err: result}
-	}
-	return nil
-}
-
-var handOff = os.Getenv("TRY_BLOCK") != ""
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()
-
-//go:nosplit
-//go:norace
-func blocking(fd uintptr) syscall.Errno {
-	entersyscallblock()
-	_, _, errno := syscall.RawSyscall(syscall.SYS_FDATASYNC, fd, 0, 0)
-	exitsyscall()
-	return errno
-}
-
-func fdatasync(fd int) error {
-	if !handOff {
-		return unix.Fdatasync(fd)
-	}
-	if errno := blocking(uintptr(fd)); errno != 0 {
-		return errno
 	}
 	return nil
 }

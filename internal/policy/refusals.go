@@ -99,8 +99,3 @@ func (w watched) Call(ctx context.Context, target string, route rpc.Route, reque
 func (g *Guard) Dismissal() *rpc.Refusal {
 	return cmp.Or(g.dismissal.Load(), g.checkMembership(g.self.Certified()))
 }
-
-func (w watched) Start(ctx context.Context, target string, route rpc.Route, request, response rpc.Message, done func(error)) bool {
-	starter, ok := w.Network.(rpc.Starter)
-	return ok && starter.Start(ctx, target, route, request, response, done)
-}

@@ -72,7 +72,7 @@ func (c *caller) start(request incoming) error {
 		ctx, cancel = context.WithCancel(ctx)
 		c.cancels.Store(request.id, cancel)
 	}
-	c.server.running.Go(call{caller: c, ctx: ctx, handler: c.server.handler(request.route), request: request, claim: claim}.serve)
+	c.server.workers.start(call{caller: c, ctx: ctx, handler: c.server.handler(request.route), request: request, claim: claim})
 	return nil
 }
 
@@ -91,7 +91,7 @@ type call struct {
 	claim   flow.Claim
 }
 
-// serve runs on a goroutine of its own, which also writes the answer.
+// serve runs on a worker, which also writes the answer.
 func (c call) serve() {
 	defer c.claim.Release()
 	if c.caller.lane == Express {

@@ -24,7 +24,7 @@ type server struct {
 	config     *tls.Config
 	mux        Mux
 	buffers    BufferPool
-	running    sync.WaitGroup
+	workers    workers
 	handshakes *flow.Lobby
 	bulkCalls  *flow.Limit
 }
@@ -34,10 +34,12 @@ type server struct {
 // contexts, and returns once they all have.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux) error {
 	s := &server{config: config, mux: mux, handshakes: flow.NewLobby(maxHandshakes), bulkCalls: flow.NewSemaphore(task.System(), maxBulkCalls)}
-	defer s.running.Wait()
+	defer s.workers.stop()
+	var running sync.WaitGroup
+	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.running.Go(func() {
+	running.Go(func() {
 		<-ctx.Done()
 		_ = listener.Close() // It fails only if closed already.
 	})
@@ -45,7 +47,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux M
 		plain, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.running.Go(func() { s.serve(ctx, plain) })
+			running.Go(func() { s.serve(ctx, plain) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):

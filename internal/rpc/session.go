@@ -17,21 +17,19 @@ type session struct {
 	// answers holds spare channels, which are empty.
 	answers sync.Pool
 
-	mu        sync.Mutex
-	lastID    uint64
-	callbacks map[uint64]func(incoming)
-	waiting   map[uint64]chan incoming
-	cause     error // Why the session ended.
+	mu      sync.Mutex
+	lastID  uint64
+	waiting map[uint64]chan incoming
+	cause   error // Why the session ended.
 }
 
 func newSession(lane Lane, buffers *BufferPool) *session {
 	return &session{
-		lane:      lane,
-		outbox:    newOutbox(buffers),
-		settled:   make(chan struct{}),
-		answers:   sync.Pool{New: func() any { return make(chan incoming, 1) }},
-		callbacks: map[uint64]func(incoming){},
-		waiting:   map[uint64]chan incoming{},
+		lane:    lane,
+		outbox:  newOutbox(buffers),
+		settled: make(chan struct{}),
+		answers: sync.Pool{New: func() any { return make(chan incoming, 1) }},
+		waiting: map[uint64]chan incoming{},
 	}
 }
 
@@ -120,8 +118,6 @@ func (s *session) withdraw(id uint64) chan incoming {
 func (s *session) deliver(reply incoming) error {
 	if answer := s.withdraw(reply.id); answer != nil {
 		answer <- reply
-	} else if callback := s.withdrawCallback(reply.id); callback != nil {
-		callback(reply)
 	}
 	return nil
 }
@@ -135,10 +131,6 @@ func (s *session) end(cause error) {
 		close(answer)
 	}
 	s.waiting = nil
-	for _, callback := range s.callbacks {
-		go callback(incoming{})
-	}
-	s.callbacks = nil
 }
 
 func notSent(cause error) error { return fmt.Errorf("%w: %w", ErrNotSent, cause) }

@@ -2,13 +2,10 @@ package rpc
 
 import (
 	"errors"
-	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"unsafe"
 )
 
 const (
@@ -35,25 +32,6 @@ type socket struct {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if rawCalls && s.raw != nil {
-		var n uintptr
-		var errno syscall.Errno
-		err := s.raw.Read(func(fd uintptr) bool {
-			n, _, errno = syscall.RawSyscall(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-			return errno != syscall.EAGAIN
-		})
-		s.heard.Store(true)
-		if err != nil {
-			return 0, err
-		}
-		if errno != 0 {
-			return 0, errno
-		}
-		if n == 0 {
-			return 0, io.EOF
-		}
-		return int(n), nil
-	}
 	count, err := s.TCPConn.Read(buffer)
 	s.heard.Store(true)
 	return count, err
@@ -83,14 +61,6 @@ func (s *socket) tryFlush() bool {
 	defer s.mu.Unlock()
 	if s.pending != nil {
 		_ = s.raw.Write(func(descriptor uintptr) bool {
-			if rawCalls {
-				b := (*s.pending)[s.written:]
-				n, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)))
-				if errno == 0 {
-					s.advance(int(n))
-				}
-				return true
-			}
 			count, _ := syscall.Write(int(descriptor), (*s.pending)[s.written:])
 			s.advance(max(count, 0))
 			return true
@@ -117,5 +87,3 @@ func (s *socket) advance(count int) {
 		s.pending, s.written = nil, 0
 	}
 }
-
-var rawCalls = os.Getenv("TRY_RAW") != ""

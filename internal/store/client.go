@@ -158,15 +158,3 @@ func (c Client) call(ctx context.Context, address string, route rpc.Route, reque
 	}
 	return nil
 }
-
-// StartAppend is Append with a callback, if the network and the size allow that.
-func (c Client) StartAppend(ctx context.Context, address string, request *AppendRequest, done func(error)) bool {
-	starter, ok := c.Network.(rpc.Starter)
-	ack := &Ack{}
-	return ok && len(request.Frames) <= maxExpressBytes && starter.Start(ctx, address, appendRoute, request, ack, func(err error) {
-		if err == nil {
-			err = ack.GetRefusal().asError()
-		}
-		done(err)
-	})
-}
