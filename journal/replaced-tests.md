@@ -330,3 +330,22 @@ in the detour, the test fails. The wait for a new slab every ten seconds is real
 **Found on the way.** No test of the catalog failed if a longer expiry passed over the pieces that a pending edit had yet to put in place. One does now. A new property test has changes, stale
 swaps and sweeps meet edits at any step, within shared log entries, and compares the bytes with a model and the keys with a second replica. It fails with three planted bugs, and found none in 4,500 histories
 of the real code. It passes if a swap ignores a pending edit and goes by its digest alone, so it does not show that this refusal is needed.
+
+## Every change to an existing test or harness from b78bf4b to 056d014
+
+Read by someone who made none of them. Renames, added checks and changes that follow a signature are not listed.
+
+| change | verdict |
+|---|---|
+| `TestADetourOnABusyClusterCostsOneCommit`, against eca90d5 | **Wider than its reason, and narrowed.** The workload and the mean are the original ones. But any write that found its slab too old was allowed the opening of the next on top of the limit, even if that slab avoided the paused store and no detour followed. The allowance now needs both. On 8ea28df one history of the 24 has an old slab; it takes 626 ms, and the slowest of all takes 1,149 against the original limit of 1,250 |
+| A killed process of `internal/sim` closes its connections | **Kinder than before, and restored.** Replicas now suspect a node whose connection closes, and the simulation's power cuts were kills, so each announced itself as no real one does. After a power cut the peers now learn of it only after 15 s of silence, when the node may be back. The 200 seeds pass so |
+| `rig.Copies` leaves out every name that begins with `WITNESS` | **Wider than its reason, and narrowed** to that file and its one draft |
+| `TestFsckCountsAllDeadBytesOfASharedSlab` leaves out the stores' `WITNESS` | As strict: that one name is left out, and the limit is the same |
+| The rig and the simulation's count of steps unpack a round into its proposals | As strict: a round is always answered with one response for each. The rig's delay and the ambushes match by prefix, which adds only `meta.propose_all` |
+| The tests of a slow and of a silent server moved from `internal/bench/wire` to `client/balance` | As strict: the same loads and limits for the first. The second allows 260 of 1,000 requests, where it allowed 500 |
+| `FuzzCutRecord` became `FuzzRecordReader` | Stricter: the same seeds and checks, for every record of a stream, and a bound on what a header can allocate |
+| The test of buffers in `internal/rpc` runs on both lanes, and that of a silent partition beside others | As strict: no limit changed |
+| `checkInvariants` and the planted bug "what lay between chosen parts kept" | Stricter: these are the narrowings of the section above |
+| The tests of `client` | Only added to |
+
+**Found on the way.** No test of the policy sent a forbidden command in a round. One does now, and fails if only a round's first proposal is checked.

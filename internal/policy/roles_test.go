@@ -68,6 +68,8 @@ func shardAttempts() []attempt {
 		{"open a staging slab", "gateway", func(t thief) error { return t.propose(create(catalog.SlabKind_SLAB_KIND_STAGING, t.holder())) }},
 		{"release a slab", "meta", func(t thief) error { return t.propose(release) }},
 		{"hide a release behind a renewal", "", func(t thief) error { return t.propose(renew(t.holder()), release) }},
+		{"renew its lease in a round", "gateway repacker", func(t thief) error { return t.proposeAll(proposal(renew(t.holder()))) }},
+		{"hide a release in a round", "", func(t thief) error { return t.proposeAll(proposal(renew(t.holder())), proposal(release)) }},
 		{"hide a release inside a renewal", "", func(t thief) error {
 			both := slices.Concat(rpc.Marshal(renew(t.holder())), rpc.Marshal(release))
 			batch := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), both)

@@ -50,6 +50,10 @@ func (t thief) propose(commands ...*catalog.Command) error {
 	return t.call("meta-1", "meta.propose", proposal(commands...))
 }
 
+func (t thief) proposeAll(proposals ...*meta.ProposeRequest) error {
+	return t.call("meta-1", "meta.propose_all", &meta.ProposeAllRequest{Proposals: proposals})
+}
+
 func (t thief) changeRoster(command *roster.Command) error {
 	return t.call("meta-1", "meta.propose", &meta.ProposeRequest{Command: rpc.Marshal(command)})
 }

@@ -104,6 +104,15 @@ func (p *Process) Kill() {
 	p.waiters, p.serving, p.atDeath = nil, nil, nil
 }
 
+// CutPower is Kill without a kernel left to close the connections. Peers learn of their
+// end only when they have been silent for too long.
+func (p *Process) CutPower() {
+	for i, closeConnection := range p.atDeath {
+		p.atDeath[i] = func() { p.world.After(keepaliveTimeout, closeConnection) }
+	}
+	p.Kill()
+}
+
 // Alive reports whether the process has not been killed.
 func (p *Process) Alive() bool { return !p.dead }
 

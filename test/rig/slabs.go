@@ -3,7 +3,6 @@ package rig
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
@@ -52,7 +51,9 @@ func (c *Cluster) PlantSlabs(count int, stores ...string) []*catalog.Slab {
 // Copies names all that a store has on its disk, but for its one record of how far the metadata has come,
 // and the draft that replaces it.
 func (c *Cluster) Copies(name string) []string {
-	return slices.DeleteFunc(c.Disks[name].Names(), func(file string) bool { return strings.HasPrefix(file, store.WitnessFile) })
+	return slices.DeleteFunc(c.Disks[name].Names(), func(file string) bool {
+		return file == store.WitnessFile || file == store.WitnessFile+".new"
+	})
 }
 
 // Timeline returns the timeline of a slab's home shard.

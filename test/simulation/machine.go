@@ -114,12 +114,14 @@ func (m *machine) assemble() (*node.Node, error) {
 
 // kill ends the process. The state has no log of its own, and may have been
 // flushed in the background at any moment, or only when it was told to.
-func (m *machine) kill() {
+func (m *machine) kill() { m.end((*sim.Process).Kill) }
+
+func (m *machine) end(stop func(*sim.Process)) {
 	if !m.running() {
 		return
 	}
 	m.cluster.note("%s dies", m.Name)
-	m.process.Kill()
+	stop(m.process)
 	m.node, m.gateway, m.touched = nil, nil, true
 	if m.state = m.state.Clone(); m.cluster.world.Chance(0.25) {
 		m.state.Flush()
@@ -128,7 +130,7 @@ func (m *machine) kill() {
 }
 
 func (m *machine) cutPower() {
-	m.kill()
+	m.end((*sim.Process).CutPower)
 	m.disk.Crash()
 	m.identity.Crash()
 }
