@@ -47,6 +47,8 @@ transport was replaced. [The other change](the-stall-at-210-seconds.md) in the s
 | growing | 121 MB | 38.8 µs | 40 ms |
 | overwriting | 11 MB | 35.1 µs | 37 ms |
 
+Single runs show little more than that the files are reused. The gain for a lone writer was not measured through Quarry.
+
 **The price.** The bytes of a deleted staging copy stay on the disk for up to 20 s longer, or until the copy that reuses its file is sealed,
 and a store holds up to 2 GiB of them. A restarting store reads its unsealed staging copies once. If a spare has dropped out of the page cache,
 each append to it first reads one block; that was not measured.
