@@ -32,6 +32,19 @@ candidate asks and the leader is suspected, or has been silent for a second.
 
 A leader that cannot hear is still heard, so nobody suspects it. It resigns after a second, as before.
 
+**On real processes** (`scripts/failover.sh`, 16 shards, 42,000 appends a second for 16 s with the fault after 13; a 32-core AMD EPYC; alternately, against eca90d5).
+The longest append of each run, in ms. No append failed.
+
+| | first pair | second | third |
+|---|---|---|---|
+| killed, before | 1,343 | 1,491 | 5,014 |
+| killed, after | 99 | 93 | 700 |
+| frozen, after | 590 | 602 | 967 |
+
+During the third pair the host withheld 289 and 509 core-seconds, and the longest append before the fault was already 5,014 and about 600 ms. So the aim of 0.5 s was missed
+there, but that run cannot tell by how much. A frozen node before the change was timed only once, on a crowded machine at 10,000 a second: 1,548 ms, against 610 after.
+The rate is 70 % of what eca90d5 settles at. A higher one, and five replicas, were not timed.
+
 **Is it twitchy?** One cluster of each kind was confined to two cores of a crowded machine, together with its driver, and offered 12,000 appends a second
 for 50 s. Both were hopelessly behind, with waits of 12 s. Neither held an election. That is one run.
 

@@ -20,6 +20,20 @@ where the same program varied by a tenth. Each row builds on the one above.
 
 After the last row, ticks were a third of the profile at 256 shards, mostly to build heartbeats that were then not sent. A leader at rest now skips those ticks.
 
+**The result,** by `scripts/idle.py` with a window of 30 s, on a 32-core AMD EPYC, alternately with eca90d5. It includes the new transport and commit path.
+
+| ms of CPU a second, three runs | 16 shards | 64 | 256 |
+|---|---|---|---|
+| before | 191, 203, 193 | 510, 540, 518 | 1,370, 1,467, 1,385 |
+| after | 58, 76, 82 | 74, 94, 100 | 119, 145, 163 |
+
+**The aim of 50 is missed.** Most of what is left does not depend on the shards. By count, a meta node still sends 13 envelopes of heartbeats a second and receives as many, ticks ten times, and
+relays the nodes' heartbeats. Fewer heartbeats would make a frozen leader's [replacement](failover.md) slower.
+
+**Under load,** at 5,000 appends a second, 256 shards first took 1.36 times the CPU of 16 (726 against 535 µs an append, one after the other). Then idle shards were looked at less often, a slab's fences went in
+one round instead of one call for each shard, and shards with few due files rested longer. After that it was 1.17 and 1.16 (719 against 617, and 778 against 671, each pair side by side). These are runs of 45 to 50 s on the crowded
+machine, so repacking had only begun, and the two ways of pairing may not be comparable. Nine tenths of the remaining difference are in the meta nodes.
+
 **Why a stale look is enough.** The reclaimer used to ask its own node linearizably, through the network. But every step that it proposes is checked again as it is applied,
 and what it orders the stores to do rests on verdicts that are final. A stale answer is therefore no worse than a reclaimer that was paused after asking.
 
