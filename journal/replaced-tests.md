@@ -338,7 +338,7 @@ Read by someone who made none of them. Renames, added checks and changes that fo
 | change | verdict |
 |---|---|
 | `TestADetourOnABusyClusterCostsOneCommit`, against eca90d5 | **Wider than its reason, and narrowed.** The workload and the mean are the original ones. But any write that found its slab too old was allowed the opening of the next on top of the limit, even if that slab avoided the paused store and no detour followed. The allowance now needs both. On 8ea28df one history of the 24 has an old slab; it takes 626 ms, and the slowest of all takes 1,149 against the original limit of 1,250 |
-| A killed process of `internal/sim` closes its connections | **Kinder than before, and restored.** Replicas now suspect a node whose connection closes, and the simulation's power cuts were kills, so each announced itself as no real one does. After a power cut the peers now learn of it only after 15 s of silence, when the node may be back. The 200 seeds pass so |
+| A killed process of `internal/sim` closes its connections | **Kinder than before, and restored.** Replicas now suspect a node whose connection closes, and the power cuts of the simulation and the rig were kills, so each announced itself as no real one does. After a power cut the peers now learn of it only after 15 s of silence, when the node may be back. The 200 seeds pass so, as do the rig's tests that cut power |
 | `rig.Copies` leaves out every name that begins with `WITNESS` | **Wider than its reason, and narrowed** to that file and its one draft |
 | `TestFsckCountsAllDeadBytesOfASharedSlab` leaves out the stores' `WITNESS` | As strict: that one name is left out, and the limit is the same |
 | The rig and the simulation's count of steps unpack a round into its proposals | As strict: a round is always answered with one response for each. The rig's delay and the ambushes match by prefix, which adds only `meta.propose_all` |

@@ -101,7 +101,7 @@ func (c *Cluster) Routes() (names []string) {
 // CutPower ends a node, which loses all that it has not synced.
 func (c *Cluster) CutPower(name string) {
 	m := c.machines[name]
-	c.Processes[name].Kill()
+	c.Processes[name].CutPower()
 	c.Disks[name].Crash()
 	m.memory.Crash()
 	m.state = m.state.Crash()
