@@ -1,9 +1,12 @@
 package disk
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // draftSuffix marks a file that Replace has not finished.
@@ -43,4 +46,18 @@ func Replace(dir Dir, name string, content []byte) error {
 		return err
 	}
 	return dir.Sync()
+}
+
+// WithChecksum puts a checksum in front of a small file's content.
+func WithChecksum(content []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(content)), content...)
+}
+
+// CutChecksum undoes WithChecksum, and reports whether the content is intact.
+func CutChecksum(file []byte) (content []byte, intact bool) {
+	const checksumBytes = 8
+	if len(file) < checksumBytes {
+		return nil, false
+	}
+	return file[checksumBytes:], binary.BigEndian.Uint64(file) == xxhash.Sum64(file[checksumBytes:])
 }

@@ -1,23 +1,17 @@
 package meta
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
 )
 
-const (
-	memoryFile    = "roster"
-	checksumBytes = 8
-)
+const memoryFile = "roster"
 
 // Memory keeps a node's roster with its identity, which outlives its data. The
 // node then finds the root group after the founders have gone, and an old or empty
@@ -37,8 +31,7 @@ func (m *Memory) Recall() error {
 		return err
 	}
 	kept := &roster.Roster{}
-	if len(content) < checksumBytes || binary.BigEndian.Uint64(content) != xxhash.Sum64(content[checksumBytes:]) ||
-		kept.UnmarshalVT(content[checksumBytes:]) != nil {
+	if encoded, intact := disk.CutChecksum(content); !intact || kept.UnmarshalVT(encoded) != nil {
 		return fmt.Errorf("the file %q in the node's identity is damaged", memoryFile)
 	}
 	m.Client.adopt(kept)
@@ -55,7 +48,7 @@ func (m *Memory) Keep() error {
 		return nil
 	}
 	encoded := rpc.Marshal(current)
-	err := disk.Replace(m.Dir, memoryFile, append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(encoded)), encoded...))
+	err := disk.Replace(m.Dir, memoryFile, disk.WithChecksum(encoded))
 	if err == nil {
 		m.Client.kept.Store(current)
 	}

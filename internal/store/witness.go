@@ -3,15 +3,13 @@ package store
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
-
+	"fernhill.example/quarry/internal/disk"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/rpc"
@@ -20,11 +18,8 @@ import (
 	"fernhill.example/quarry/internal/timeline"
 )
 
-const (
-	// WitnessFile lies beside the slabs, and says which metadata they belong to.
-	WitnessFile   = "WITNESS"
-	checksumBytes = 8
-)
+// WitnessFile lies beside the slabs, and says which metadata they belong to.
+const WitnessFile = "WITNESS"
 
 // witness remembers how far each metadata group has come (see package timeline). With
 // that the store keeps outdated metadata from starting, and from changing its copies.
@@ -50,8 +45,7 @@ func openWitness(rt task.Runtime, engine *slab.Engine, logger *slog.Logger) (*wi
 	} else if err != nil {
 		return nil, fmt.Errorf("read %s: %w", WitnessFile, err)
 	}
-	if len(content) < checksumBytes || binary.BigEndian.Uint64(content) != xxhash.Sum64(content[checksumBytes:]) ||
-		w.seen.UnmarshalVT(content[checksumBytes:]) != nil {
+	if encoded, intact := disk.CutChecksum(content); !intact || w.seen.UnmarshalVT(encoded) != nil {
 		// The other stores are witnesses too, and this one learns the points again within seconds.
 		logger.Warn("the record of how far the metadata had come is damaged, and is begun anew", "file", WitnessFile)
 		w.seen = &timeline.Points{}
@@ -118,7 +112,7 @@ func (w *witness) save(ctx context.Context) error {
 	if !wanted {
 		return nil
 	}
-	err = w.engine.WriteFile(WitnessFile, append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(encoded)), encoded...))
+	err = w.engine.WriteFile(WitnessFile, disk.WithChecksum(encoded))
 	if err != nil {
 		w.mu.Lock()
 		w.unsaved = true
