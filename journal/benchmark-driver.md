@@ -21,3 +21,21 @@ which counts as the cluster's latency and is reported as the driver's lateness.
 saturated ones. `bench limits` gives the latter, the strictest.
 
 **The disk's rate** was 360 MB/s on a first pass and 1.5-2.3 GB/s seconds later, so the limit is the best of three.
+
+## Twice the rate, and four gateways
+
+**Sockets.** With four gateways the driver ran out of descriptors. It had at most 8,192 appends in flight, but kept the idle connections of each gateway apart, so
+gateways that stalled in turn could each be left with 8,192. All gateways now share that one bound, and a new connection closes an idle one first.
+`TestConnectionsToAllServersShareOneBound` ends with 80 connections for 20 requests without that.
+
+**Rate.** With ten threads in place of six, against the null handler on a 32-core AMD EPYC, three runs of 5 s each:
+
+| offered | sent a second | the driver's lateness, p99, ms | its CPU, µs a request |
+|---|---|---|---|
+| 120,000 | 119,960, 120,126, 120,079 | 2.4, 13.6, 2.0 | 38, 43, 43 |
+| 240,000 | 240,336, 239,486, 239,875 | 13.9, 41.7, 24.1 | 34, 35, 36 |
+
+So it can offer 240,000, on eight or nine cores, but is then too late to judge a p99 of 50 ms, or how quick a refusal is. A profile is flat, with over a third in system calls.
+
+**What counts as a pause.** When one meta node of three fails, two thirds of the files go on, so the time without any answer would be nearly zero. The slowest append
+would miss a pause during which appends are refused at once. `longest_pause_ms` is therefore taken for each file, over a slow append or an unbroken run of failed ones.
