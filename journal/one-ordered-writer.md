@@ -30,6 +30,13 @@ receipt, one extent and one result. Order needs no condition, so other writers m
 With one append under way and the rest gathering behind it, a full window would split: after each answer the first new record would leave alone, and the other
 63 wait for two rounds. So a producer whose window was full waits up to half a millisecond for it to fill again. This was foreseen, not measured.
 
-**The aim is missed: 1.7 times, not twice.** That compares the producer on the new servers with a batch on the old. Most of it is the joining, which a program could
-always have done by hand; separate appends gained only 1.1 times. A round of one record takes 2.3 ms here, which would allow 27,800 a second. A round of 64 KiB takes 3.1 ms,
+Later, with `quarry bench writer --in-flight 64` for 3 s, alternately on another such machine:
+
+| | servers of eca90d5 | servers of 14645fe |
+|---|---|---|
+| `--separate`: a batch of 64 appends | 12,137, 14,580, 13,656 | 15,664, 14,714, 13,905 |
+| `Producer` | 19,585, 21,496, 18,736 | 22,936, 20,333, 19,414 |
+
+**The aim is missed: 1.5 to 1.7 times, not twice.** That compares the medians of the producer on the new servers and of a batch on the old. Nearly all of it is the joining, which a program could
+always have done by hand; separate appends gained only 1.1 times. On the first machine a round of one record took 2.3 ms, which would allow 27,800 a second. A round of 64 KiB took 3.1 ms,
 and where that difference goes was not found out.

@@ -61,7 +61,7 @@ func (a Appends) run(ctx context.Context, s *session) error {
 		}
 	}
 	requestRate, connections := a.Rate/float64(perRequest), cmp.Or(a.Connections, Connections)
-	s.gateway.KeepAtMost(connections)
+	s.allowConnections(connections)
 	if s.report.Title += a.describePace(); a.Pulse > 0 || a.Surge > 0 {
 		s.prepareFor(highestPace * requestRate)
 	} else {
@@ -119,7 +119,7 @@ func (a Appends) publish(r *Report, appends, reads *meter, used *usage) {
 	r.publishMemoryTrend(used.samples, a.Duration)
 	used.publish(r, "append", total.Requests-total.Failed)
 	r.figure("bytes_repacked_per_byte_written", used.amplification())
-	r.figure("appends_per_second", float64(total.Requests-total.Failed)/a.Duration.Seconds())
+	r.figure("appends_per_second", float64(total.Requests-total.Failed)/appends.took(a.Duration).Seconds())
 	r.figure("write_mb_per_second", r.Figures["appends_per_second"]*megabytes(a.Size.Mean()))
 	if a.Surge > 0 {
 		a.judgeSurge(r, appends)

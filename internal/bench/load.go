@@ -31,9 +31,17 @@ const (
 
 var errUnsent = errors.New("not sent: the requests before it were still unanswered ten seconds after it was due")
 
+// allowConnections leaves some to spare. With none, every request that went to another
+// gateway than the last one to answer would close a connection and open one.
+func (s *session) allowConnections(inFlight int) {
+	const mostSpare = 3072
+	s.connections = inFlight
+	s.gateway.KeepAtMost(inFlight + min(inFlight, mostSpare))
+}
+
 // prepareFor opens the connections that a rate needs at the latency which is allowed.
 func (s *session) prepareFor(rate float64) {
-	s.gateway.Prepare(int(rate * appendP99Bound.Seconds()))
+	s.gateway.Prepare(min(s.connections, int(rate*appendP99Bound.Seconds())))
 }
 
 // operation makes a request, and returns when it was answered if it was.

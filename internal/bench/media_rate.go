@@ -60,7 +60,7 @@ func (r *recorders) runAtRate(ctx context.Context, stopMonitor func() *usage) er
 	report.figure("header_p99_ms", headers.P99)
 	report.figure("verified_mb", megabytes(finished.verifiedBytes.Load()))
 	report.publishMemoryTrend(used.samples, r.Duration)
-	r.publishCost(used, r.Duration)
+	r.publishCost(used, r.appends.took(r.Duration))
 	writes.Requests, writes.Failed = writes.Requests+headers.Requests, writes.Failed+headers.Failed
 	report.requireResponsive(writes, read)
 	report.require("header p99 is at most 50 ms", headers.P99 <= milliseconds(appendP99Bound), "%.1f ms", headers.P99)

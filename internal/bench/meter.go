@@ -46,7 +46,8 @@ type meter struct {
 	lateness histogram // of the driver itself
 	refusals histogram // from the due time to a 429
 	// answers counts successes by the second in which they came, and not in which they were due.
-	answers []int64
+	answers    []int64
+	lastAnswer time.Duration
 }
 
 type tally struct {
@@ -95,7 +96,7 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 	}
 	if !answered.IsZero() {
 		at.latency.add(answered.Sub(due))
-		m.countAnswer(int(answered.Sub(m.start) / time.Second))
+		m.countAnswer(answered.Sub(m.start))
 	} else if overloaded(err) {
 		at.refused += m.weight
 		m.refusals.add(time.Since(due))
@@ -104,7 +105,9 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 	m.lateness.add(lateness)
 }
 
-func (m *meter) countAnswer(second int) {
+func (m *meter) countAnswer(elapsed time.Duration) {
+	second := int(elapsed / time.Second)
+	m.lastAnswer = max(m.lastAnswer, elapsed)
 	for len(m.answers) <= second {
 		m.answers = append(m.answers, 0)
 	}
@@ -136,6 +139,9 @@ func (m *meter) interval(from, seconds int) Interval {
 	sum.P999, sum.Max = latency.percentile(99.9), latency.percentile(100)
 	return sum
 }
+
+// took returns how long a load of a given duration lasted, which is longer if the cluster fell behind.
+func (m *meter) took(duration time.Duration) time.Duration { return max(duration, m.lastAnswer) }
 
 // total may be called once the requests have ended, as may publish.
 func (m *meter) total() Interval { return m.interval(0, len(m.seconds)) }

@@ -38,6 +38,15 @@ func TestPulsesAreTwiceTheMeanRate(t *testing.T) {
 	}
 }
 
+func TestAClusterThatFallsBehindIsNotCreditedWithTheOfferedRate(t *testing.T) {
+	load := Appends{Rate: 1000, Duration: 5 * time.Second}
+	var report Report
+	appends := offerTo(t, load, func(int) (time.Duration, error) { return 5 * time.Second, nil })
+	if load.publish(&report, appends, newMeter(nil), newUsage()); report.Figures["appends_per_second"] > 600 {
+		t.Errorf("%v a second", report.Figures["appends_per_second"])
+	}
+}
+
 func TestASurgeIsJudgedByWhatGetsThroughAndHowSoonItIsOver(t *testing.T) {
 	const quick, slow = 5 * time.Millisecond, 200 * time.Millisecond
 	tooMany := &wire.StatusError{Status: http.StatusTooManyRequests}

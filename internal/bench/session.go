@@ -29,8 +29,10 @@ type session struct {
 	Bench
 	folder  string
 	gateway *wire.Client
-	report  *Report
-	buffers sync.Pool // of *[]byte, for records on their way out
+	// connections is the most appends in flight.
+	connections int
+	report      *Report
+	buffers     sync.Pool // of *[]byte, for records on their way out
 
 	wrong, failed incidents
 
@@ -45,7 +47,7 @@ func (s *session) connect(ctx context.Context) error {
 	s.buffers.New = func() any { return new([]byte) }
 	s.gateway, err = wire.NewClient(ctx, s.Cluster.Gateways, trust)
 	if err == nil {
-		s.gateway.KeepAtMost(Connections)
+		s.allowConnections(Connections)
 	}
 	return err
 }
