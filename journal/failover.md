@@ -43,7 +43,8 @@ The longest append of each run, in ms. No append failed.
 
 During the third pair the host withheld 289 and 509 core-seconds, and the longest append before the fault was already 5,014 and about 600 ms. So the aim of 0.5 s was missed
 there, but that run cannot tell by how much. A frozen node before the change was timed only once, on a crowded machine at 10,000 a second: 1,548 ms, against 610 after.
-The rate is 70 % of what eca90d5 settles at. A higher one, and five replicas, were not timed.
+The rate is 70 % of what eca90d5 settles at. A higher one was not timed. In one run of `test/faults`, which passed, the pause was 138 ms for a killed
+leader, 564 ms for a paused one, and 255 ms for two dead meta nodes of five.
 
 **Is it twitchy?** One cluster of each kind was confined to two cores of a crowded machine, together with its driver, and offered 12,000 appends a second
 for 50 s. Both were hopelessly behind, with waits of 12 s. Neither held an election. That is one run.
