@@ -28,13 +28,21 @@ func Payload(write uint64, length int64) []byte {
 		label := write<<indexBits | index
 		body = binary.LittleEndian.AppendUint64(body, label^mask(write, seal(label)))
 		body = binary.LittleEndian.AppendUint32(body, seal(label))
-		body = append(body, byte(seal(label)>>7))
+		body = append(body, mark(write, seal(label)))
 	}
 	return body
 }
 
 // seal is zero for the label zero, which makes a gap a valid cell.
 func seal(label uint64) uint32 { return uint32(label * 0x9e3779b97f4a7c15 >> 32) }
+
+// mark tells noise from the other cells, so that no cell can be read in both ways.
+func mark(write uint64, seal uint32) byte {
+	if write&Noise == 0 {
+		return byte(seal >> 7)
+	}
+	return ^byte(seal >> 7)
+}
 
 // mask hides the labels of noise, which would otherwise repeat most of their bytes.
 func mask(write uint64, seal uint32) uint64 {
@@ -50,7 +58,7 @@ func decodeCell(cell []byte) run {
 	for _, kind := range [...]uint64{0, Noise} {
 		label := binary.LittleEndian.Uint64(cell) ^ mask(kind, sealed)
 		write, index := label>>indexBits, int64(label&(1<<indexBits-1))
-		if write&Noise == kind && sealed == seal(label) && cell[12] == byte(sealed>>7) {
+		if write&Noise == kind && sealed == seal(label) && cell[12] == mark(kind, sealed) {
 			return run{write: write, from: index * CellBytes, length: CellBytes}
 		}
 	}

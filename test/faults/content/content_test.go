@@ -51,3 +51,13 @@ func TestNoiseDecodesAndDoesNotCompress(t *testing.T) {
 		t.Errorf("%d bytes compress to %d, and as noise to %d", length, plain, noise)
 	}
 }
+
+// The mask turns the label of this write's cell 300 into another label with the same seal.
+func TestNoiseIsNeverTakenForAnotherWrite(t *testing.T) {
+	const write, length = Noise | 452099, 309 * CellBytes
+	var decoder Decoder
+	_, _ = decoder.Write(Payload(write, length))
+	if decoder.Content().Digest() != (Content{}).Overwrite(0, write, length).Digest() {
+		t.Errorf("its own bytes decode as %v", decoder.Content())
+	}
+}
