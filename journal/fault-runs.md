@@ -397,3 +397,18 @@ At the last, the others had just handed over leads while those two still install
 
 "Commits are slow here" was logged eight times (13 on 7735593): five times within 11 s of that node's return, twice on the bad network, and once with no fault of a meta node. That one held all 65 groups
 while two others held half, and had restarted 44 s before.
+
+## Wrong bytes that were right
+
+On f0885d3, `TestPromisesHoldWhileTheClusterChanges` reported wrong bytes in one log, among 687,321 operations. Every read that covered a certain 110 KB of it failed,
+through each gateway, before and after a repack. The record keeps only a digest of each read, so nothing said which bytes were wrong.
+
+I took it for a pooled buffer that was used twice, since the transport had just been replaced, and read the whole path of a body without finding one. The digest
+can be run backwards, so I then searched for the damage that would explain it: one or two appends replaced, swapped, moved, or partly garbage. Nothing fitted. That was the clue,
+because every such accident that I could think of would have fitted.
+
+The fault was the checker's. A payload consists of cells that name their write, and some writes mask their cells so that they do not compress. The decoder tried
+a cell as plain first, and one masked cell in about eight billion is also a valid plain one. Cell 300 of write 549756265987 is such a cell. Decoding the bytes that were *sent* gives
+exactly the digest of the failed read, so the cluster had returned what it was given.
+
+A cell's last byte now says which kind it is, and no cell can be read in both ways (`TestNoiseIsNeverTakenForAnotherWrite`). I should first have decoded what was sent.

@@ -55,6 +55,11 @@ With all stores up, it could not make old folders do harm. With stores down it c
 | Empty folders without `founding` got "wait, as an election takes a few seconds" | Nobody campaigns on them, so no store was asked | The status names them |
 | Wrong metadata acknowledged thousands of writes after a store that knew better had returned | I had only the store withdraw, so that one store could not stop a running cluster | The groups stop too. Each further write would have been lost with the right folders |
 
+**The majority has a price, which seed 5295 of `TestReshaping` showed.** Two of four stores were lost for good around a power cut of the meta nodes, and the cluster
+waited for ever, where eca90d5 went on. Letting half suffice passes that seed, and brings back the first row above. I found no rule that serves both: two stores that
+agree with the folders look the same whether the other two are dead or know better. So the cluster waits, its status names `quarry recover`, and the simulation's operator
+now follows that advice. With current folders the command loses nothing, and the seed's checks of every acknowledged write pass.
+
 ## Going on from old folders
 
 `quarry recover --accept-loss` begins a timeline that counts as a recovery, which every store of the same founding follows. Ids and the roster's version jump

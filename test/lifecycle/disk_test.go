@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"fernhill.example/quarry/test/testcluster"
@@ -62,7 +63,11 @@ func awaitReclaimed(t *testing.T, cluster *testcluster.Cluster, gained diskUse) 
 	testcluster.Eventually(t, testcluster.ReclaimDeadline, func() error {
 		var left int64
 		for path, size := range measureDisk(cluster) {
-			left += min(size, gained[path])
+			if filepath.Ext(path) == ".spare" { // A deleted copy's file waits under this name for another.
+				left += size
+			} else {
+				left += min(size, gained[path])
+			}
 		}
 		if left > gained.total()/10 {
 			return fmt.Errorf("%d of %d KiB are still on the stores", left/kib, gained.total()/kib)

@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/placement"
+	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
 )
 
@@ -121,7 +122,29 @@ func (o *operator) add(like *machine) {
 			return
 		}
 		o.sleep(time.Second)
+		o.recoverIfHalfTheStoresAreLost()
 	}
+}
+
+// recoverIfHalfTheStoresAreLost does what the status advises when no majority of the
+// stores will ever answer again. The folders are current, so the checks still allow no loss.
+func (o *operator) recoverIfHalfTheStoresAreLost() {
+	if o.world.Elapsed() < o.end+2*time.Minute {
+		return
+	}
+	_ = o.tell(func(ctx context.Context, g *node.Gateway) error {
+		stores, lost := g.Meta.Roster().WithRole(config.Store), 0
+		for _, m := range o.machines {
+			if m.lost && slices.ContainsFunc(stores, func(n *roster.Node) bool { return n.Name == m.Name }) {
+				lost++
+			}
+		}
+		if 2*lost < len(stores) {
+			return nil
+		}
+		o.record.exercised["check: half of the stores lost"]++
+		return g.Operator().AcceptLoss(ctx)
+	})
 }
 
 func (o *operator) addMeta() {
