@@ -349,3 +349,22 @@ Read by someone who made none of them. Renames, added checks and changes that fo
 | The tests of `client` | Only added to |
 
 **Found on the way.** No test of the policy sent a forbidden command in a round. One does now, and fails if only a round's first proposal is checked.
+
+## Every change to an existing test or harness from 056d014 to 00495c6
+
+Read by someone who made none of them, together with two earlier changes that had no verdict.
+
+| change | verdict |
+|---|---|
+| The last byte of a cell of noise is inverted, in `test/faults/content` | **The test was at fault, and is as strict.** The bytes that were sent, decoded with the old code, give the recorded digest of all 17 reads of [that file](fault-runs.md#wrong-bytes-that-were-right), among them all 14 that were reported. With those digests corrected, the whole record of 687,321 operations keeps every promise. Each place in a write still has exactly one valid cell, and no limit, timing, size or seed changed |
+| The operator of `TestReshaping` runs `quarry recover` when half of the stores are lost for good (seed 5295) | **The test was wrong. Its replacement was wider than its reason, and is narrowed.** It expected a cluster to start by itself after a power cut with two of its four stores destroyed, where [the design has it wait](witnesses.md) and say why. Letting half suffice passes the seed and fails `TestHalfOfTheStoresCannotVouchForOldMetadata`. The checks of the data, the faults and the ten minutes after healing are unchanged. But the step overrode any objection. It now acts only if every waiting group gives the lack of stores as its reason |
+| `TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt`, changed in 234e1aa | **Looser, and restored.** The behaviour was meant to change, as the groups now stop. But the wait grew from 5 to 10 s without need, and the test passed if no store ever withdrew, or if none ever came back. It now fails with either bug, waits 5 s, and checks the status's reason and the copies of all three stores |
+| `awaitReclaimed` counts spare files in full | Stricter: since staging files are reused, a copy that had only been renamed to a spare had counted as reclaimed |
+| Two tests of the witnesses expect new wording | As strict: the steps and limits are the same |
+| The power cuts of the simulation and the rig are silent; `rig.Copies` and the test of the detour are narrowed | Stricter: these are the narrowings of the section above |
+| The test of the benchmark's attacks shares its body with a new test on one CPU | As strict: the attacks, clients, rate, duration and conditions are the same |
+| The tests of `internal/slab` pass an `Addition`, and two fixtures have new hooks | As strict: only new tests use the hooks |
+| The benchmark's driver divides by the time until the last answer | Stricter: a cluster that falls behind is no longer credited with the offered rate |
+| The driver keeps up to 3,072 spare connections | As strict: the rate, the requests in flight and the limits are the same. It dials less often, so figures from before and after do not compare exactly |
+
+**Found on the way.** The status no longer showed a withdrawn store as `foreign`, because the root group stops before it can record that. It now goes by the store's own report.

@@ -58,7 +58,7 @@ With all stores up, it could not make old folders do harm. With stores down it c
 **The majority has a price, which seed 5295 of `TestReshaping` showed.** Two of four stores were lost for good around a power cut of the meta nodes, and the cluster
 waited for ever, where eca90d5 went on. Letting half suffice passes that seed, and brings back the first row above. I found no rule that serves both: two stores that
 agree with the folders look the same whether the other two are dead or know better. So the cluster waits, its status names `quarry recover`, and the simulation's operator
-now follows that advice. With current folders the command loses nothing, and the seed's checks of every acknowledged write pass.
+now follows that advice. The seed's checks of every acknowledged write then pass. Requests that are in progress may fail, as the command ends all leases.
 
 ## Going on from old folders
 

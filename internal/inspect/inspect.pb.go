@@ -70,6 +70,8 @@ type Report struct {
 	Appends     *Appends               `protobuf:"bytes,7,opt,name=appends,proto3" json:"appends,omitempty"`
 	// The last few slabs that it wanted, and found deleted.
 	GoneSlabs []uint64 `protobuf:"varint,8,rep,packed,name=gone_slabs,json=goneSlabs,proto3" json:"gone_slabs,omitempty"`
+	// A store's folder belongs to other metadata. The roster may never say so, because the root group then stops.
+	Foreign bool `protobuf:"varint,9,opt,name=foreign,proto3" json:"foreign,omitempty"`
 	// The shards for which some of its requests were shed in the last few seconds.
 	OverloadedShards []uint32 `protobuf:"varint,50,rep,packed,name=overloaded_shards,json=overloadedShards,proto3" json:"overloaded_shards,omitempty"`
 	// The nodes that it has lately found to speak another version of the protocol.
@@ -162,6 +164,13 @@ func (x *Report) GetGoneSlabs() []uint64 {
 		return x.GoneSlabs
 	}
 	return nil
+}
+
+func (x *Report) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
 }
 
 func (x *Report) GetOverloadedShards() []uint32 {
@@ -552,7 +561,7 @@ var File_internal_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/inspect/inspect.proto\x12\x0equarry.inspect\x1a internal/timeline/timeline.proto\"\x0f\n" +
-	"\rReportRequest\"\x90\x03\n" +
+	"\rReportRequest\"\xaa\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x04R\x04boot\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -564,7 +573,8 @@ const file_internal_inspect_inspect_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x1b.quarry.inspect.GroupReportR\x06groups\x121\n" +
 	"\aappends\x18\a \x01(\v2\x17.quarry.inspect.AppendsR\aappends\x12\x1d\n" +
 	"\n" +
-	"gone_slabs\x18\b \x03(\x04R\tgoneSlabs\x12+\n" +
+	"gone_slabs\x18\b \x03(\x04R\tgoneSlabs\x12\x18\n" +
+	"\aforeign\x18\t \x01(\bR\aforeign\x12+\n" +
 	"\x11overloaded_shards\x182 \x03(\rR\x10overloadedShards\x128\n" +
 	"\n" +
 	"mismatches\x18\x1e \x03(\v2\x18.quarry.inspect.MismatchR\n" +

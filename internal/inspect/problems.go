@@ -41,7 +41,7 @@ func (o observation) problems() []Problem {
 		case node.Disk == roster.Disk_DISK_FAILED:
 			problems = append(problems, Problem{node.Name + "'s disk failed a write and is out of service.",
 				"Its slabs are being copied to other stores.", "Replace the disk, and start the store on an empty directory."})
-		case node.Disk == roster.Disk_DISK_FOREIGN:
+		case diskOf(node, report) == roster.Disk_DISK_FOREIGN:
 			problems = append(problems, Problem{node.Name + "'s folder belongs to newer metadata than the cluster runs on, or to another founding's.",
 				"It serves nothing, and leaves its folder untouched. The metadata groups stop while it answers.",
 				"If the meta nodes run on the wrong folders, stop all nodes, put the right ones back, and start again. If not, start the store on an empty directory."})

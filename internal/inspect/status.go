@@ -51,6 +51,14 @@ type NodeStatus struct {
 
 var diskTrouble = map[roster.Disk]string{roster.Disk_DISK_FULL: "full", roster.Disk_DISK_FAILED: "failed", roster.Disk_DISK_FOREIGN: "foreign"}
 
+// diskOf returns the state of a node's disk. The report may be nil.
+func diskOf(node *roster.Node, report *Report) roster.Disk {
+	if report.GetForeign() {
+		return roster.Disk_DISK_FOREIGN
+	}
+	return node.Disk
+}
+
 // RepackStatus sums the shards' repack queues and counters.
 type RepackStatus struct {
 	Paused         bool             `json:"paused"`
@@ -83,7 +91,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 		line := NodeStatus{
 			Name: node.Name, Role: node.Role, Rack: node.Rack, Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
 			MemoryBytes: report.GetMemoryBytes(), StoredBytes: report.GetStoredBytes(), FreeBytes: report.GetFreeBytes(),
-			Disk: diskTrouble[node.Disk], Draining: node.Draining(), Appends: report.GetAppends(),
+			Disk: diskTrouble[diskOf(node, report)], Draining: node.Draining(), Appends: report.GetAppends(),
 		}
 		for _, group := range report.GetGroups() {
 			if group.Group != roster.RootGroup && leaders[group.Group] == group {

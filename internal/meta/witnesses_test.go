@@ -115,17 +115,29 @@ func TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt(t *testing.T) {
 		c.Check(len(c.Read("default/other")) > 0, "the old metadata did not run")
 
 		restart(c, allStores, intact)
-		before := c.Copies("store-1")
-		c.Until("the status to say so", 10*time.Second, func() bool { return status(c).OutdatedGroups == 3 })
+		before := map[string][]string{}
+		for _, name := range allStores {
+			before[name] = c.Copies(name)
+		}
+		refuses := func(name string) bool {
+			_, err := c.Inspector.Stores.Tally(context.Background(), name, 1)
+			return err != nil
+		}
+		c.Until("the status to say so", 5*time.Second, func() bool { return status(c).OutdatedGroups == 3 })
+		c.Check(says(c, "an old copy")(), "the status says %q", status(c).Problems)
+		c.Check(slices.ContainsFunc(allStores, refuses), "no store has withdrawn")
+		for _, n := range status(c).Nodes {
+			c.Check(n.Role != "store" || (n.Disk == "foreign") == refuses(n.Name), "the status shows the disk of %s as %q", n.Name, n.Disk)
+		}
+		c.Check(c.Append("default/other", []byte("other")) != nil, "an append was taken")
 		c.Check(c.Write(catalog.Verb_VERB_PUT, "default/empty", 0, nil) != nil, "a write was taken")
 		c.Sleep(10 * time.Minute)
-		c.Check(len(before) > 0 && slices.Equal(c.Copies("store-1"), before), "store-1 had %v, and has %v", before, c.Copies("store-1"))
+		for name, had := range before {
+			c.Check(len(had) > 0 && slices.Equal(c.Copies(name), had), "%s had %v, and has %v", name, had, c.Copies(name))
+		}
 
 		restart(c, allMetas, right)
-		c.Until("the store to serve again", 5*time.Second, func() bool {
-			_, err := c.Inspector.Stores.Tally(context.Background(), "store-1", 1)
-			return err == nil
-		})
+		c.Until("the store to serve again", 5*time.Second, func() bool { return !slices.ContainsFunc(allStores, refuses) })
 		c.Check(string(c.Read("default/kept")) == "kept", "the file is damaged")
 	})
 }

@@ -35,7 +35,7 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 	}
 	n.reporters = append(n.reporters, func(report *inspect.Report) {
 		usage := server.Usage()
-		report.StoredBytes, report.FreeBytes = usage.StoredBytes, usage.RoomBytes
+		report.StoredBytes, report.FreeBytes, report.Foreign = usage.StoredBytes, usage.RoomBytes, usage.Suspended
 	})
 	return n, nil
 }

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/inspect"
 	"fernhill.example/quarry/internal/members"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/placement"
 	"fernhill.example/quarry/internal/roster"
 	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/timeline"
 )
 
 // mostMetas keeps a world small enough to run by the thousand.
@@ -133,13 +135,23 @@ func (o *operator) recoverIfHalfTheStoresAreLost() {
 		return
 	}
 	_ = o.tell(func(ctx context.Context, g *node.Gateway) error {
-		stores, lost := g.Meta.Roster().WithRole(config.Store), 0
+		known := g.Meta.Roster()
+		stores, lost := known.WithRole(config.Store), 0
 		for _, m := range o.machines {
 			if m.lost && slices.ContainsFunc(stores, func(n *roster.Node) bool { return n.Name == m.Name }) {
 				lost++
 			}
 		}
 		if 2*lost < len(stores) {
+			return nil
+		}
+		objections := inspect.Objections(known, g.Operator().Reports(ctx, known.Nodes))
+		for _, report := range objections {
+			if report.Objection != timeline.Objection_OBJECTION_TOO_FEW_STORES {
+				return nil
+			}
+		}
+		if len(objections) == 0 {
 			return nil
 		}
 		o.record.exercised["check: half of the stores lost"]++
