@@ -412,3 +412,4 @@ a cell as plain first, and one masked cell in about eight billion is also a vali
 exactly the digest of the failed read, so the cluster had returned what it was given.
 
 A cell's last byte now says which kind it is, and no cell can be read in both ways (`TestNoiseIsNeverTakenForAnotherWrite`). I should first have decoded what was sent.
+With that, both tests of `test/faults` ran once on 36c1778, and passed.
