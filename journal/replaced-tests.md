@@ -363,6 +363,7 @@ Read by someone who made none of them, together with two earlier changes that ha
 | Two tests of the witnesses expect new wording | As strict: the steps and limits are the same |
 | The power cuts of the simulation and the rig are silent; `rig.Copies` and the test of the detour are narrowed | Stricter: these are the narrowings of the section above |
 | The test of the benchmark's attacks shares its body with a new test on one CPU | As strict: the attacks, clients, rate, duration and conditions are the same |
+| The writers of the new `TestStagedAppendsSurviveInReusedFiles` wait 50 ms after a failed write | Stricter: the draft was wrong, and the wait hides no defect. On seed 20 a failed fsync took the disk out of service, as designed, and the writers used up all slabs on instant refusals, which left nothing to check. With the wait, 1,450 of the 1,500 power cuts fall during writing, where 801 did. Three planted defects are caught with and without it |
 | The tests of `internal/slab` pass an `Addition`, and two fixtures have new hooks | As strict: only new tests use the hooks |
 | The benchmark's driver divides by the time until the last answer | Stricter: a cluster that falls behind is no longer credited with the offered rate |
 | The driver keeps up to 3,072 spare connections | As strict: the rate, the requests in flight and the limits are the same. It dials less often, so figures from before and after do not compare exactly |
