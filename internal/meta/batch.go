@@ -78,22 +78,27 @@ func (c *Client) Commit(ctx context.Context, shard uint32, commands ...*catalog.
 }
 
 // CommitAll is SubmitAll that waits for every reply, which a shard that is down may delay by seconds.
+// If ctx ends first, the shards that have not replied by then count as unavailable.
 func (c *Client) CommitAll(ctx context.Context, all []ShardCommands) []Reply[*catalog.Result] {
-	replies, replied := make([]Reply[*catalog.Result], len(all)), make(chan struct{})
+	arrived, replied := make([]atomic.Pointer[Reply[*catalog.Result]], len(all)), make(chan struct{})
 	var count atomic.Int32
 	c.SubmitAll(ctx, all, func(i int, reply Reply[*catalog.Result]) {
-		if replies[i] = reply; int(count.Add(1)) == len(all) {
+		if arrived[i].Store(&reply); int(count.Add(1)) == len(all) {
 			close(replied)
 		}
 	})
-	if len(all) == 0 || c.rt.Wait(ctx, replied, task.Forever) {
-		return replies
+	if len(all) > 0 {
+		c.rt.Wait(ctx, replied, task.Forever)
 	}
-	unknown := make([]Reply[*catalog.Result], len(all))
+	replies := make([]Reply[*catalog.Result], len(all))
 	for i, s := range all {
-		unknown[i] = Reply[*catalog.Result]{Uncertain: true, Err: unavailable(s.Shard)}
+		if reply := arrived[i].Load(); reply != nil {
+			replies[i] = *reply
+		} else {
+			replies[i] = Reply[*catalog.Result]{Uncertain: true, Err: unavailable(s.Shard)}
+		}
 	}
-	return unknown
+	return replies
 }
 
 // One returns the reply to a single request.

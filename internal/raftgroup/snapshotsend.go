@@ -59,9 +59,9 @@ func (g *group) startSending(to uint64) {
 
 // sendSnapshot sends one page at a time, reusing the one that it is given.
 func (h *Host) sendSnapshot(ctx context.Context, to uint64, page *Page) error {
-	turn := h.sendings.Claim(flow.NoKey)
-	if turn.Grow(ctx, 1) != nil {
-		return ctx.Err()
+	turn, err := h.sendings.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return err
 	}
 	defer turn.Release()
 	snapshot := h.config.Store.NewSnapshot()

@@ -69,8 +69,8 @@ func (r *Repacker) workOff(ctx context.Context, name string, shard uint32) {
 // makeRoom serves a shard of a full cluster for as long as it has slabs to empty. Shards
 // take turns, or each might have half emptied a slab when the reserves run out.
 func (r *Repacker) makeRoom(ctx context.Context, shard uint32) {
-	turn := r.reserves.Claim(flow.NoKey)
-	if turn.Grow(ctx, 1) != nil {
+	turn, err := r.reserves.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
 		return
 	}
 	defer turn.Release()
