@@ -21,8 +21,9 @@ cores=$(nproc)
 own=${DRIVER_CORES:-$((cores < 8 ? 0 : cores > 30 ? 10 : cores / 3))}
 servers='' driver=''
 if [ "$own" -gt 0 ] && command -v taskset >/dev/null; then
-	servers="taskset -c 0-$((cores - own - 1))"
-	driver="taskset -c $((cores - own))-$((cores - 1))"
+	first=$(taskset -pc $$ | sed 's/.*: //; s/[-,].*//') # not 0 if this script itself runs under taskset
+	servers="taskset -c $first-$((first + cores - own - 1))"
+	driver="taskset -c $((first + cores - own))-$((first + cores - 1))"
 fi
 
 # shellcheck disable=SC2086
