@@ -18,4 +18,27 @@ An upload cannot be written again, so it never excludes the shard of its name. I
 
 The simulation catches a shard that ignores the list: it is one of the planted bugs, and 16 of the first 155 seeds failed with it.
 
-What remains are the slabs that were open when the shard stopped, or were opened before their gateway had missed it for 4 s. Their number no longer grows with the outage.
+That left the slabs that were open when the shard stopped, or were opened before their gateway had missed it for 4 s.
+
+## The slabs that were already open
+
+Closing did two jobs at once. It found the slab's length, which repair needs, and it found the slab's holders, which only deletion needs.
+Both came from the shards' answers to the fence. So the length has to come from somewhere else. These sources were thought through, and only the last was built.
+
+- *The shards that answer.* Their holds end too early if the stopped shard committed the last chunk, and sealing would cut that chunk off.
+- *The stores.* The longest of three copies covers everything. But repair is needed just when one of them is gone, and then two old disks would
+  make the seal cut the only whole copy when it returns. The longest copy may also end in a batch that the others never got.
+- *The writer.* It commits only chunks that all three copies have acknowledged, so it knows the length exactly, and no disk can mislead it.
+
+A gateway now reports the length to the slab's home shard when it leaves the slab. If a shard is silent, the slab closes at that length, and its record lists the
+shards whose fences are missing. It is sealed, repaired and moved like any other. It is condemned only when those shards have fenced it and released what they hold, as before.
+The price is one more small commit for each staging or upload slab.
+
+`TestASlabThatWasOpenWhenAShardStoppedIsRepairedWithoutIt` failed under each of four faults that were put into the new code by hand. Two of them are now planted bugs
+of the simulation, which caught them within 125 and 131 seeds.
+
+*A mistake, and a wrong guess.* With the first version, 10 of 60 seeds left orphans. I blamed the uncommitted chunks that the writer's length includes, and
+wrote a second seal to cut them off; the same seeds failed. The cause was a slab that excludes every shard: "no shard answered" was true of it, and so it never closed.
+The second seal was dropped.
+
+**What remains.** A slab whose record is in the stopped shard cannot be changed at all. And if its gateway dies before it has reported the length, a slab waits for every shard, as before.

@@ -318,6 +318,7 @@ type Command struct {
 	//	*Command_Fence
 	//	*Command_ReleaseHold
 	//	*Command_CreateSlab
+	//	*Command_LeaveSlab
 	//	*Command_CloseSlab
 	//	*Command_MarkSealed
 	//	*Command_Released
@@ -574,6 +575,15 @@ func (x *Command) GetCreateSlab() *Slab {
 	return nil
 }
 
+func (x *Command) GetLeaveSlab() *LeaveSlab {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LeaveSlab); ok {
+			return x.LeaveSlab
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCloseSlab() *CloseSlab {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_CloseSlab); ok {
@@ -818,6 +828,10 @@ type Command_CreateSlab struct {
 	CreateSlab *Slab `protobuf:"bytes,22,opt,name=create_slab,json=createSlab,proto3,oneof"`
 }
 
+type Command_LeaveSlab struct {
+	LeaveSlab *LeaveSlab `protobuf:"bytes,60,opt,name=leave_slab,json=leaveSlab,proto3,oneof"`
+}
+
 type Command_CloseSlab struct {
 	CloseSlab *CloseSlab `protobuf:"bytes,23,opt,name=close_slab,json=closeSlab,proto3,oneof"`
 }
@@ -928,6 +942,8 @@ func (*Command_Fence) isCommand_Kind() {}
 func (*Command_ReleaseHold) isCommand_Kind() {}
 
 func (*Command_CreateSlab) isCommand_Kind() {}
+
+func (*Command_LeaveSlab) isCommand_Kind() {}
 
 func (*Command_CloseSlab) isCommand_Kind() {}
 
@@ -2406,19 +2422,82 @@ func (x *Fence) GetSerial() uint64 {
 	return 0
 }
 
-// CloseSlab records that every shard which may name a slab has fenced it.
+// LeaveSlab is a writer's word that a slab will get no more chunks.
+type LeaveSlab struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Slab   uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
+	Writer uint64                 `protobuf:"varint,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	// Where the last chunk ends that all copies have.
+	Length        int64 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaveSlab) Reset() {
+	*x = LeaveSlab{}
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaveSlab) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaveSlab) ProtoMessage() {}
+
+func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
+func (*LeaveSlab) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LeaveSlab) GetSlab() uint64 {
+	if x != nil {
+		return x.Slab
+	}
+	return 0
+}
+
+func (x *LeaveSlab) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
+func (x *LeaveSlab) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+// CloseSlab records that the shards which may name a slab have fenced it, except the silent ones.
 type CloseSlab struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Slab          uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
 	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
 	Holders       []uint32               `protobuf:"varint,3,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	SilentShards  []uint32               `protobuf:"varint,4,rep,packed,name=silent_shards,json=silentShards,proto3" json:"silent_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2509,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2522,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -2467,6 +2546,13 @@ func (x *CloseSlab) GetHolders() []uint32 {
 	return nil
 }
 
+func (x *CloseSlab) GetSilentShards() []uint32 {
+	if x != nil {
+		return x.SilentShards
+	}
+	return nil
+}
+
 type MarkSealed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Slab          uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
@@ -2476,7 +2562,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2574,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2587,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -2521,7 +2607,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2619,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2632,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -2575,7 +2661,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2673,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2686,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -2635,7 +2721,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2733,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2746,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -2695,7 +2781,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2793,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2806,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -2746,7 +2832,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2844,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2857,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 // Reconsider has a file checked against the rules, once they have reached this revision.
@@ -2785,7 +2871,7 @@ type Reconsider struct {
 
 func (x *Reconsider) Reset() {
 	*x = Reconsider{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2883,7 @@ func (x *Reconsider) String() string {
 func (*Reconsider) ProtoMessage() {}
 
 func (x *Reconsider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2896,7 @@ func (x *Reconsider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconsider.ProtoReflect.Descriptor instead.
 func (*Reconsider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reconsider) GetFile() uint64 {
@@ -2839,7 +2925,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2937,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2950,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Notice) GetId() uint64 {
@@ -2900,7 +2986,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +2998,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3011,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -2981,7 +3067,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3079,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3092,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -3120,7 +3206,7 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/catalog/commands.proto\x12\x0equarry.catalog\x1a\x1einternal/catalog/records.proto\x1a\x1ainternal/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xf5\x0e\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xb1\x0f\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
@@ -3148,6 +3234,8 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\frelease_hold\x18\x15 \x01(\x04H\x00R\vreleaseHold\x127\n" +
 	"\vcreate_slab\x18\x16 \x01(\v2\x14.quarry.catalog.SlabH\x00R\n" +
 	"createSlab\x12:\n" +
+	"\n" +
+	"leave_slab\x18< \x01(\v2\x19.quarry.catalog.LeaveSlabH\x00R\tleaveSlab\x12:\n" +
 	"\n" +
 	"close_slab\x18\x17 \x01(\v2\x19.quarry.catalog.CloseSlabH\x00R\tcloseSlab\x12=\n" +
 	"\vmark_sealed\x18\x18 \x01(\v2\x1a.quarry.catalog.MarkSealedH\x00R\n" +
@@ -3293,11 +3381,16 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x05Fence\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\"Q\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\"O\n" +
+	"\tLeaveSlab\x12\x12\n" +
+	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
+	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\"v\n" +
 	"\tCloseSlab\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\rR\aholders\" \n" +
+	"\aholders\x18\x03 \x03(\rR\aholders\x12#\n" +
+	"\rsilent_shards\x18\x04 \x03(\rR\fsilentShards\" \n" +
 	"\n" +
 	"MarkSealed\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\"4\n" +
@@ -3406,7 +3499,7 @@ func file_internal_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),              // 0: quarry.catalog.Verb
 	(Outcome)(0),           // 1: quarry.catalog.Outcome
@@ -3431,33 +3524,34 @@ var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Renew)(nil),          // 20: quarry.catalog.Renew
 	(*ExpireLease)(nil),    // 21: quarry.catalog.ExpireLease
 	(*Fence)(nil),          // 22: quarry.catalog.Fence
-	(*CloseSlab)(nil),      // 23: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),     // 24: quarry.catalog.MarkSealed
-	(*Released)(nil),       // 25: quarry.catalog.Released
-	(*ReserveCopy)(nil),    // 26: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),    // 27: quarry.catalog.ReplaceCopy
-	(*AbandonCopy)(nil),    // 28: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),          // 29: quarry.catalog.Sweep
-	(*Reconsider)(nil),     // 30: quarry.catalog.Reconsider
-	(*Notice)(nil),         // 31: quarry.catalog.Notice
-	(*Blocker)(nil),        // 32: quarry.catalog.Blocker
-	(*Result)(nil),         // 33: quarry.catalog.Result
-	(entry.Code)(0),        // 34: quarry.entry.Code
-	(*Slab)(nil),           // 35: quarry.catalog.Slab
-	(*BarredStores)(nil),   // 36: quarry.catalog.BarredStores
-	(*entry.Rulebook)(nil), // 37: quarry.entry.Rulebook
-	(*Pointer)(nil),        // 38: quarry.catalog.Pointer
-	(*Conditions)(nil),     // 39: quarry.catalog.Conditions
-	(*NewChunk)(nil),       // 40: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),   // 41: quarry.entry.Expiry
-	(entry.Tier)(0),        // 42: quarry.entry.Tier
-	(*entry.Label)(nil),    // 43: quarry.entry.Label
-	(*entry.Field)(nil),    // 44: quarry.entry.Field
-	(*Lease)(nil),          // 45: quarry.catalog.Lease
-	(*Info)(nil),           // 46: quarry.catalog.Info
-	(*Binding)(nil),        // 47: quarry.catalog.Binding
-	(*Transaction)(nil),    // 48: quarry.catalog.Transaction
-	(*Hold)(nil),           // 49: quarry.catalog.Hold
+	(*LeaveSlab)(nil),      // 23: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),      // 24: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),     // 25: quarry.catalog.MarkSealed
+	(*Released)(nil),       // 26: quarry.catalog.Released
+	(*ReserveCopy)(nil),    // 27: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),    // 28: quarry.catalog.ReplaceCopy
+	(*AbandonCopy)(nil),    // 29: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),          // 30: quarry.catalog.Sweep
+	(*Reconsider)(nil),     // 31: quarry.catalog.Reconsider
+	(*Notice)(nil),         // 32: quarry.catalog.Notice
+	(*Blocker)(nil),        // 33: quarry.catalog.Blocker
+	(*Result)(nil),         // 34: quarry.catalog.Result
+	(entry.Code)(0),        // 35: quarry.entry.Code
+	(*Slab)(nil),           // 36: quarry.catalog.Slab
+	(*BarredStores)(nil),   // 37: quarry.catalog.BarredStores
+	(*entry.Rulebook)(nil), // 38: quarry.entry.Rulebook
+	(*Pointer)(nil),        // 39: quarry.catalog.Pointer
+	(*Conditions)(nil),     // 40: quarry.catalog.Conditions
+	(*NewChunk)(nil),       // 41: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),   // 42: quarry.entry.Expiry
+	(entry.Tier)(0),        // 43: quarry.entry.Tier
+	(*entry.Label)(nil),    // 44: quarry.entry.Label
+	(*entry.Field)(nil),    // 45: quarry.entry.Field
+	(*Lease)(nil),          // 46: quarry.catalog.Lease
+	(*Info)(nil),           // 47: quarry.catalog.Info
+	(*Binding)(nil),        // 48: quarry.catalog.Binding
+	(*Transaction)(nil),    // 49: quarry.catalog.Transaction
+	(*Hold)(nil),           // 50: quarry.catalog.Hold
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -3473,57 +3567,58 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	17, // 10: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
 	18, // 11: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
 	19, // 12: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
-	34, // 13: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	35, // 13: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
 	20, // 14: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
 	21, // 15: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
 	22, // 16: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	35, // 17: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	23, // 18: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	24, // 19: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	25, // 20: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	26, // 21: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	27, // 22: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	28, // 23: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	36, // 24: quarry.catalog.Command.bar_stores:type_name -> quarry.catalog.BarredStores
-	29, // 25: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	37, // 26: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
-	30, // 27: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
-	38, // 28: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 29: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 30: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	39, // 31: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	40, // 32: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	41, // 33: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	42, // 34: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	43, // 35: quarry.catalog.Change.label:type_name -> quarry.entry.Label
-	44, // 36: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	38, // 37: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	38, // 38: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	11, // 39: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	13, // 40: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	43, // 41: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
-	12, // 42: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	41, // 43: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	38, // 44: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	40, // 45: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	34, // 46: quarry.catalog.Review.code:type_name -> quarry.entry.Code
-	45, // 47: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 48: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
-	38, // 49: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 50: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	46, // 51: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	38, // 52: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	32, // 53: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	47, // 54: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	48, // 55: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	35, // 56: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	49, // 57: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	12, // 58: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	36, // 17: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	23, // 18: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	24, // 19: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	25, // 20: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	26, // 21: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	27, // 22: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	28, // 23: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	29, // 24: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	37, // 25: quarry.catalog.Command.bar_stores:type_name -> quarry.catalog.BarredStores
+	30, // 26: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	38, // 27: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
+	31, // 28: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
+	39, // 29: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	0,  // 30: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 31: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	40, // 32: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	41, // 33: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	42, // 34: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	43, // 35: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	44, // 36: quarry.catalog.Change.label:type_name -> quarry.entry.Label
+	45, // 37: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	39, // 38: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	39, // 39: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	11, // 40: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	13, // 41: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	44, // 42: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
+	12, // 43: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	42, // 44: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	39, // 45: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	41, // 46: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	35, // 47: quarry.catalog.Review.code:type_name -> quarry.entry.Code
+	46, // 48: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 49: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
+	39, // 50: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 51: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	47, // 52: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	39, // 53: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	33, // 54: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	48, // 55: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	49, // 56: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	36, // 57: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	50, // 58: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	12, // 59: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -3555,6 +3650,7 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_Fence)(nil),
 		(*Command_ReleaseHold)(nil),
 		(*Command_CreateSlab)(nil),
+		(*Command_LeaveSlab)(nil),
 		(*Command_CloseSlab)(nil),
 		(*Command_MarkSealed)(nil),
 		(*Command_Released)(nil),
@@ -3579,7 +3675,7 @@ func file_internal_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_commands_proto_rawDesc), len(file_internal_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

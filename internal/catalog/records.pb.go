@@ -1705,6 +1705,10 @@ type Slab struct {
 	Code entry.Code `protobuf:"varint,13,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	// The shards that were down when it was opened. They refuse its chunks, and so it closes without them.
 	ExcludedShards []uint32 `protobuf:"varint,30,rep,packed,name=excluded_shards,json=excludedShards,proto3" json:"excluded_shards,omitempty"`
+	// What its writer wrote, once that has left it. No chunk beyond can ever be committed.
+	WrittenLength *int64 `protobuf:"varint,31,opt,name=written_length,json=writtenLength,proto3,oneof" json:"written_length,omitempty"`
+	// The shards that were silent when it closed, and have yet to fence it. They may hold it too.
+	UnfencedShards []uint32 `protobuf:"varint,32,rep,packed,name=unfenced_shards,json=unfencedShards,proto3" json:"unfenced_shards,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1833,6 +1837,20 @@ func (x *Slab) GetCode() entry.Code {
 func (x *Slab) GetExcludedShards() []uint32 {
 	if x != nil {
 		return x.ExcludedShards
+	}
+	return nil
+}
+
+func (x *Slab) GetWrittenLength() int64 {
+	if x != nil && x.WrittenLength != nil {
+		return *x.WrittenLength
+	}
+	return 0
+}
+
+func (x *Slab) GetUnfencedShards() []uint32 {
+	if x != nil {
+		return x.UnfencedShards
 	}
 	return nil
 }
@@ -2162,7 +2180,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"5\n" +
 	"\x03Gap\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"\xe8\x03\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\xd0\x04\n" +
 	"\x04Slab\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.quarry.catalog.SlabKindR\x04kind\x12/\n" +
@@ -2178,7 +2196,10 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\aholders\x18\v \x03(\rR\aholders\x12\x1a\n" +
 	"\breleased\x18\f \x03(\rR\breleased\x12&\n" +
 	"\x04code\x18\r \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12'\n" +
-	"\x0fexcluded_shards\x18\x1e \x03(\rR\x0eexcludedShards\"\x1b\n" +
+	"\x0fexcluded_shards\x18\x1e \x03(\rR\x0eexcludedShards\x12*\n" +
+	"\x0ewritten_length\x18\x1f \x01(\x03H\x00R\rwrittenLength\x88\x01\x01\x12'\n" +
+	"\x0funfenced_shards\x18  \x03(\rR\x0eunfencedShardsB\x11\n" +
+	"\x0f_written_length\"\x1b\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04sums\x18\x01 \x03(\x06R\x04sums\"\x88\x01\n" +
 	"\bNewChunk\x12)\n" +
@@ -2279,6 +2300,7 @@ func file_internal_catalog_records_proto_init() {
 		return
 	}
 	file_internal_catalog_records_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_catalog_records_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -172,6 +172,8 @@ func (s *Shard) apply(command *Command) *Result {
 		s.releaseHold(c.ReleaseHold)
 	case *Command_CreateSlab:
 		return s.createSlab(c.CreateSlab)
+	case *Command_LeaveSlab:
+		s.leaveSlab(c.LeaveSlab)
 	case *Command_CloseSlab:
 		return s.closeSlab(c.CloseSlab)
 	case *Command_MarkSealed:

@@ -7,7 +7,7 @@ import (
 )
 
 // Namers returns the shards that may name the slab. All of them must have
-// fenced it before it closes.
+// fenced it before it is condemned.
 func (slab *Slab) Namers(shards int) []uint32 {
 	if slab.Kind == SlabKind_SLAB_KIND_PACK {
 		return []uint32{entry.ShardOf(slab.Id)}
@@ -19,6 +19,14 @@ func (slab *Slab) Namers(shards int) []uint32 {
 		}
 	}
 	return namers
+}
+
+// AwaitedFences returns the shards that are not known to have fenced the slab.
+func (slab *Slab) AwaitedFences(shards int) []uint32 {
+	if slab.State == SlabState_SLAB_STATE_OPEN {
+		return slab.Namers(shards)
+	}
+	return slab.UnfencedShards
 }
 
 // Final reports whether the slab's length is known and its bytes are still wanted.
@@ -43,12 +51,13 @@ func (s *state) deleted(id uint64) bool {
 
 func (s *Shard) saveSlab(slab *Slab) {
 	held := func(shard uint32) bool { return !slices.Contains(slab.Released, shard) }
-	if slab.Final() && !slices.ContainsFunc(slab.Holders, held) {
+	fenced := len(slab.UnfencedShards) == 0
+	if slab.Final() && fenced && !slices.ContainsFunc(slab.Holders, held) {
 		slab.State = SlabState_SLAB_STATE_CONDEMNED
 	}
 	s.movePlaces(slab.Id, s.slab(slab.Id).places(), slab.places())
 	save(s.w, slabSpace.key(slab.Id), slab)
-	if slab.State == SlabState_SLAB_STATE_SEALED {
+	if slab.State == SlabState_SLAB_STATE_SEALED && fenced {
 		s.w.Delete(slabQueue.key(slab.Id))
 	} else {
 		s.w.Set(slabQueue.key(slab.Id), nil)
@@ -74,22 +83,51 @@ func (s *Shard) createSlab(c *Slab) *Result {
 	return &Result{Slab: slab}
 }
 
+func (s *Shard) leaveSlab(c *LeaveSlab) {
+	if slab := s.slab(c.Slab); slab != nil && slab.State == SlabState_SLAB_STATE_OPEN && slab.Writer == c.Writer {
+		slab.WrittenLength = new(c.Length)
+		s.saveSlab(slab)
+	}
+}
+
+// closeSlab gives a slab its length, so that it can be sealed and repaired. That is the end
+// of the last committed chunk. A silent shard cannot say what it has committed, so then it
+// is all that the writer wrote, and a later command brings that shard's fence and hold.
 func (s *Shard) closeSlab(c *CloseSlab) *Result {
 	slab := s.slab(c.Slab)
-	if slab == nil {
+	switch {
+	case slab == nil:
 		return ended(Outcome_OUTCOME_NOT_FOUND)
-	}
-	if slab.State == SlabState_SLAB_STATE_OPEN {
-		if slab.Kind == SlabKind_SLAB_KIND_PACK && s.exhausted() {
-			return ended(Outcome_OUTCOME_BUSY) // Finding its gaps takes a look at each chunk, of some thousands at most.
+	case slab.State != SlabState_SLAB_STATE_OPEN:
+		slab.addLateFences(c)
+	case len(c.SilentShards) > 0:
+		if slab.WrittenLength == nil {
+			return ended(Outcome_OUTCOME_STILL_OPEN)
 		}
+		slab.State, slab.Length = SlabState_SLAB_STATE_CLOSED, max(c.Length, *slab.WrittenLength)
+		slab.Holders, slab.UnfencedShards = c.Holders, c.SilentShards
+	case slab.Kind == SlabKind_SLAB_KIND_PACK && s.exhausted():
+		return ended(Outcome_OUTCOME_BUSY) // Finding its gaps takes a look at each chunk, of some thousands at most.
+	default:
 		slab.State, slab.Length, slab.Holders = SlabState_SLAB_STATE_CLOSED, c.Length, c.Holders
 		if slab.Kind == SlabKind_SLAB_KIND_PACK {
 			slab.Gaps = s.gaps(slab.Id)
 		}
-		s.saveSlab(slab)
 	}
+	slab.WrittenLength = nil
+	s.saveSlab(slab)
 	return &Result{Slab: slab}
+}
+
+// addLateFences takes the answers of shards that were silent when the slab closed.
+func (slab *Slab) addLateFences(c *CloseSlab) {
+	slab.UnfencedShards = slices.DeleteFunc(slab.UnfencedShards, func(shard uint32) bool {
+		answered := !slices.Contains(c.SilentShards, shard)
+		if answered && slices.Contains(c.Holders, shard) {
+			slab.Holders = append(slab.Holders, shard)
+		}
+		return answered
+	})
 }
 
 func (s *Shard) markSealed(c *MarkSealed) {

@@ -8,15 +8,15 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/lease"
+	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/meta"
 	"fernhill.example/quarry/internal/task"
 )
 
 // openSlab is a slab that this process may still name in a commit.
 type openSlab struct {
-	record  *catalog.Slab
-	session *lease.Session
+	record *catalog.Slab
+	client *Client
 	// expectedBytes is the length of the slab that its lane wrote before.
 	expectedBytes int64
 	// length and chunks belong to the lane that writes the slab.
@@ -28,9 +28,22 @@ type openSlab struct {
 
 // release has the slab fenced once its last user is done.
 func (s *openSlab) release() {
-	if s.users.Add(-1) == 0 {
-		s.session.CloseSerial(s.record.Serial)
+	if s.users.Add(-1) != 0 {
+		return
 	}
+	s.client.session.CloseSerial(s.record.Serial)
+	if s.record.Kind != catalog.SlabKind_SLAB_KIND_PACK {
+		s.client.rt.Go(s.reportLength)
+	}
+}
+
+// reportLength lets a slab that many shards may name be closed while one of them is down.
+func (s *openSlab) reportLength() {
+	ctx, cancel := s.client.rt.WithTimeout(context.Background(), patience)
+	defer cancel()
+	leave := &catalog.LeaveSlab{Slab: s.record.Id, Writer: s.record.Writer, Length: s.length}
+	// If this is lost, the slab closes once all those shards have answered.
+	_, _ = s.client.meta.Do(ctx, entry.ShardOf(leave.Slab), &catalog.Command{Kind: &catalog.Command_LeaveSlab{LeaveSlab: leave}})
 }
 
 // open records a new slab in its home shard, before any byte of it is written.
@@ -95,7 +108,7 @@ func (l *Lane) openIn(ctx context.Context, home uint32, stores []string) (*openS
 		c.session.CloseSerial(wanted.Serial)
 		return nil, err
 	}
-	slab := &openSlab{record: result.Slab.CloneVT(), session: c.session}
+	slab := &openSlab{record: result.Slab.CloneVT(), client: c}
 	slab.users.Store(1)
 	c.places.Add(slab.record.Id, slab.record.Copies)
 	return slab, nil

@@ -76,6 +76,7 @@ var shardCommands = kindsOf(&catalog.Command{}, map[string]rule{
 	// Writing and repacking. A gateway repacks too, when a user asks for it.
 	"renew":        by(writers, ownRenewal),
 	"create_slab":  by(writers, ownLease("writer"), onlyPacksIfRepacker),
+	"leave_slab":   by(gateways, ownLease("writer")),
 	"swap":         by(writers, ownLease("writer")),
 	"review":       by(writers),
 	"suspect_slab": by(writers | metas),

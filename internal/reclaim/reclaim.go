@@ -5,6 +5,7 @@
 // A slab's way out: its writer lets go of it, or the writer's lease ends; every
 // shard that may name it fences it; it closes, and its stores cut off and punch
 // out what nobody committed; each holder releases it; it is condemned and deleted.
+// If a shard is down, the slab closes without it, and only the deletion waits for it.
 package reclaim
 
 import (
@@ -128,8 +129,12 @@ func (s *shardChores) pass(ctx context.Context, work *agenda) (again bool) {
 	ctx, cancel := s.Runtime.WithTimeout(ctx, passTimeout)
 	defer cancel()
 	chores, byState := work.Chores, map[catalog.SlabState][]*catalog.Slab{}
+	var unfenced []*catalog.Slab
 	for _, slab := range work.slabs {
 		byState[slab.State] = append(byState[slab.State], slab)
+		if slab.State == catalog.SlabState_SLAB_STATE_OPEN || len(slab.UnfencedShards) > 0 {
+			unfenced = append(unfenced, slab)
+		}
 	}
 	var errs [8]error
 	task.All(s.Runtime,
@@ -137,7 +142,7 @@ func (s *shardChores) pass(ctx context.Context, work *agenda) (again bool) {
 		func() { errs[1] = s.sweep(ctx, chores) },
 		func() { errs[2] = s.deliver(ctx, chores.Notices) },
 		func() { errs[3] = s.finish(ctx, chores.StalledTransactions) },
-		func() { errs[4] = s.close(ctx, byState[catalog.SlabState_SLAB_STATE_OPEN]) },
+		func() { errs[4] = s.close(ctx, unfenced) },
 		func() { errs[5] = s.seal(ctx, byState[catalog.SlabState_SLAB_STATE_CLOSED]) },
 		func() { errs[6] = s.delete(ctx, byState[catalog.SlabState_SLAB_STATE_CONDEMNED]) },
 		func() { errs[7] = s.makeRoom(ctx) },

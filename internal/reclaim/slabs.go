@@ -12,8 +12,7 @@ import (
 	"fernhill.example/quarry/internal/task"
 )
 
-// close fences slabs in every shard that may name them, and closes those that all
-// have fenced. Only then does it look at what was committed.
+// close fences slabs in the shards that have yet to, and tells their home shard the outcome.
 func (s *shardChores) close(ctx context.Context, slabs []*catalog.Slab) error {
 	if len(slabs) == 0 {
 		return nil
@@ -21,36 +20,47 @@ func (s *shardChores) close(ctx context.Context, slabs []*catalog.Slab) error {
 	shards, fences := s.Meta.Shards(), map[uint32][]*catalog.Command{}
 	for _, slab := range slabs {
 		fence := &catalog.Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial}
-		for _, shard := range slab.Namers(shards) {
+		for _, shard := range slab.AwaitedFences(shards) {
 			fences[shard] = append(fences[shard], &catalog.Command{Kind: &catalog.Command_Fence{Fence: fence}})
 		}
 	}
-	// Half the time, so that a shard that is down leaves some for closing the other slabs.
+	// Half the time, so that a shard that is down leaves some for closing the slabs.
 	fencing, cancel := s.Runtime.WithTimeout(ctx, passTimeout/2)
 	defer cancel()
 	results, fenceErr := s.fanOut(fencing, fences)
 
 	var commands []*catalog.Command
 	for _, slab := range slabs {
-		closing, fenced := &catalog.CloseSlab{Slab: slab.Id}, true
-		for _, shard := range slab.Namers(shards) {
-			if len(results[shard]) == 0 {
-				fenced = false
-				continue
-			}
-			result := results[shard][0]
-			results[shard] = results[shard][1:]
-			fenced = fenced && result.Outcome == catalog.Outcome_OUTCOME_DONE
-			if hold := result.Hold; hold != nil {
-				closing.Length, closing.Holders = max(closing.Length, hold.End), append(closing.Holders, shard)
-			}
-		}
-		if fenced {
+		if closing := closingOf(slab, slab.AwaitedFences(shards), results); closing != nil {
 			commands = append(commands, &catalog.Command{Kind: &catalog.Command_CloseSlab{CloseSlab: closing}})
 		}
 	}
 	_, err := s.Meta.DoEach(ctx, s.shard, commands)
 	return errors.Join(fenceErr, err)
+}
+
+// closingOf takes the next result of each shard that was asked to fence a slab. It
+// returns nil if they would change nothing in its record.
+func closingOf(slab *catalog.Slab, asked []uint32, results map[uint32][]*catalog.Result) *catalog.CloseSlab {
+	closing, refused := &catalog.CloseSlab{Slab: slab.Id}, false
+	for _, shard := range asked {
+		if len(results[shard]) == 0 {
+			closing.SilentShards = append(closing.SilentShards, shard)
+			continue
+		}
+		result := results[shard][0]
+		results[shard] = results[shard][1:]
+		refused = refused || result.Outcome != catalog.Outcome_OUTCOME_DONE
+		if hold := result.Hold; hold != nil {
+			closing.Length, closing.Holders = max(closing.Length, hold.End), append(closing.Holders, shard)
+		}
+	}
+	lengthUnknown := !slab.Final() && len(closing.SilentShards) > 0 && slab.WrittenLength == nil
+	noNews := slab.Final() && len(closing.SilentShards) == len(asked)
+	if refused || lengthUnknown || noNews {
+		return nil
+	}
+	return closing
 }
 
 // seal gives the copies of closed slabs their final shape.

@@ -52,6 +52,12 @@ func plantedBugs() []plantedBug {
 		{"an excluded shard names a slab", lostBytes, []edit{
 			{"catalog/lease.go", "return slices.Contains(c.ExcludedShards, s.Shard)", "return false"},
 		}},
+		{"a silent shard is taken to hold nothing", lostBytes, []edit{
+			{"catalog/slabs.go", "fenced := len(slab.UnfencedShards) == 0", "fenced := true"},
+		}},
+		{"a slab is cut to what the other shards committed", lostBytes, []edit{
+			{"catalog/slabs.go", "max(c.Length, *slab.WrittenLength)", "c.Length"},
+		}},
 		{"cleanup after an unknown commit", lostBytes, []edit{
 			{"chunks/open.go", "// openSlab is", `func (c *Client) CleanUp(w Written) {
 				for _, held := range w.slab.record.Copies {
