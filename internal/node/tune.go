@@ -16,10 +16,13 @@ import (
 // tuneRuntime fits Go's runtime to a role, unless the environment already does.
 // The result must be kept alive.
 func tuneRuntime(role config.Role) (ballast []byte) {
-	// Work comes in bursts, and each burst wakes every idle thread that there is.
-	threads := map[config.Role]int{config.Gateway: 10, config.Meta: 8, config.Store: 4, config.Repacker: 8}[role]
-	if os.Getenv("GOMAXPROCS") == "" && threads < runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(threads)
+	task.SlowMonitor()
+	// Work comes in bursts, and each burst wakes every idle thread that there is. But a thread that
+	// waits for the disk counts too, so even the smallest machine needs a few.
+	const fewestThreads = 4
+	threads := map[config.Role]int{config.Gateway: 10, config.Meta: 8, config.Store: 8, config.Repacker: 8}[role]
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(threads, max(runtime.GOMAXPROCS(0), fewestThreads)))
 	}
 	if role == config.Gateway {
 		task.ReserveDescriptors()

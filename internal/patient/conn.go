@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/flow"
+	"fernhill.example/quarry/internal/tcp"
 )
 
 const (
@@ -39,6 +40,9 @@ type listener struct {
 func (l listener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
 	if err != nil {
+		return nil, err
+	}
+	if accepted, err = tcp.New(accepted); err != nil {
 		return nil, err
 	}
 	// Should this fail, so does the first read.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/protocol"
+	"fernhill.example/quarry/internal/tcp"
 )
 
 // A connection begins with the handshake of TLS. The caller then sends a hello:
@@ -75,26 +76,21 @@ func accept(ctx context.Context, plain net.Conn, config *tls.Config, buffers *Bu
 func handshake(ctx context.Context, plain net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
 	buffers *BufferPool, greet func(*tls.Conn) error,
 ) (connection, error) {
-	tcp, ok := plain.(*net.TCPConn)
-	if !ok {
-		return connection{}, errors.Join(fmt.Errorf("%T is not a TCP connection", plain), plain.Close())
+	conn, err := tcp.New(plain)
+	if err != nil {
+		return connection{}, err
 	}
+	conn.SetUserTimeout(heartbeatInterval)
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled, config.SessionTicketsDisabled = true, true
-	c := connection{socket: &socket{TCPConn: tcp, buffers: buffers}}
+	c := connection{socket: &socket{Conn: conn, buffers: buffers}}
 	c.tls = side(c.socket, config)
 	stop := context.AfterFunc(ctx, c.close)
-	err := greet(c.tls)
+	err = greet(c.tls)
 	if !stop() {
 		err = fmt.Errorf("the handshake with %s did not end in time", plain.RemoteAddr())
 	}
-	if err == nil {
-		c.socket.raw, err = tcp.SyscallConn()
-	}
-	if err == nil {
-		err = c.socket.raw.Control(func(descriptor uintptr) { setUserTimeout(descriptor, heartbeatInterval) })
-	}
-	if err != nil {
+	if c.socket.buffered = true; err != nil {
 		c.close()
 	}
 	return c, err

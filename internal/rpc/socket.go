@@ -2,10 +2,10 @@ package rpc
 
 import (
 	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
+
+	"fernhill.example/quarry/internal/tcp"
 )
 
 const (
@@ -18,10 +18,10 @@ const (
 // socket stands below TLS and buffers what it writes. By itself crypto/tls would make a
 // system call for each 16 KiB, and could not go on after a write that would have blocked.
 type socket struct {
-	*net.TCPConn
+	*tcp.Conn
 	buffers *BufferPool
-	// raw is nil during the handshake, whose writes are not buffered.
-	raw syscall.RawConn
+	// buffered is false during the handshake.
+	buffered bool
 	// heard is set whenever bytes arrive.
 	heard atomic.Bool
 
@@ -32,14 +32,14 @@ type socket struct {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	count, err := s.TCPConn.Read(buffer)
+	count, err := s.Conn.Read(buffer)
 	s.heard.Store(true)
 	return count, err
 }
 
 func (s *socket) Write(encrypted []byte) (int, error) {
-	if s.raw == nil {
-		return s.TCPConn.Write(encrypted)
+	if !s.buffered {
+		return s.Conn.Write(encrypted)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -60,11 +60,7 @@ func (s *socket) tryFlush() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.pending != nil {
-		_ = s.raw.Write(func(descriptor uintptr) bool {
-			count, _ := syscall.Write(int(descriptor), (*s.pending)[s.written:])
-			s.advance(max(count, 0))
-			return true
-		})
+		s.advance(s.TryWrite((*s.pending)[s.written:]))
 	}
 	return s.pending == nil
 }
@@ -76,7 +72,7 @@ func (s *socket) flush() error {
 	if s.pending == nil {
 		return nil
 	}
-	count, err := s.TCPConn.Write((*s.pending)[s.written:])
+	count, err := s.Conn.Write((*s.pending)[s.written:])
 	s.advance(count)
 	return err
 }

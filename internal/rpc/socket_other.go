@@ -1,7 +1,0 @@
-//go:build !linux
-
-package rpc
-
-import "time"
-
-func setUserTimeout(uintptr, time.Duration) {}
