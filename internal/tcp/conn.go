@@ -2,7 +2,7 @@
 //
 // The runtime assumes that any system call may block. So the first one after an idle moment
 // wakes its monitor thread (sysmon), which then polls every 20 µs until the process is idle
-// again. A node that handles a message every millisecond spends a fifth of its CPU on that.
+// again. A node under a light load would do that for nearly every message.
 // A socket never blocks, because the runtime has made it non-blocking, so its reads and
 // writes can be raw system calls, of which the runtime takes no notice.
 package tcp

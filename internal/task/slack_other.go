@@ -1,0 +1,8 @@
+//go:build !linux
+
+package task
+
+import "time"
+
+// SetTimerSlack does nothing on this system.
+func SetTimerSlack(time.Duration) {}
