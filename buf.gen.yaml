@@ -7,4 +7,6 @@ plugins:
     out: .
     opt:
       - paths=source_relative
-      - features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal
+      - features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool
+      # The catalog's Decoder reuses the chunks of a Change.
+      - pool=fernhill.example/quarry/internal/catalog.Change

@@ -151,7 +151,7 @@ func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 		return Outcome_OUTCOME_STALE_ROSTER
 	case startsAnew && c.Target.Rules > s.rules().GetRevision():
 		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
-	case !c.Conditions.Met(describe(e)):
+	case c.Conditions != nil && !c.Conditions.Met(describe(e)):
 		return Outcome_OUTCOME_CONDITION_FAILED
 	case c.Decoded && e.GetLabel().IsEncoded():
 		return Outcome_OUTCOME_ENCODED_FILE
@@ -185,12 +185,12 @@ func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 	s.prepareToGrow(e, len(c.Chunks))
 	s.coverExpiry(e)
 	if len(c.Chunks) > 0 {
-		laid, end := s.lay(e, offset, c.Writer, c.Chunks, s.summary.Now), offset+totalLength(c.Chunks)
+		end := offset + totalLength(c.Chunks)
 		if offset >= e.Size {
-			countExtents(e, laid, +1)
-			s.extend(e, laid)
+			s.layBehind(e, offset, c)
 			s.resize(e, end)
 		} else {
+			laid := s.lay(e, offset, c.Writer, c.Chunks, s.summary.Now)
 			s.resize(e, max(e.Size, end))
 			s.replace(e, offset, end, laid)
 		}

@@ -12,6 +12,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -448,7 +449,7 @@ func (m *Change) CloneVT() *Change {
 	if m == nil {
 		return (*Change)(nil)
 	}
-	r := new(Change)
+	r := ChangeFromVTPool()
 	r.Verb = m.Verb
 	r.Target = m.Target.CloneVT()
 	r.Fingerprint = m.Fingerprint
@@ -6027,6 +6028,40 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Change = sync.Pool{
+	New: func() interface{} {
+		return &Change{}
+	},
+}
+
+func (m *Change) ResetVT() {
+	if m != nil {
+		f0 := m.Key[:0]
+		for _, mm := range m.Chunks {
+			mm.Reset()
+		}
+		f1 := m.Chunks[:0]
+		for _, mm := range m.Fields {
+			mm.Reset()
+		}
+		f2 := m.Fields[:0]
+		f3 := m.OtherFingerprints[:0]
+		m.Reset()
+		m.Key = f0
+		m.Chunks = f1
+		m.Fields = f2
+		m.OtherFingerprints = f3
+	}
+}
+func (m *Change) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Change.Put(m)
+	}
+}
+func ChangeFromVTPool() *Change {
+	return vtprotoPool_Change.Get().(*Change)
+}
 func (m *Batch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9280,7 +9315,14 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Chunks = append(m.Chunks, &NewChunk{})
+			if len(m.Chunks) == cap(m.Chunks) {
+				m.Chunks = append(m.Chunks, &NewChunk{})
+			} else {
+				m.Chunks = m.Chunks[:len(m.Chunks)+1]
+				if m.Chunks[len(m.Chunks)-1] == nil {
+					m.Chunks[len(m.Chunks)-1] = &NewChunk{}
+				}
+			}
 			if err := m.Chunks[len(m.Chunks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9503,7 +9545,14 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Fields = append(m.Fields, &entry.Field{})
+			if len(m.Fields) == cap(m.Fields) {
+				m.Fields = append(m.Fields, &entry.Field{})
+			} else {
+				m.Fields = m.Fields[:len(m.Fields)+1]
+				if m.Fields[len(m.Fields)-1] == nil {
+					m.Fields[len(m.Fields)-1] = &entry.Field{}
+				}
+			}
 			if unmarshal, ok := interface{}(m.Fields[len(m.Fields)-1]).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
@@ -9573,7 +9622,7 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.OtherFingerprints) == 0 {
+				if elementCount != 0 && len(m.OtherFingerprints) == 0 && cap(m.OtherFingerprints) < elementCount {
 					m.OtherFingerprints = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -15662,7 +15711,14 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Chunks = append(m.Chunks, &NewChunk{})
+			if len(m.Chunks) == cap(m.Chunks) {
+				m.Chunks = append(m.Chunks, &NewChunk{})
+			} else {
+				m.Chunks = m.Chunks[:len(m.Chunks)+1]
+				if m.Chunks[len(m.Chunks)-1] == nil {
+					m.Chunks[len(m.Chunks)-1] = &NewChunk{}
+				}
+			}
 			if err := m.Chunks[len(m.Chunks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -15889,7 +15945,14 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Fields = append(m.Fields, &entry.Field{})
+			if len(m.Fields) == cap(m.Fields) {
+				m.Fields = append(m.Fields, &entry.Field{})
+			} else {
+				m.Fields = m.Fields[:len(m.Fields)+1]
+				if m.Fields[len(m.Fields)-1] == nil {
+					m.Fields[len(m.Fields)-1] = &entry.Field{}
+				}
+			}
 			if unmarshal, ok := interface{}(m.Fields[len(m.Fields)-1]).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
@@ -15959,7 +16022,7 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.OtherFingerprints) == 0 {
+				if elementCount != 0 && len(m.OtherFingerprints) == 0 && cap(m.OtherFingerprints) < elementCount {
 					m.OtherFingerprints = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {

@@ -16,6 +16,7 @@ type harness struct {
 	settings Settings
 	store    kv.Store
 	shard    *Shard
+	decoder  Decoder
 	index    uint64
 	now      time.Time
 	// slabEnds is how much has been written to each slab.
@@ -64,7 +65,11 @@ func (h *harness) restart() { h.shard = NewShard(h.settings, h.store) }
 func (h *harness) apply(commands ...*Command) []*Result {
 	h.index++
 	began, batch := time.Now(), h.store.NewBatch()
-	results := h.shard.Apply(batch, h.index, h.now, (&Batch{Commands: commands}).CloneVT())
+	decoded, err := h.decoder.Decode(appendEncoded(nil, &Batch{Commands: commands}))
+	if err != nil {
+		panic(err)
+	}
+	results := h.shard.Apply(batch, h.index, h.now, decoded)
 	h.shard.Flush(batch, func(uint64) {})
 	batch.Commit()
 	h.longestCommit = max(h.longestCommit, time.Since(began))

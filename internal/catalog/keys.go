@@ -53,6 +53,10 @@ func (s space) key(numbers ...uint64) []byte {
 	return key
 }
 
+func (s space) appendKey(to []byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(to, byte(s)), number)
+}
+
 // end is the first key after the whole space.
 func (s space) end() []byte { return []byte{byte(s) + 1} }
 
@@ -63,8 +67,10 @@ func number(key []byte, i int) uint64 { return binary.BigEndian.Uint64(key[1+8*i
 // a shard writes, and never change, so a store does well to keep them in files of their own.
 func FirstReceiptKey() []byte { return receiptSpace.key() }
 
-func bindingKey(name string) []byte {
-	return append(append(make([]byte, 0, 1+len(name)), byte(bindingSpace)), name...)
+func bindingKey(name string) []byte { return appendBindingKey(make([]byte, 0, 1+len(name)), name) }
+
+func appendBindingKey(to []byte, name string) []byte {
+	return append(append(to, byte(bindingSpace)), name...)
 }
 
 func tallyKey(store string) []byte { return append(tallySpace.key(), store...) }

@@ -39,6 +39,17 @@ func (s *Shard) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewCh
 	return extents
 }
 
+// layBehind is lay for chunks that come behind all of a file's extents. It stores them too, and allocates nothing.
+func (s *Shard) layBehind(e *entry.Entry, offset int64, change *Change) {
+	for _, c := range change.Chunks {
+		s.takeHold(change.Writer, c, e, offset)
+		x := &entry.Extent{Offset: offset, Length: c.Chunk.PlainLength(), Chunk: c.Chunk, WrittenAt: s.summary.Now}
+		countExtent(e, x, +1)
+		s.extend(e, []*entry.Extent{x})
+		offset += x.Length
+	}
+}
+
 // splice makes laid extents, or a gap, of a window's range. What an old extent has
 // outside the range stays, so the garbage is exactly the old references minus the
 // remaining ones.

@@ -29,7 +29,7 @@ func (v *View) lookWithin(q *Look, bytes int) (a *Answer, whole bool) {
 	if q.Detail {
 		a.Entry, a.Now = e, v.now
 		for _, slab := range entry.Slabs(a.Extents) {
-			a.Holds = append(a.Holds, load[Hold](v.r, holdSpace.key(slab))) // The cache would grow with each page of a scan.
+			a.Holds = append(a.Holds, v.holds.load(v.r, slab)) // The table would grow with each page of a scan.
 		}
 	}
 	return a, !a.More || len(a.Extents) == limit

@@ -1,9 +1,13 @@
 package catalog
 
 import (
+	"io"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/protocol"
 )
 
 // A layout is stored in pages of a few extents, and the last page lies inside the
@@ -17,7 +21,7 @@ func (s *state) scanPages(e *entry.Entry, from int64, visit func(end int64, exte
 		return
 	}
 	s.r.Scan(pageKey(e.Id, e.Layout, from+1), pageKey(e.Id, e.Layout, e.LastPageFrom+1), func(key, value []byte) bool {
-		return visit(int64(number(key, 2)), decode[ExtentPage](key, value).Extents)
+		return visit(int64(number(key, 2)), decodePage(key, value))
 	})
 }
 
@@ -27,7 +31,7 @@ func detached(file, layout uint64) *entry.Entry {
 }
 
 func lastPage(e *entry.Entry) []*entry.Extent {
-	return decode[ExtentPage](entrySpace.key(e.Id), e.LastPage).Extents
+	return decodePage(entrySpace.key(e.Id), e.LastPage)
 }
 
 // scanExtents visits the extents that overlap [from, to), in order.
@@ -146,5 +150,33 @@ func (s *Shard) closePages(e *entry.Entry) {
 
 // appendExtent relies on protobuf's rule that joining two encodings joins their lists.
 func appendExtent(page []byte, x *entry.Extent) []byte {
-	return appendEncoded(page, &ExtentPage{Extents: []*entry.Extent{x}})
+	page, room := appendSized(protowire.AppendTag(page, extentsField, protowire.BytesType), x.SizeVT())
+	mustEncode(x.MarshalToSizedBufferVT(room))
+	return page
+}
+
+// extentsField is the number of ExtentPage.extents.
+const extentsField protowire.Number = 1
+
+// decodePage takes the memory of all its extents at once.
+func decodePage(key, page []byte) []*entry.Extent {
+	count, size := 0, 0
+	for field := range protocol.Fields(page) {
+		count, size = count+1, size+protowire.SizeTag(extentsField)+protowire.SizeBytes(len(field.Bytes))
+	}
+	if size != len(page) {
+		damaged(key, io.ErrUnexpectedEOF)
+	}
+	extents, memory := make([]*entry.Extent, 0, count), make([]struct {
+		extent entry.Extent
+		chunk  entry.Chunk
+	}, count)
+	for field := range protocol.Fields(page) {
+		m := &memory[len(extents)]
+		m.extent.Chunk, extents = &m.chunk, append(extents, &m.extent)
+		if err := m.extent.UnmarshalVT(field.Bytes); err != nil {
+			damaged(key, err)
+		}
+	}
+	return extents
 }

@@ -12,6 +12,8 @@ import (
 // about six bytes a receipt, and is rebuilt from the pages.
 type receiptIndex struct {
 	layers []*indexLayer // Oldest first.
+	// touched keeps the compiler from leaving out the reads of prefetch.
+	touched uint32
 }
 
 // indexLayer is a hash table of fixed size, for a run of pages of one period. A slot
@@ -29,7 +31,8 @@ const (
 	fewestSlots = 1 << 12
 	mostSlots   = 1 << 21
 
-	slotsACacheLine = 16
+	// usualProbe is how many slots most lookups stay within.
+	usualProbe = 8
 )
 
 // place returns where a hash's probing starts, and its tag, which is never zero.
@@ -78,9 +81,6 @@ func (x *receiptIndex) addLayer(first receiptPage) {
 func (x *receiptIndex) pages(key []byte) iter.Seq[receiptPage] {
 	return func(yield func(receiptPage) bool) {
 		hash := xxhash.Sum64(key)
-		if x.allVacant(hash) {
-			return
-		}
 		for _, l := range x.layers {
 			for slot, tag := l.place(hash); l.slots[slot] != 0; slot = l.next(slot) {
 				if found := l.slots[slot]; found&^distanceMask == tag &&
@@ -92,15 +92,14 @@ func (x *receiptIndex) pages(key []byte) iter.Seq[receiptPage] {
 	}
 }
 
-// allVacant is seldom true, but looks at every layer without a branch, so that their
-// cache misses overlap. Probing one layer after another would wait for each.
-func (x *receiptIndex) allVacant(hash uint64) bool {
-	var seen uint32
+// prefetch touches the slots at which a key's probing starts. It does not wait for them, so the cache
+// misses of many keys overlap. Probing one layer after another would wait for each.
+func (x *receiptIndex) prefetch(key []byte) {
+	hash := xxhash.Sum64(key)
 	for _, l := range x.layers {
 		slot, _ := l.place(hash)
-		seen |= l.slots[slot] | l.slots[min(slot+slotsACacheLine, len(l.slots)-1)]
+		x.touched |= l.slots[slot] | l.slots[min(slot+usualProbe, len(l.slots)-1)]
 	}
-	return seen == 0
 }
 
 func (x *receiptIndex) dropBefore(period uint32) {

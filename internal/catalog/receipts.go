@@ -83,7 +83,27 @@ func (s *Shard) indexReceipts() {
 	})
 }
 
-func (s *Shard) findReceipt(key []byte) (receipt *Receipt) {
+// prefetchReceipts brings into the CPU's cache the parts of the index that a log entry will probe.
+func (s *Shard) prefetchReceipts(batch *Batch) {
+	for _, command := range batch.Commands {
+		if c := command.GetChange(); len(c.GetKey()) == KeyBytes {
+			if s.receipts.prefetch(c.Key); c.Attempt != 0 {
+				s.receipts.prefetch(s.attemptKey(c))
+			}
+		}
+	}
+}
+
+func (s *Shard) findReceipt(key []byte) *Receipt {
+	for page := range s.receipts.pages(key) {
+		if receipt := s.searchPage(page, key); receipt != nil {
+			return receipt
+		}
+	}
+	return nil
+}
+
+func (s *Shard) searchPage(page receiptPage, key []byte) (receipt *Receipt) {
 	search := func(page []byte) {
 		for other, record := range receiptsIn(page) {
 			if bytes.Equal(other, key) {
@@ -91,16 +111,11 @@ func (s *Shard) findReceipt(key []byte) (receipt *Receipt) {
 			}
 		}
 	}
-	for page := range s.receipts.pages(key) {
-		switch {
-		case page == s.openReceiptPage():
-			search(s.newReceipts[page.section(key)])
-		case page.period >= oldestReceiptPeriod(s.summary.Now) && !s.r.Get(page.key(), search):
-			s.r.Get(append(page.key(), page.section(key)), search)
-		}
-		if receipt != nil {
-			break
-		}
+	switch {
+	case page == s.openReceiptPage():
+		search(s.newReceipts[page.section(key)])
+	case page.period >= oldestReceiptPeriod(s.summary.Now) && !s.r.Get(page.key(), search):
+		s.r.Get(append(page.key(), page.section(key)), search)
 	}
 	return receipt
 }
@@ -142,7 +157,9 @@ func (s *Shard) remember(c *Remember) *Result {
 func (s *Shard) saveReceipt(key []byte, receipt *Receipt) {
 	page := s.openReceiptPage()
 	section := &s.newReceipts[page.section(key)]
-	*section = appendEncoded(binary.AppendUvarint(append(*section, key...), uint64(receipt.SizeVT())), receipt)
+	var room []byte
+	*section, room = appendSized(append(*section, key...), receipt.SizeVT())
+	mustEncode(receipt.MarshalToSizedBufferVT(room))
 	s.receipts.add(key, page)
 }
 
@@ -163,20 +180,21 @@ func (s *Shard) closeReceiptPage() {
 }
 
 // attemptKey is the key of one attempt at a change. The next attempt is judged anew.
-func (c *Change) attemptKey() []byte {
-	return append(binary.LittleEndian.AppendUint64(nil, binary.LittleEndian.Uint64(c.Key)^c.Attempt), c.Key[8:]...)
+// The result is valid until the next call.
+func (s *Shard) attemptKey(c *Change) []byte {
+	return append(binary.LittleEndian.AppendUint64(s.attemptKeyBuffer[:0], binary.LittleEndian.Uint64(c.Key)^c.Attempt), c.Key[8:]...)
 }
 
 func (s *Shard) replayRefusal(c *Change) *Result {
 	if c.Attempt == 0 {
 		return nil
 	}
-	return s.replay(c.attemptKey(), c.Fingerprint)
+	return s.replay(s.attemptKey(c), c.Fingerprint)
 }
 
 func (s *Shard) issueRefusal(c *Change, refusal Outcome) *Result {
 	if c.Attempt != 0 {
-		s.saveReceipt(c.attemptKey(), &Receipt{Fingerprint: c.Fingerprint, Refusal: int32(refusal)})
+		s.saveReceipt(s.attemptKey(c), &Receipt{Fingerprint: c.Fingerprint, Refusal: int32(refusal)})
 	}
 	return ended(refusal)
 }

@@ -43,11 +43,14 @@ func newState(settings Settings, r kv.Reader) state {
 	if s.summary == nil {
 		s.summary = &Summary{}
 	}
-	s.bindings.key = bindingKey
-	s.entries.key = func(file uint64) []byte { return entrySpace.key(file) }
-	s.holds.key = func(slab uint64) []byte { return holdSpace.key(slab) }
-	s.leases.key = func(holder uint64) []byte { return leaseSpace.key(holder) }
+	s.bindings.appendKey, s.entries.appendKey = appendBindingKey, entrySpace.appendKey
+	s.holds.appendKey, s.leases.appendKey = holdSpace.appendKey, leaseSpace.appendKey
 	return s
+}
+
+// readThrough leaves the leases out, because Recover changes them outside any log entry.
+func (s *state) readThrough(user *cacheUser) {
+	s.bindings.cached, s.entries.cached, s.holds.cached = user, user, user
 }
 
 // Shard applies a shard's log. It is not safe for concurrent use.
@@ -55,24 +58,31 @@ type Shard struct {
 	state
 	w        kv.Writer
 	index    uint64
+	cached   cacheUser
 	receipts receiptIndex
 	// newReceipts is the page of the log entry that is being applied, in sections.
-	newReceipts [1 << sectionBits][]byte
-	wholePage   []byte // A buffer, to join them in.
+	newReceipts      [1 << sectionBits][]byte
+	wholePage        []byte // A buffer, to join them in.
+	attemptKeyBuffer [KeyBytes]byte
 	// spent is how much of its budget that log entry has used.
 	spent int
 }
 
 // NewShard resumes from a shard's stored state, which may be empty.
 func NewShard(settings Settings, stored kv.Reader) *Shard {
-	s := &Shard{state: newState(settings, stored)}
+	s := &Shard{state: newState(settings, stored), cached: cacheUser{cache: &RecordCache{}, isShard: true}}
+	s.readThrough(&s.cached)
 	s.indexReceipts()
 	return s
 }
 
+// Cache returns what the shard's views may read through.
+func (s *Shard) Cache() *RecordCache { return s.cached.cache }
+
 // Apply carries out one log entry. Its time is zero if the leader could not tell it.
 func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []*Result {
-	s.r, s.w, s.index, s.spent = w, w, index, 0
+	s.r, s.w, s.index, s.cached.index, s.spent = w, w, index, index, 0
+	s.prefetchReceipts(batch)
 	if now.Unix() > s.summary.Now/int64(time.Second) {
 		s.summary.RepacksFrom = s.oldestRepack(now.UnixNano())
 	}
@@ -116,13 +126,14 @@ func (s *Shard) Recover(w kv.Writer, floor uint64) {
 // Flush writes back what the entries applied since the last Flush have changed,
 // and tells changed about each file among that.
 func (s *Shard) Flush(w kv.Writer, changed func(file uint64)) {
-	for _, file := range s.entries.order {
+	for _, file := range s.entries.changed {
 		changed(file)
 	}
 	s.bindings.flush(w)
 	s.entries.flush(w)
 	s.holds.flush(w)
 	s.leases.flush(w)
+	s.cached.cache.complete(s.index)
 	save(w, summarySpace.key(), s.summary)
 }
 

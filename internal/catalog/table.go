@@ -2,14 +2,16 @@ package catalog
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"fernhill.example/quarry/internal/kv"
 )
 
-// cachedRecords bounds each of a table's two generations.
-const cachedRecords = 8192
+// decodedRecords is how many records a table keeps after a flush. It is small, because
+// the garbage collector visits every part of each.
+const decodedRecords = 1024
 
 // message is a pointer to a generated record type.
 type message[V any] interface {
@@ -23,62 +25,76 @@ type encodable interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-// table caches the decoded records of one space, and writes the changed ones
+// table keeps the decoded records of one space, and writes the changed ones
 // back once after a run of commands: a hot file's entry is stored once for
 // hundreds of appends. Scans do not see changes before that.
 type table[K cmp.Ordered, V any, P message[V]] struct {
-	key        func(K) []byte
-	young, old map[K]P // A nil record is known to be absent.
-	changed    map[K]struct{}
-	order      []K
-	encoded    []byte
+	appendKey func([]byte, K) []byte
+	// cached is nil if the table reads straight from the store.
+	cached  *cacheUser
+	decoded map[K]decoded[P]
+	changed []K
+	// These are buffers.
+	key, encoded []byte
+}
+
+type decoded[P any] struct {
+	record  P // Nil if it is known to be absent.
+	changed bool
 }
 
 func (t *table[K, V, P]) get(r kv.Reader, id K) P {
-	record, ok := t.young[id]
-	if ok {
-		return record
+	d, ok := t.decoded[id]
+	if !ok {
+		d.record = t.load(r, id)
+		t.remember(id, d)
 	}
-	if record, ok = t.old[id]; !ok {
-		record = load[V, P](r, t.key(id))
-	}
-	t.remember(id, record)
-	return record
+	return d.record
 }
 
-func (t *table[K, V, P]) remember(id K, record P) {
-	if t.young == nil {
-		t.young = map[K]P{}
+// load ignores the decoded records.
+func (t *table[K, V, P]) load(r kv.Reader, id K) P {
+	t.key = t.appendKey(t.key[:0], id)
+	var exists bool
+	if t.encoded, exists = t.cached.read(r, t.key, t.encoded[:0]); !exists {
+		return nil
 	}
-	t.young[id] = record
+	return decode[V, P](t.key, t.encoded)
+}
+
+func (t *table[K, V, P]) remember(id K, d decoded[P]) {
+	if t.decoded == nil {
+		t.decoded = map[K]decoded[P]{}
+	}
+	t.decoded[id] = d
 }
 
 // put notes a new or changed record; nil deletes it.
 func (t *table[K, V, P]) put(id K, record P) {
-	t.remember(id, record)
-	if t.changed == nil {
-		t.changed = map[K]struct{}{}
+	d := t.decoded[id]
+	if !d.changed {
+		t.changed = append(t.changed, id)
 	}
-	if _, ok := t.changed[id]; !ok {
-		t.changed[id] = struct{}{}
-		t.order = append(t.order, id)
+	if !d.changed || d.record != record {
+		t.remember(id, decoded[P]{record, true})
 	}
 }
 
 func (t *table[K, V, P]) flush(w kv.Writer) {
-	slices.Sort(t.order) // The store finds a key's place faster from the one before.
-	for _, id := range t.order {
-		if record := t.young[id]; record != nil {
-			t.encoded = appendEncoded(t.encoded[:0], record)
-			w.Set(t.key(id), t.encoded)
+	slices.Sort(t.changed) // The store finds a key's place faster from the one before.
+	for _, id := range t.changed {
+		record := t.decoded[id].record
+		t.decoded[id] = decoded[P]{record: record}
+		if t.key, t.encoded = t.appendKey(t.key[:0], id), t.encoded[:0]; record != nil {
+			t.encoded = appendEncoded(t.encoded, record)
+			w.Set(t.key, t.encoded)
 		} else {
-			w.Delete(t.key(id))
+			w.Delete(t.key)
 		}
-		delete(t.changed, id)
+		t.cached.write(t.key, t.encoded, record != nil)
 	}
-	t.order = t.order[:0]
-	if len(t.young) > cachedRecords {
-		t.young, t.old = nil, t.young
+	if t.changed = t.changed[:0]; len(t.decoded) > decodedRecords {
+		clear(t.decoded)
 	}
 }
 
@@ -88,23 +104,39 @@ func load[V any, P message[V]](r kv.Reader, key []byte) (record P) {
 	return record
 }
 
-// decode panics on a record that this program cannot have written: a replica
-// with such a state must stop, not answer.
 func decode[V any, P message[V]](key, value []byte) P {
 	record := P(new(V))
 	if err := record.UnmarshalVT(value); err != nil {
-		panic(fmt.Sprintf("catalog: record %x is damaged: %v", key, err))
+		damaged(key, err)
 	}
 	return record
+}
+
+// damaged panics at a record that this program cannot have written: a replica
+// with such a state must stop, not answer.
+func damaged(key []byte, err error) {
+	panic(fmt.Sprintf("catalog: record %x is damaged: %v", key, err))
 }
 
 func appendEncoded(buffer []byte, record encodable) []byte {
 	size := record.SizeVT()
 	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
-	if _, err := record.MarshalToSizedBufferVT(buffer); err != nil {
+	mustEncode(record.MarshalToSizedBufferVT(buffer))
+	return buffer
+}
+
+// appendSized appends a size, and room for a record of that size. The caller encodes the record into that
+// room, which leaves it on the stack, where a call through an interface would move it to the heap.
+func appendSized(buffer []byte, size int) (grown, room []byte) {
+	buffer = binary.AppendUvarint(buffer, uint64(size))
+	grown = slices.Grow(buffer, size)[:len(buffer)+size]
+	return grown, grown[len(buffer):]
+}
+
+func mustEncode(_ int, err error) {
+	if err != nil {
 		panic(err) // Generated proto3 marshalling has no way to fail.
 	}
-	return buffer
 }
 
 func save(w kv.Writer, key []byte, record encodable) { w.Set(key, appendEncoded(nil, record)) }

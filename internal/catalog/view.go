@@ -28,6 +28,13 @@ func NewView(settings Settings, snapshot kv.Reader, now, latest time.Time) *View
 	return v
 }
 
+// ReadThrough lets the view use its shard's cache. The index is that of the last log entry in its snapshot.
+func (v *View) ReadThrough(cache *RecordCache, index uint64) {
+	if cache != nil {
+		v.readThrough(&cacheUser{cache: cache, index: index})
+	}
+}
+
 // Ask answers a query.
 func (v *View) Ask(query *Query) *Answer {
 	switch q := query.GetKind().(type) {

@@ -15,7 +15,9 @@ import (
 
 func (s *Server) newMachine(group uint32, stored kv.Reader) raftgroup.Machine {
 	if group != roster.RootGroup {
-		return &shardMachine{shard: catalog.NewShard(s.settings(group), stored), watchers: &s.watchers, changedAt: &s.changedAt[group]}
+		shard := catalog.NewShard(s.settings(group), stored)
+		s.caches[group].Store(shard.Cache())
+		return &shardMachine{shard: shard, watchers: &s.watchers, changedAt: &s.changedAt[group]}
 	}
 	m := &rootMachine{server: s, roster: s.loadRoster(stored)}
 	m.Committed()
@@ -25,19 +27,20 @@ func (s *Server) newMachine(group uint32, stored kv.Reader) raftgroup.Machine {
 // shardMachine runs a catalog on a Raft group.
 type shardMachine struct {
 	shard     *catalog.Shard
+	decoder   catalog.Decoder
 	watchers  *watchers
 	changed   []uint64
 	changedAt *atomic.Uint64
 }
 
 func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
-	var batch catalog.Batch
-	mustDecode(batch.UnmarshalVT(command))
+	batch, err := m.decoder.Decode(command)
+	mustDecode(err)
 	// Leases are renewed even in an idle cluster, and nothing is lost with a renewal.
 	if len(batch.Commands) == 0 || slices.ContainsFunc(batch.Commands, func(c *catalog.Command) bool { return c.GetRenew() == nil }) {
 		m.changedAt.Store(index)
 	}
-	return &Response{Results: m.shard.Apply(w, index, now, &batch)}
+	return &Response{Results: m.shard.Apply(w, index, now, batch)}
 }
 
 func (m *shardMachine) Recover(w kv.Writer, floor uint64) { m.shard.Recover(w, floor) }

@@ -58,6 +58,8 @@ type Server struct {
 	witnesses Witnesses
 	// changedAt holds, for each group, the log index of the last change that the stores should hear of.
 	changedAt []atomic.Uint64
+	// caches holds, for each shard, the cache of this node's replica.
+	caches [entry.MaxShards + 1]atomic.Pointer[catalog.RecordCache]
 
 	sluggishness sluggishness
 	load         atomic.Int64 // commands and queries since the last check

@@ -17,7 +17,9 @@ type shardView struct {
 func (v shardView) Close() { v.snapshot.Close() }
 
 func (s *Server) view(shard uint32, snapshot *raftgroup.View) shardView {
-	return shardView{catalog.NewView(s.settings(shard), snapshot, snapshot.Now, snapshot.Latest), snapshot}
+	view := catalog.NewView(s.settings(shard), snapshot, snapshot.Now, snapshot.Latest)
+	view.ReadThrough(s.caches[shard].Load(), snapshot.Index)
+	return shardView{view, snapshot}
 }
 
 // peek returns a view of a shard that this node leads. It asks no other replica, and
