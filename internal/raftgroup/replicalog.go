@@ -10,7 +10,31 @@ type replicaLog struct {
 	term, vote, commit  uint64
 	onceConfirmed       bool
 	baseIndex, baseTerm uint64 // of the entry before the first
-	entries             []*Entry
+	entries             []loggedEntry
+	// block has the data of the latest entries, and room for more.
+	block []byte
+}
+
+// A host keeps some hundred thousand entries. As objects of their own they would be half of the
+// garbage collector's work, so they lie side by side, and their data in blocks.
+type loggedEntry struct {
+	term           uint64
+	data           []byte
+	changesMembers bool
+}
+
+const logBlockBytes = 64 << 10
+
+// keep returns data that lies in a block, unless it is large.
+func (l *replicaLog) keep(data []byte) []byte {
+	if len(data) == 0 || len(data) > logBlockBytes/8 {
+		return data
+	}
+	if len(l.block)+len(data) > cap(l.block) {
+		l.block = make([]byte, 0, logBlockBytes)
+	}
+	l.block = append(l.block, data...)
+	return slices.Clip(l.block[len(l.block)-len(data):])
 }
 
 func (l *replicaLog) lastIndex() uint64 { return l.baseIndex + uint64(len(l.entries)) }
@@ -22,7 +46,7 @@ func (l *replicaLog) termAt(index uint64) (uint64, bool) {
 	case index == l.baseIndex:
 		return l.baseTerm, true
 	default:
-		return l.entries[index-l.baseIndex-1].Term, true
+		return l.entries[index-l.baseIndex-1].term, true
 	}
 }
 
@@ -38,7 +62,10 @@ func (l *replicaLog) add(record *Record) bool {
 	if record.FirstIndex <= l.baseIndex || record.FirstIndex > l.lastIndex()+1 {
 		return false
 	}
-	l.entries = append(l.entries[:record.FirstIndex-l.baseIndex-1], record.Entries...)
+	l.entries = l.entries[:record.FirstIndex-l.baseIndex-1]
+	for _, entry := range record.Entries {
+		l.entries = append(l.entries, loggedEntry{entry.Term, l.keep(entry.Data), entry.ChangesMembers})
+	}
 	return true
 }
 
@@ -62,11 +89,15 @@ func (l *replicaLog) reconcile(state *State) {
 func (l *replicaLog) image(group uint32, flushed uint64) *Record {
 	index := min(max(flushed, l.baseIndex), l.lastIndex())
 	term, _ := l.termAt(index)
+	var entries []*Entry
+	for _, entry := range l.entries[index-l.baseIndex:] {
+		entries = append(entries, &Entry{Term: entry.term, Data: entry.data, ChangesMembers: entry.changesMembers})
+	}
 	return &Record{
 		Group: group, Term: l.term, Vote: l.vote, Commit: l.commit, OnceConfirmed: l.onceConfirmed,
 		Base:       &Position{Index: index, Term: term},
 		FirstIndex: index + 1,
-		Entries:    slices.Clone(l.entries[index-l.baseIndex:]),
+		Entries:    entries,
 	}
 }
 
@@ -74,7 +105,7 @@ func (l *replicaLog) image(group uint32, flushed uint64) *Record {
 func (l *replicaLog) compact(flushed uint64, retainBytes int64) {
 	index := min(max(flushed, l.baseIndex), l.lastIndex())
 	for ; index > l.baseIndex; index-- {
-		if retainBytes -= entryOverheadBytes + int64(len(l.entries[index-l.baseIndex-1].Data)); retainBytes < 0 {
+		if retainBytes -= entryOverheadBytes + int64(len(l.entries[index-l.baseIndex-1].data)); retainBytes < 0 {
 			break
 		}
 	}

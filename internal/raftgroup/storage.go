@@ -25,12 +25,12 @@ func (s storage) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries := s.log.entries[from-s.log.baseIndex-1 : to-s.log.baseIndex-1]
 	var size uint64
 	for i, entry := range entries {
-		if size += framingBytes + uint64(len(entry.Data)); size > maxBytes && i > 0 {
+		if size += framingBytes + uint64(len(entry.data)); size > maxBytes && i > 0 {
 			entries = entries[:i]
 			break
 		}
 	}
-	return toRaftEntries(from, entries), nil
+	return newRaftEntries(from, len(entries), func(i int) loggedEntry { return entries[i] }), nil
 }
 
 func (s storage) Term(index uint64) (uint64, error) {

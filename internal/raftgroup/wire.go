@@ -82,16 +82,22 @@ func fromRaftEntries(entries []*raftpb.Entry) []*Entry {
 }
 
 func toRaftEntries(firstIndex uint64, entries []*Entry) []*raftpb.Entry {
+	return newRaftEntries(firstIndex, len(entries), func(i int) loggedEntry {
+		return loggedEntry{entries[i].Term, entries[i].Data, entries[i].ChangesMembers}
+	})
+}
+
+func newRaftEntries(firstIndex uint64, count int, at func(i int) loggedEntry) []*raftpb.Entry {
 	block := make([]struct {
-		entry raftpb.Entry
-		index uint64
-	}, len(entries))
-	converted := make([]*raftpb.Entry, len(entries))
-	for i, entry := range entries {
-		to := &block[i]
-		to.index = firstIndex + uint64(i)
-		to.entry.Index, to.entry.Term, to.entry.Data = &to.index, &entry.Term, entry.Data
-		if entry.ChangesMembers {
+		entry       raftpb.Entry
+		index, term uint64
+	}, count)
+	converted := make([]*raftpb.Entry, count)
+	for i := range block {
+		from, to := at(i), &block[i]
+		to.index, to.term = firstIndex+uint64(i), from.term
+		to.entry.Index, to.entry.Term, to.entry.Data = &to.index, &to.term, from.data
+		if from.changesMembers {
 			to.entry.Type = raftpb.EntryConfChange.Enum()
 		}
 		converted[i] = &to.entry
