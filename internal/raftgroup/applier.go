@@ -47,6 +47,8 @@ type applier struct {
 	// taken is set while it is among the ready ones or running, and for good once it has ended.
 	taken   bool
 	resting bool
+	// rests counts those since its last run, and bytesBeforeRest were queued when the latest began.
+	rests, bytesBeforeRest int
 }
 
 func newApplier(g *group, state *State) *applier {

@@ -13,6 +13,9 @@ const (
 	// results, and a long run is far cheaper than many short ones: a record that several
 	// commands change is stored once.
 	followerRest = 200 * time.Millisecond
+	// A follower that has gathered busyRestBytes in a rest takes another, up to mostRests in a row.
+	busyRestBytes = 16 << 10
+	mostRests     = 5
 	// longRunBytes of commands take longer to apply than it takes to wake another worker.
 	longRunBytes = 2 << 10
 )
@@ -111,7 +114,9 @@ func (p *appliers) serveResting(ctx context.Context) {
 		resting := p.resting
 		p.resting = nil
 		for _, a := range resting {
-			if a.resting = false; !a.taken && ctx.Err() == nil {
+			if a.resting = false; a.restsAgain() {
+				p.place(a)
+			} else if !a.taken && ctx.Err() == nil {
 				a.taken = true
 				p.run(a)
 				p.mu.Unlock()
@@ -123,10 +128,18 @@ func (p *appliers) serveResting(ctx context.Context) {
 	}
 }
 
+// restsAgain ends a rest. The caller holds the mutex.
+func (a *applier) restsAgain() bool {
+	gathered := a.queuedBytes - a.bytesBeforeRest
+	a.rests, a.bytesBeforeRest = a.rests+1, a.queuedBytes
+	return gathered >= busyRestBytes && a.rests < mostRests
+}
+
 // run does an applier's jobs. The caller holds the mutex, which is released meanwhile.
 func (p *appliers) run(a *applier) {
 	jobs, long := a.queue, a.queuedBytes >= longRunBytes
 	a.queue, a.queuedBytes, a.awaited = nil, 0, false
+	a.rests, a.bytesBeforeRest = 0, 0
 	p.mu.Unlock()
 	for _, j := range jobs {
 		long = long || len(j.entries) == 0 // It installs or deletes a whole state.
