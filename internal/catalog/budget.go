@@ -16,10 +16,12 @@ type Limits struct {
 	FreeExtents int
 	// PageBytes is the size at which a page of a layout is closed.
 	PageBytes int
+	// DecodedRecords is how many a table keeps between runs of commands. The garbage collector visits every part of each.
+	DecodedRecords int
 }
 
 // defaultLimits allow a few milliseconds of work, and a page holds about a dozen extents.
-var defaultLimits = Limits{Budget: MaxPage, FreeExtents: 32, PageBytes: 512}
+var defaultLimits = Limits{Budget: MaxPage, FreeExtents: 32, PageBytes: 512, DecodedRecords: 1024}
 
 func (s *Shard) charge(records int) { s.spent += records }
 

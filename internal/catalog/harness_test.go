@@ -16,7 +16,7 @@ type harness struct {
 	settings Settings
 	store    kv.Store
 	shard    *Shard
-	decoder  Decoder
+	decoder  *Decoder
 	index    uint64
 	now      time.Time
 	// slabEnds is how much has been written to each slab.
@@ -44,7 +44,7 @@ func (h *harness) withLimits(limits Limits) *harness {
 
 // drawLimits returns the defaults, or limits so small that every path for long files is taken.
 func drawLimits(t *rapid.T) Limits {
-	return rapid.SampledFrom([]Limits{{}, {Budget: 2, FreeExtents: 1, PageBytes: 1}, {Budget: 20, FreeExtents: 2, PageBytes: 60}, {Budget: 150, FreeExtents: 8, PageBytes: 200}}).Draw(t, "limits")
+	return rapid.SampledFrom([]Limits{{}, {Budget: 2, FreeExtents: 1, PageBytes: 1}, {Budget: 20, FreeExtents: 2, PageBytes: 60}, {Budget: 150, FreeExtents: 8, PageBytes: 200, DecodedRecords: 1024}}).Draw(t, "limits")
 }
 
 // commitLate is commit, in half of the cases at the end of a log entry that has used up its budget.
@@ -60,7 +60,7 @@ func (h *harness) commitLate(t *rapid.T, c *Change) *Result {
 }
 
 // restart forgets all that is not stored, as a new leader or a restarted replica has.
-func (h *harness) restart() { h.shard = NewShard(h.settings, h.store) }
+func (h *harness) restart() { h.shard, h.decoder = NewShard(h.settings, h.store), &Decoder{} }
 
 func (h *harness) apply(commands ...*Command) []*Result {
 	h.index++

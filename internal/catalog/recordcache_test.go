@@ -58,7 +58,7 @@ func TestTheCacheNeverDiffersFromAReadersSnapshot(t *testing.T) {
 }
 
 func TestFilesThatNoLongerFitATableAreReadFromTheCache(t *testing.T) {
-	const files = 2 * decodedRecords
+	files := 2 * defaultLimits.DecodedRecords
 	h := newHarness(time.Minute)
 	counted := &meter{Store: h.store}
 	h.store = counted

@@ -56,7 +56,7 @@ func (s *Shard) queueChangedRules(these, others *entry.Rulebook) {
 func (s *Shard) walkPrefix(key []byte) {
 	prefix, after := string(key[len(prefixQueue.key()):]), ""
 	s.r.Get(key, func(value []byte) { after = string(value) })
-	s.bindings.flush(s.w) // Or the scan would miss the names of the last few commands.
+	s.bindings.flush(s.w, s.Limits.DecodedRecords) // Or the scan would miss the names of the last few commands.
 	keys := firstKeys(s.r, bindingKey(max(prefix, after+"\x00")), bindingKey(prefix+pastAll), sweepLimit)
 	for _, key := range keys {
 		after = string(key[len(bindingKey("")):])

@@ -129,10 +129,10 @@ func (s *Shard) Flush(w kv.Writer, changed func(file uint64)) {
 	for _, file := range s.entries.changed {
 		changed(file)
 	}
-	s.bindings.flush(w)
-	s.entries.flush(w)
-	s.holds.flush(w)
-	s.leases.flush(w)
+	s.bindings.flush(w, s.Limits.DecodedRecords)
+	s.entries.flush(w, s.Limits.DecodedRecords)
+	s.holds.flush(w, s.Limits.DecodedRecords)
+	s.leases.flush(w, s.Limits.DecodedRecords)
 	s.cached.cache.complete(s.index)
 	save(w, summarySpace.key(), s.summary)
 }

@@ -9,10 +9,6 @@ import (
 	"fernhill.example/quarry/internal/kv"
 )
 
-// decodedRecords is how many records a table keeps after a flush. It is small, because
-// the garbage collector visits every part of each.
-const decodedRecords = 1024
-
 // message is a pointer to a generated record type.
 type message[V any] interface {
 	*V
@@ -80,7 +76,8 @@ func (t *table[K, V, P]) put(id K, record P) {
 	}
 }
 
-func (t *table[K, V, P]) flush(w kv.Writer) {
+// flush also forgets all decoded records, if there are more than most.
+func (t *table[K, V, P]) flush(w kv.Writer, most int) {
 	slices.Sort(t.changed) // The store finds a key's place faster from the one before.
 	for _, id := range t.changed {
 		record := t.decoded[id].record
@@ -93,7 +90,7 @@ func (t *table[K, V, P]) flush(w kv.Writer) {
 		}
 		t.cached.write(t.key, t.encoded, record != nil)
 	}
-	if t.changed = t.changed[:0]; len(t.decoded) > decodedRecords {
+	if t.changed = t.changed[:0]; len(t.decoded) > most {
 		clear(t.decoded)
 	}
 }
