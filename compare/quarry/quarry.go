@@ -1,0 +1,92 @@
+// Package quarry runs Quarry with the defaults of "quarry up", and reaches it by its Go client.
+package quarry
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/compare/load"
+	"fernhill.example/quarry/compare/servers"
+)
+
+// connections bounds the appends under way, since each is an HTTP request of its own.
+const connections = 8192
+
+type cluster struct {
+	client *client.Client
+	// appending ends when the cluster is closed.
+	appending context.Context
+	cancel    context.CancelFunc
+}
+
+// Start runs three meta nodes, four stores, a gateway and a repacker.
+func Start(ctx context.Context, group *servers.Group) (load.Client, error) {
+	// XDG_CONFIG_HOME keeps "quarry up" from making this the user's default cluster.
+	err := group.Start("up", "env", "XDG_CONFIG_HOME="+group.Path("config"),
+		"quarry", "up", "--dir", group.Path("data"), "--listen", "127.0.0.1:17400")
+	if err != nil {
+		return nil, err
+	}
+	if err := group.AwaitOutput(ctx, "^ready"); err != nil {
+		return nil, err
+	}
+	description, err := client.LoadCluster(group.Path("data/cluster.json"))
+	if err != nil {
+		return nil, err
+	}
+	var pids []int
+	for _, node := range description.Nodes {
+		pids = append(pids, node.PID)
+	}
+	group.MeterInstead(pids)
+
+	c := new(cluster)
+	c.client, err = client.New(description, client.Options{
+		Transport: &http.Transport{MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, DisableCompression: true},
+	})
+	c.appending, c.cancel = context.WithCancel(ctx)
+	return c, err
+}
+
+func (c *cluster) file(number int) client.File {
+	return c.client.File(client.DefaultBucket, strconv.Itoa(number))
+}
+
+func (c *cluster) Append(file int, data []byte, done func(error)) {
+	go func() {
+		_, err := c.file(file).Append(c.appending, data)
+		done(err)
+	}()
+}
+
+func (c *cluster) InOrder(file, inFlight int) load.AppendFunc {
+	producer := c.file(file).Producer(c.appending, inFlight)
+	return func(data []byte, done func(error)) {
+		sent, err := producer.Send(data)
+		if err != nil {
+			done(err)
+			return
+		}
+		go func() {
+			_, err := sent.Wait()
+			done(err)
+		}()
+	}
+}
+
+func (c *cluster) Read(ctx context.Context, file int) ([]byte, error) {
+	reader, err := c.file(file).Open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return io.ReadAll(reader)
+}
+
+func (c *cluster) Close() {
+	c.cancel()
+	c.client.Close()
+}
