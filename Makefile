@@ -1,5 +1,5 @@
 # Everything here needs only Go, except "models", which needs spin and a C compiler, and
-# "test-tools", which installs Debian packages.
+# "test-tools" and "test-compare", which install Debian packages.
 
 GOLANGCI_LINT = github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF           = github.com/bufbuild/buf/cmd/buf@v1.75.0
@@ -12,7 +12,7 @@ TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone
 # On a small machine the packages take turns: side by side, their clusters starve each other.
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
 
-.PHONY: build demo test test-tools race lint models simulation generate protocol protocol-amend clean
+.PHONY: build demo test test-tools test-compare race lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
 build:
@@ -29,12 +29,20 @@ test-tools:
 		{ apt-get update -qq && apt-get install -y -qq --no-install-recommends $(TOOL_PACKAGES); }
 	go test -timeout 60m $(TURNS) -tags tools $(TESTFLAGS) $(TOOL_TESTS)
 
+# The module compare/, of which "lint" sees only the parts that build without Ceph's headers.
+test-compare:
+	dpkg -s librados-dev gcc >/dev/null 2>&1 || \
+		{ apt-get update -qq && apt-get install -y -qq --no-install-recommends librados-dev gcc; }
+	go vet -C compare ./...
+	go test -C compare ./...
+
 race:
 	go test -timeout 60m $(TURNS) -race -short ./...
 
 lint:
 	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)
 	$(TOOLS)/golangci-lint run
+	go vet -C compare ./load ./servers ./quarry ./jetstream
 
 models:
 	model/check.sh

@@ -27,7 +27,7 @@ install >&2
 
 # As in scripts/bench.sh, the driver has a third of the cores to itself, and at most ten.
 export PATH="$bin:$PATH"
-cores=$(nproc)
+cores=$(OMP_NUM_THREADS='' nproc)
 [ "$cores" -ge 8 ] || exec compare "$@"
 first=$(taskset -pc $$ | sed 's/.*: //; s/[-,].*//')
 end=$((first + cores))

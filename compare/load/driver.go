@@ -32,6 +32,12 @@ type Client interface {
 	Close()
 }
 
+// Connector is a [Client] that needs a connection for each append in flight.
+type Connector interface {
+	// Connect opens them ahead of a load, which would otherwise begin with a storm of dials.
+	Connect(inFlight int)
+}
+
 // Meter tells what a system's servers take.
 type Meter interface {
 	Usage() (servers.Usage, error)

@@ -52,6 +52,9 @@ func (d *Driver) AtRate(ctx context.Context, rate float64) (Result, error) {
 // gets a second try, so that one slow fsync does not decide the figure.
 func (d *Driver) HighestRate(ctx context.Context, bound time.Duration) (Result, error) {
 	return search(func(rate float64) (result Result, err error) {
+		if connector, ok := d.client.(Connector); ok {
+			connector.Connect(int(rate * bound.Seconds()))
+		}
 		for range 2 {
 			if result, err = d.openLoop(ctx, rate, bound); err == nil {
 				log.Printf("%.0f a second: p99 %v", rate, result.P99.Round(100*time.Microsecond))

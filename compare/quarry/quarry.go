@@ -1,8 +1,9 @@
-// Package quarry runs Quarry with the defaults of "quarry up", and reaches it by its Go client.
+// Package quarry runs Quarry with the defaults of "quarry up".
 package quarry
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"net/http"
 	"strconv"
@@ -10,13 +11,21 @@ import (
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/compare/load"
 	"fernhill.example/quarry/compare/servers"
+	"fernhill.example/quarry/internal/bench/wire"
 )
 
 // connections bounds the appends under way, since each is an HTTP request of its own.
 const connections = 8192
 
 type cluster struct {
+	// The Go client writes in order and reads. Plain appends go by the leaner client of
+	// "quarry bench", because with net/http the driver would limit the highest rate.
 	client *client.Client
+	plain  *wire.Client
+	token  string
+	// turns holds a value for each plain append under way.
+	turns     chan struct{}
+	connected int
 	// appending ends when the cluster is closed.
 	appending context.Context
 	cancel    context.CancelFunc
@@ -42,13 +51,27 @@ func Start(ctx context.Context, group *servers.Group) (load.Client, error) {
 		pids = append(pids, node.PID)
 	}
 	group.MeterInstead(pids)
+	return connect(ctx, description)
+}
 
-	c := new(cluster)
-	c.client, err = client.New(description, client.Options{
-		Transport: &http.Transport{MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, DisableCompression: true},
-	})
+func connect(ctx context.Context, description client.Cluster) (_ load.Client, err error) {
+	c := &cluster{token: description.Token, turns: make(chan struct{}, connections)}
+	if c.client, err = client.New(description, client.Options{}); err != nil {
+		return nil, err
+	}
 	c.appending, c.cancel = context.WithCancel(ctx)
-	return c, err
+	if c.plain, err = wire.NewClient(c.appending, description.Gateways, nil); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *cluster) Connect(inFlight int) {
+	if missing := min(inFlight, connections) - c.connected; missing > 0 {
+		c.plain.Prepare(missing)
+		c.connected += missing
+	}
 }
 
 func (c *cluster) file(number int) client.File {
@@ -57,7 +80,12 @@ func (c *cluster) file(number int) client.File {
 
 func (c *cluster) Append(file int, data []byte, done func(error)) {
 	go func() {
-		_, err := c.file(file).Append(c.appending, data)
+		c.turns <- struct{}{}
+		_, err := c.plain.Do(&wire.Request{
+			Method: http.MethodPost, Path: "/v1/files/" + client.DefaultBucket + "/" + strconv.Itoa(file), Query: "?append",
+			Token: c.token, IdempotencyKey: rand.Text(), Body: data,
+		}, nil)
+		<-c.turns
 		done(err)
 	}()
 }
