@@ -24,3 +24,6 @@ still uses the Go client, because that is what it measures.
 
 **Two tries for a rate.** Three seconds are short enough for one slow fsync to spoil a p99, and a search never returns to a rate that failed. JetStream
 failed its first try at 20,000 a second, and went on to hold 26,000. To pay for the second tries, a try ends as soon as 1 % of its expected appends have been slow.
+
+Two tries are not always enough. In one of three runs Ceph held no rate at all, where the others gave 3,500 and 3,000. Other benchmarks were using
+the same disk, which is the likely cause, but the disk was not watched during that run.
