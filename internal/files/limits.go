@@ -33,7 +33,8 @@ type limits struct {
 
 	// The queues on the way to the stores and the shards serve in order of arrival, and
 	// know no keys. These limits keep one key from filling them.
-	staging, fetches, follows *flow.Limit
+	staging          *flow.Shedder
+	fetches, follows *flow.Limit
 	// lookups and changes have one for each shard, so that a stopped shard holds up no other.
 	lookups, changes []*flow.Limit
 	// Each of these requests keeps a core busy for as long as it runs, so few run at once.
@@ -54,7 +55,7 @@ func newLimits(rt task.Runtime, shards int) limits {
 		scratchFiles:    limit(MaxScratchFiles, memoryWait),
 		draining:        flow.NewSemaphore(rt, 16),
 
-		staging: limit(int64(smallLimits.QueueWeight), turnWait),
+		staging: flow.NewShedder(rt, flow.Config{Capacity: int64(smallLimits.QueueWeight), Queue: mostWaiting, Wait: turnWait}),
 		fetches: flow.NewSemaphore(rt, 1024),
 		follows: limit(12<<10, 0), // Each may have a call waiting at a meta node, which takes 16,384 from a gateway.
 		lookups: make([]*flow.Limit, shards+1),
@@ -75,7 +76,7 @@ func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
 	for name, limit := range map[string]*flow.Limit{
 		"write_memory": s.stagingMemory, "batch_memory": s.batchMemory, "read_memory": s.readMemory,
 		"upload_memory": s.streamMemory, "read_ahead_memory": s.readAheadMemory, "temporary_files": s.scratchFiles,
-		"decoding_memory": s.decodingMemory, "small_writes": s.staging, "fetches": s.fetches, "follows": s.follows,
+		"decoding_memory": s.decodingMemory, "small_writes": s.staging.Limit, "fetches": s.fetches, "follows": s.follows,
 		"listings": s.listings, "long_layouts": s.scans, "layout_requests": s.layouts,
 	} {
 		visit(name, limit)

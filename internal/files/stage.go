@@ -67,19 +67,27 @@ func (s *Service) stageAndCommit(writes ...*write) {
 		stager, weight = s.mediumWrites, 8*commandBytes
 	}
 	turn, err := s.staging.Acquire(context.Background(), writes[0].request.sender.FlowKey(), int64(min(weight, smallLimits.QueueWeight/2)))
+	if err != nil {
+		refuse(writes)
+		return
+	}
 	defer turn.Release()
 	s.pacer.begin()
 	defer s.pacer.end()
 	p := &parcel{writes: writes, done: make(chan struct{})}
 	p.unanswered.Store(int32(len(writes)))
-	if err != nil || !stager.Add(p, bytes+commandBytes) {
-		for _, w := range writes {
-			w.reply = commitReply{Err: ErrOverloaded}
-		}
+	if !stager.Add(p, bytes+commandBytes) {
+		refuse(writes)
 		return
 	}
 	// The chunks must be released even if the client has gone, so this waits for them.
 	s.rt.Wait(context.Background(), p.done, task.Forever)
+}
+
+func refuse(writes []*write) {
+	for _, w := range writes {
+		w.reply = commitReply{Err: ErrOverloaded}
+	}
 }
 
 func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*parcel] {

@@ -168,12 +168,16 @@ func (c *Claim) Held() int64 { return c.held }
 func (c *Claim) Grow(ctx context.Context, weight int64) error {
 	err := c.GrowWithin(ctx, weight, c.limit.config.Wait)
 	if errors.Is(err, ErrOverloaded) {
-		c.limit.mu.Lock()
-		c.limit.refusals++
-		c.limit.lastRefused = c.key
-		c.limit.mu.Unlock()
+		c.limit.noteRefusal(c.key)
 	}
 	return err
+}
+
+func (l *Limit) noteRefusal(key Key) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.refusals++
+	l.lastRefused = key
 }
 
 // TryGrow is Grow that never waits.

@@ -1,0 +1,122 @@
+package flow
+
+import "time"
+
+// As in CoDel, the sign of overload is a standing queue: for a while, most requests are slow.
+// But a pause, such as a change of leader, leaves one too, and that must be worked off
+// without a refusal. The two differ in how many requests have come since the queue began.
+// After a pause they are only as many as usual, and in a surge they are more.
+const (
+	// leastLimit requests may always be in flight. So clients that have no more connections
+	// than that, and wait for their answers, are slowed down but never refused.
+	leastLimit = 1024
+	// A request is slow if it takes longer than targetLatency, and twice as long as one
+	// that meets no queue. The latter counts where disks are slow or nodes far apart.
+	targetLatency = 25 * time.Millisecond
+	// A queue may stand for surgePatience if it came with surgeFactor times the usual rate,
+	// and otherwise for pausePatience.
+	surgePatience, pausePatience = 100 * time.Millisecond, 5 * time.Second
+	surgeFactor                  = 1.2
+	// usualMemory is how long the usual rate is averaged over.
+	usualMemory = 2 * time.Second
+	// The limit moves by a tenth after each sample, and is lifted when it has refused nothing for liftAfter.
+	sampleTime = 50 * time.Millisecond
+	liftAfter  = time.Second
+)
+
+// overload is an adaptive concurrency limit that is in force only during an overload. It
+// has no clock and no lock of its own.
+type overload struct {
+	inFlight int
+	// limit is zero while nothing is shed.
+	limit     int
+	refusedAt time.Duration
+
+	// usualRate is in requests a second. It and idleLatency are learnt while there is no queue.
+	usualRate   float64
+	idleLatency time.Duration
+
+	// sample counts the latest requests, and congestion all since there last was no queue.
+	sample, congestion tally
+	// standingSince is when the present run of slow samples was first seen, or zero.
+	standingSince time.Duration
+}
+
+// tally counts the requests since some moment.
+type tally struct {
+	since              time.Duration
+	begun, ended, slow int
+	quickest           time.Duration
+}
+
+func (t tally) perSecond(count int, now time.Duration) float64 {
+	return float64(count) / (now - t.since).Seconds()
+}
+
+func newOverload(now time.Duration) overload {
+	return overload{sample: tally{since: now}, congestion: tally{since: now}}
+}
+
+// full reports whether one more request would be too many.
+func (o *overload) full(now time.Duration) bool {
+	if now-o.refusedAt > liftAfter {
+		o.limit = 0
+	}
+	return o.limit > 0 && o.inFlight >= o.limit
+}
+
+func (o *overload) begin() {
+	o.inFlight++
+	o.sample.begun++
+	o.congestion.begun++
+}
+
+func (o *overload) end(now, latency time.Duration) {
+	o.inFlight--
+	if o.sample.ended++; o.sample.ended == 1 || latency < o.sample.quickest {
+		o.sample.quickest = latency
+	}
+	if latency > o.target() {
+		o.sample.slow++
+	}
+	if now-o.sample.since >= sampleTime {
+		o.judge(now)
+		o.sample = tally{since: now}
+	}
+}
+
+func (o *overload) target() time.Duration { return max(targetLatency, 2*o.idleLatency) }
+
+// judge draws the conclusions from a complete sample.
+func (o *overload) judge(now time.Duration) {
+	// By Little's law, so many in flight would each take the target.
+	prompt := max(int(o.sample.perSecond(o.sample.ended, now)*o.target().Seconds()), leastLimit)
+	queued, slow := o.inFlight > prompt, o.sample.slow > o.sample.ended/2
+	if o.inFlight <= leastLimit {
+		// It rises by steps, because a sample that ends a pause has only slow requests.
+		o.idleLatency = min(o.sample.quickest, o.target()*5/8)
+	}
+	switch {
+	case o.limit > 0 && slow:
+		o.limit, o.standingSince = max(o.limit-o.limit/10, leastLimit), 0
+	case o.limit > 0:
+		o.limit, o.standingSince = min(o.limit+o.limit/10, max(o.limit, 2*o.inFlight)), 0
+	case !queued:
+		weight := min(float64(now-o.sample.since)/float64(usualMemory), 1)
+		o.usualRate += weight * (o.sample.perSecond(o.sample.begun, now) - o.usualRate)
+		o.congestion, o.standingSince = tally{since: now}, 0
+	case !slow:
+		o.standingSince = 0 // Some requests are stuck, as on a shard that is down, but the others pass them.
+	case o.standingSince == 0:
+		o.standingSince = now
+	case now-o.standingSince >= o.patience(now):
+		o.limit, o.refusedAt = prompt, now
+	}
+}
+
+func (o *overload) patience(now time.Duration) time.Duration {
+	if o.congestion.perSecond(o.congestion.begun, now) > surgeFactor*o.usualRate {
+		return surgePatience
+	}
+	return pausePatience
+}
