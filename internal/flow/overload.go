@@ -17,11 +17,11 @@ const (
 	// and otherwise for pausePatience.
 	surgePatience, pausePatience = 100 * time.Millisecond, 5 * time.Second
 	surgeFactor                  = 1.2
-	// usualMemory is how long the usual rate is averaged over.
-	usualMemory = 2 * time.Second
+	// The usual rate soon follows a higher one that was served without a queue, and outlasts a lull.
+	usualRise, usualFall = 400 * time.Millisecond, 10 * time.Second
 	// The limit moves by a tenth after each sample, and is lifted when it has refused nothing for liftAfter.
 	sampleTime = 50 * time.Millisecond
-	liftAfter  = time.Second
+	liftAfter  = 250 * time.Millisecond
 )
 
 // overload is an adaptive concurrency limit that is in force only during an overload. It
@@ -93,8 +93,9 @@ func (o *overload) judge(now time.Duration) {
 	prompt := max(int(o.sample.perSecond(o.sample.ended, now)*o.target().Seconds()), leastLimit)
 	queued, slow := o.inFlight > prompt, o.sample.slow > o.sample.ended/2
 	if o.inFlight <= leastLimit {
-		// It rises by steps, because a sample that ends a pause has only slow requests.
-		o.idleLatency = min(o.sample.quickest, o.target()*5/8)
+		// It takes seconds to rise, because few requests are slow too when they follow a pause,
+		// or share the cores with a backlog that is being refused.
+		o.idleLatency = min(o.sample.quickest, o.target()/2+o.target()/200)
 	}
 	switch {
 	case o.limit > 0 && slow:
@@ -102,8 +103,7 @@ func (o *overload) judge(now time.Duration) {
 	case o.limit > 0:
 		o.limit, o.standingSince = min(o.limit+o.limit/10, max(o.limit, 2*o.inFlight)), 0
 	case !queued:
-		weight := min(float64(now-o.sample.since)/float64(usualMemory), 1)
-		o.usualRate += weight * (o.sample.perSecond(o.sample.begun, now) - o.usualRate)
+		o.learnRate(now)
 		o.congestion, o.standingSince = tally{since: now}, 0
 	case !slow:
 		o.standingSince = 0 // Some requests are stuck, as on a shard that is down, but the others pass them.
@@ -112,6 +112,14 @@ func (o *overload) judge(now time.Duration) {
 	case now-o.standingSince >= o.patience(now):
 		o.limit, o.refusedAt = prompt, now
 	}
+}
+
+func (o *overload) learnRate(now time.Duration) {
+	change, memory := o.sample.perSecond(o.sample.begun, now)-o.usualRate, usualFall
+	if change > 0 {
+		memory = usualRise
+	}
+	o.usualRate += change * min(float64(now-o.sample.since)/float64(memory), 1)
 }
 
 func (o *overload) patience(now time.Duration) time.Duration {
