@@ -15,13 +15,22 @@ const (
 	targetLatency = 25 * time.Millisecond
 	// A queue may stand for surgePatience if it came with surgeFactor times the usual rate,
 	// and otherwise for pausePatience.
-	surgePatience, pausePatience = 100 * time.Millisecond, 5 * time.Second
-	surgeFactor                  = 1.2
+	surgePatience, pausePatience = 100 * time.Millisecond, 10 * time.Second
+	surgeFactor                  = 1.1
 	// The usual rate soon follows a higher one that was served without a queue, and outlasts a lull.
 	usualRise, usualFall = 400 * time.Millisecond, 10 * time.Second
 	// The limit moves by a tenth after each sample, and is lifted when it has refused nothing for liftAfter.
 	sampleTime = 50 * time.Millisecond
 	liftAfter  = 250 * time.Millisecond
+)
+
+// A refusal takes CPU too. If refusals fill the cores, requests stay slow however few are let in,
+// and the limit alone would let almost none in. So a rate is assured whatever the limit: the
+// larger of these shares of the usual rate, and of the rate that was served while the queue stood.
+const (
+	assuredOfUsual, assuredOfUtmost = 0.95, 0.7
+	// assuredBurst is for how long the assured rate can be saved up.
+	assuredBurst = 250 * time.Millisecond
 )
 
 // overload is an adaptive concurrency limit that is in force only during an overload. It
@@ -31,12 +40,14 @@ type overload struct {
 	// limit is zero while nothing is shed.
 	limit     int
 	refusedAt time.Duration
+	// One request is assured in every assuredGap, and the next at assuredAt.
+	assuredGap, assuredAt time.Duration
 
 	// usualRate is in requests a second. It and idleLatency are learnt while there is no queue.
 	usualRate   float64
 	idleLatency time.Duration
 
-	// sample counts the latest requests, and congestion all since there last was no queue.
+	// sample counts the latest requests, and congestion all since the last sample without a queue began.
 	sample, congestion tally
 	// standingSince is when the present run of slow samples was first seen, or zero.
 	standingSince time.Duration
@@ -62,17 +73,19 @@ func (o *overload) full(now time.Duration) bool {
 	if now-o.refusedAt > liftAfter {
 		o.limit = 0
 	}
-	return o.limit > 0 && o.inFlight >= o.limit
+	return o.limit > 0 && o.inFlight >= o.limit && now < o.assuredAt
 }
 
-func (o *overload) begin() {
+func (o *overload) begin(now time.Duration) {
 	o.inFlight++
 	o.sample.begun++
 	o.congestion.begun++
+	o.assuredAt = min(max(o.assuredAt, now-assuredBurst), now) + o.assuredGap
 }
 
 func (o *overload) end(now, latency time.Duration) {
 	o.inFlight--
+	o.congestion.ended++
 	if o.sample.ended++; o.sample.ended == 1 || latency < o.sample.quickest {
 		o.sample.quickest = latency
 	}
@@ -93,24 +106,25 @@ func (o *overload) judge(now time.Duration) {
 	prompt := max(int(o.sample.perSecond(o.sample.ended, now)*o.target().Seconds()), leastLimit)
 	queued, slow := o.inFlight > prompt, o.sample.slow > o.sample.ended/2
 	if o.inFlight <= leastLimit {
-		// It takes seconds to rise, because few requests are slow too when they follow a pause,
-		// or share the cores with a backlog that is being refused.
+		// It takes seconds to rise, because even a few requests are slow when they follow a pause.
 		o.idleLatency = min(o.sample.quickest, o.target()/2+o.target()/200)
 	}
 	switch {
 	case o.limit > 0 && slow:
-		o.limit, o.standingSince = max(o.limit-o.limit/10, leastLimit), 0
+		o.limit = max(o.limit-o.limit/10, leastLimit)
 	case o.limit > 0:
-		o.limit, o.standingSince = min(o.limit+o.limit/10, max(o.limit, 2*o.inFlight)), 0
-	case !queued:
+		o.limit = min(o.limit+o.limit/10, max(o.limit, 2*o.inFlight))
+	case !queued && !slow:
 		o.learnRate(now)
-		o.congestion, o.standingSince = tally{since: now}, 0
-	case !slow:
-		o.standingSince = 0 // Some requests are stuck, as on a shard that is down, but the others pass them.
+		o.congestion, o.standingSince = o.sample, 0
+	case !queued || !slow:
+		o.standingSince = 0 // Few requests are slow, or some are stuck on a shard that is down while the others pass.
 	case o.standingSince == 0:
 		o.standingSince = now
 	case now-o.standingSince >= o.patience(now):
-		o.limit, o.refusedAt = prompt, now
+		assured := max(assuredOfUsual*o.usualRate, assuredOfUtmost*o.congestion.perSecond(o.congestion.ended, now), 1)
+		o.assuredGap = time.Duration(float64(time.Second) / assured)
+		o.limit, o.refusedAt, o.assuredAt, o.standingSince = prompt, now, now, 0
 	}
 }
 

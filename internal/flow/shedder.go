@@ -59,7 +59,7 @@ func (s *Shedder) admit(key Key, now time.Duration) bool {
 		o.refusedAt = now
 		return false
 	}
-	s.overload.begin()
+	s.overload.begin(now)
 	s.inFlight[key]++
 	return true
 }
