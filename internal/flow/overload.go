@@ -13,10 +13,9 @@ const (
 	// A request is slow if it takes longer than targetLatency, and twice as long as one
 	// that meets no queue. The latter counts where disks are slow or nodes far apart.
 	targetLatency = 25 * time.Millisecond
-	// A queue may stand for surgePatience if it came with surgeFactor times the usual rate,
-	// and otherwise for pausePatience.
-	surgePatience, pausePatience = 100 * time.Millisecond, 10 * time.Second
-	surgeFactor                  = 1.1
+	// Shedding begins when a queue has stood for patience, and came with surgeFactor times the usual rate.
+	patience    = 100 * time.Millisecond
+	surgeFactor = 1.1
 	// The usual rate soon follows a higher one that was served without a queue, and outlasts a lull.
 	usualRise, usualFall = 400 * time.Millisecond, 10 * time.Second
 	// The limit moves by a tenth after each sample, and is lifted when it has refused nothing for liftAfter.
@@ -105,15 +104,16 @@ func (o *overload) judge(now time.Duration) {
 	// By Little's law, so many in flight would each take the target.
 	prompt := max(int(o.sample.perSecond(o.sample.ended, now)*o.target().Seconds()), leastLimit)
 	queued, slow := o.inFlight > prompt, o.sample.slow > o.sample.ended/2
-	if o.inFlight <= leastLimit {
-		// It takes seconds to rise, because even a few requests are slow when they follow a pause.
+	surge := o.congestion.perSecond(o.congestion.begun, now) > surgeFactor*o.usualRate
+	if o.inFlight <= leastLimit || o.limit == 0 && !surge {
+		// Slowness that no surge explains is the new normal, once it has lasted for seconds.
 		o.idleLatency = min(o.sample.quickest, o.target()/2+o.target()/200)
 	}
 	switch {
 	case o.limit > 0 && slow:
-		o.limit = max(o.limit-o.limit/10, leastLimit)
+		o.limit, o.congestion = max(o.limit-o.limit/10, leastLimit), o.sample
 	case o.limit > 0:
-		o.limit = min(o.limit+o.limit/10, max(o.limit, 2*o.inFlight))
+		o.limit, o.congestion = min(o.limit+o.limit/10, max(o.limit, 2*o.inFlight)), o.sample
 	case !queued && !slow:
 		o.learnRate(now)
 		o.congestion, o.standingSince = o.sample, 0
@@ -121,7 +121,7 @@ func (o *overload) judge(now time.Duration) {
 		o.standingSince = 0 // Few requests are slow, or some are stuck on a shard that is down while the others pass.
 	case o.standingSince == 0:
 		o.standingSince = now
-	case now-o.standingSince >= o.patience(now):
+	case surge && now-o.standingSince >= patience:
 		assured := max(assuredOfUsual*o.usualRate, assuredOfUtmost*o.congestion.perSecond(o.congestion.ended, now), 1)
 		o.assuredGap = time.Duration(float64(time.Second) / assured)
 		o.limit, o.refusedAt, o.assuredAt, o.standingSince = prompt, now, now, 0
@@ -134,11 +134,4 @@ func (o *overload) learnRate(now time.Duration) {
 		memory = usualRise
 	}
 	o.usualRate += change * min(float64(now-o.sample.since)/float64(memory), 1)
-}
-
-func (o *overload) patience(now time.Duration) time.Duration {
-	if o.congestion.perSecond(o.congestion.begun, now) > surgeFactor*o.usualRate {
-		return surgePatience
-	}
-	return pausePatience
 }
