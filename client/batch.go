@@ -47,7 +47,7 @@ func (c *Client) AppendAll(ctx context.Context, appends []Append) []AppendResult
 		case gaveUp != nil:
 			e.Err, count = fmt.Errorf("not sent, as the cluster is %w: %s", ErrUnavailable, gaveUp.Error()), 1
 		case count == 0:
-			if e.Appended, e.Err = a.File.Append(ctx, a.Data, a.Options...); errors.Is(e.Err, ErrUnavailable) {
+			if e.Appended, e.Err = a.File.Append(ctx, a.Data, a.Options...); errors.Is(e.Err, ErrUnavailable) || errors.Is(e.Err, ErrOverloaded) {
 				gaveUp = e.Err
 			}
 			count = 1

@@ -13,7 +13,9 @@ import (
 // sendBatch gives each entry its result. It repeats those that are undecided,
 // together and in order, and returns the error that it gave up on them with.
 func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp error) {
-	for patience := c.patience(); ; {
+	patience := c.patience()
+	defer patience.end()
+	for {
 		var undecided []*batchEntry
 		var failure error
 		for i, attempt := range c.attemptBatch(ctx, entries) {

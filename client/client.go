@@ -59,6 +59,8 @@ type Client struct {
 	balancer *balance.Balancer
 	// repeats says that the client or its owner makes a failed request again.
 	repeats bool
+	// insisting is the semaphore of maxInsisting.
+	insisting chan struct{}
 }
 
 // New returns a client. It does not contact the cluster.
@@ -81,7 +83,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 			DisableCompression:  true,
 		}
 	}
-	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0}
+	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, insisting: make(chan struct{}, maxInsisting)}
 	for _, gateway := range cluster.Gateways {
 		parsed, err := url.Parse(gateway)
 		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
