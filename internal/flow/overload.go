@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // As in CoDel, the sign of overload is a standing queue: for a while, most requests are slow.
 // But a pause, such as a change of leader, leaves one too, and that must be worked off
@@ -16,8 +19,9 @@ const (
 	// Shedding begins when a queue has stood for patience, and came with surgeFactor times the usual rate.
 	patience    = 100 * time.Millisecond
 	surgeFactor = 1.1
-	// The usual rate soon follows a higher one that was served without a queue, and outlasts a lull.
-	usualRise, usualFall = 400 * time.Millisecond, 10 * time.Second
+	// The usual rate is the median of so many samples without a queue. A mean would follow
+	// the start of a surge, and lag behind a load that has only just begun.
+	usualSamples = 200
 	// The limit moves by a tenth after each sample, and is lifted when it has refused nothing for liftAfter.
 	sampleTime = 50 * time.Millisecond
 	liftAfter  = 250 * time.Millisecond
@@ -42,8 +46,9 @@ type overload struct {
 	// One request is assured in every assuredGap, and the next at assuredAt.
 	assuredGap, assuredAt time.Duration
 
-	// usualRate is in requests a second. It and idleLatency are learnt while there is no queue.
-	usualRate   float64
+	// calmRates are the requests a second in the latest samples without a queue.
+	calmRates []float64
+	// idleLatency is what a request takes that meets no queue.
 	idleLatency time.Duration
 
 	// sample counts the latest requests, and congestion all since the last sample without a queue began.
@@ -104,34 +109,40 @@ func (o *overload) judge(now time.Duration) {
 	// By Little's law, so many in flight would each take the target.
 	prompt := max(int(o.sample.perSecond(o.sample.ended, now)*o.target().Seconds()), leastLimit)
 	queued, slow := o.inFlight > prompt, o.sample.slow > o.sample.ended/2
-	surge := o.congestion.perSecond(o.congestion.begun, now) > surgeFactor*o.usualRate
-	if o.inFlight <= leastLimit || o.limit == 0 && !surge {
-		// Slowness that no surge explains is the new normal, once it has lasted for seconds.
-		o.idleLatency = min(o.sample.quickest, o.target()/2+o.target()/200)
-	}
+	o.learnLatency()
 	switch {
 	case o.limit > 0 && slow:
 		o.limit, o.congestion = max(o.limit-o.limit/10, leastLimit), o.sample
 	case o.limit > 0:
 		o.limit, o.congestion = min(o.limit+o.limit/10, max(o.limit, 2*o.inFlight)), o.sample
 	case !queued && !slow:
-		o.learnRate(now)
+		o.calmRates = append(o.calmRates[max(len(o.calmRates)+1-usualSamples, 0):], o.sample.perSecond(o.sample.begun, now))
 		o.congestion, o.standingSince = o.sample, 0
 	case !queued || !slow:
 		o.standingSince = 0 // Few requests are slow, or some are stuck on a shard that is down while the others pass.
 	case o.standingSince == 0:
 		o.standingSince = now
-	case surge && now-o.standingSince >= patience:
-		assured := max(assuredOfUsual*o.usualRate, assuredOfUtmost*o.congestion.perSecond(o.congestion.ended, now), 1)
-		o.assuredGap = time.Duration(float64(time.Second) / assured)
-		o.limit, o.refusedAt, o.assuredAt, o.standingSince = prompt, now, now, 0
+	case now-o.standingSince >= patience:
+		o.shedIfSurge(now, prompt)
 	}
 }
 
-func (o *overload) learnRate(now time.Duration) {
-	change, memory := o.sample.perSecond(o.sample.begun, now)-o.usualRate, usualFall
-	if change > 0 {
-		memory = usualRise
+// learnLatency takes slowness for normal once it has lasted for seconds, unless a lower limit could still end it.
+func (o *overload) learnLatency() {
+	if o.limit <= leastLimit {
+		o.idleLatency = o.target()/2 + o.target()/200
 	}
-	o.usualRate += change * min(float64(now-o.sample.since)/float64(memory), 1)
+	o.idleLatency = min(o.idleLatency, o.sample.quickest)
+}
+
+func (o *overload) shedIfSurge(now time.Duration, limit int) {
+	var usual float64
+	if len(o.calmRates) > 0 {
+		usual = slices.Sorted(slices.Values(o.calmRates))[len(o.calmRates)/2]
+	}
+	if o.congestion.perSecond(o.congestion.begun, now) > surgeFactor*usual {
+		assured := max(assuredOfUsual*usual, assuredOfUtmost*o.congestion.perSecond(o.congestion.ended, now))
+		o.assuredGap = time.Duration(float64(time.Second) / assured)
+		o.limit, o.refusedAt, o.assuredAt, o.standingSince = limit, now, now, 0
+	}
 }
