@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"fernhill.example/quarry/internal/flow"
@@ -32,7 +33,12 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	server.BaseContext = func(net.Listener) context.Context { return requests }
 	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelWarn) // A handler's panic goes here.
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	go func() {
+		if kind := os.Getenv("QUARRY_TRIAL_SERVER"); kind != "" {
+			failed <- serveTrial(kind, listener, handler)
+		}
+		failed <- server.Serve(listener)
+	}()
 	select {
 	case err := <-failed:
 		return err
