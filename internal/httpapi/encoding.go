@@ -11,7 +11,6 @@ import (
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
-	"fernhill.example/quarry/internal/patient"
 )
 
 const (
@@ -79,9 +78,9 @@ func forbidScript(header http.Header) {
 // length is -1 if unknown.
 func (x *exchange) withPlainBody(use func(body io.Reader, length int64) error) error {
 	if x.encoding() == "" {
-		return use(patient.Body(x.r), x.r.ContentLength)
+		return use(x.r.Body, x.r.ContentLength)
 	}
-	decoded, err := x.Files.Decode(x.r.Context(), x.encoding(), patient.Body(x.r))
+	decoded, err := x.Files.Decode(x.r.Context(), x.encoding(), x.r.Body)
 	if err != nil {
 		return err
 	}

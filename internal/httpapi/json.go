@@ -5,14 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-
-	"fernhill.example/quarry/internal/patient"
 )
 
 // readJSON leaves the value as it is if there is no body. It refuses all that it would
 // not heed: a misspelt "buckets" must not make a key for all of them.
 func (x *exchange) readJSON(value any, mostBytes int64) error {
-	decoder := json.NewDecoder(io.LimitReader(patient.Body(x.r), mostBytes))
+	decoder := json.NewDecoder(io.LimitReader(x.r.Body, mostBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil && !errors.Is(err, io.EOF) {
 		return cmp.Or(x.caller.Revocation(), invalid("the body cannot be read: %v", err))

@@ -44,7 +44,7 @@ func (x *exchange) change(request *files.Request) (err error) {
 }
 
 func (x *exchange) withBody(verb catalog.Verb) *files.Request {
-	return &files.Request{Verb: verb, Body: patient.Body(x.r), Length: x.r.ContentLength}
+	return &files.Request{Verb: verb, Body: x.r.Body, Length: x.r.ContentLength}
 }
 
 // create carries out a request that may make a new file.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"time"
 
 	"fernhill.example/quarry/internal/flow"
 	"fernhill.example/quarry/internal/task"
@@ -18,7 +17,7 @@ const (
 	headFactor = 20
 	// operatorRequests is how many requests the operator can make of a server that is full.
 	operatorRequests = 32
-	// longHeadBytes is what net/http reads at a time. Nearly every head is shorter.
+	// longHeadBytes is what a session reads at a time. Nearly every head is shorter.
 	longHeadBytes = 4 << 10
 	// longHeadTurns is how many long heads are parsed at once.
 	longHeadTurns = 1
@@ -62,10 +61,11 @@ type Caller interface {
 // flow.ErrOverloaded. Soon after the caller is revoked, the request's body and answer
 // fail with the caller's error, even if the client stands still.
 func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
-	c := connOf(r)
-	if c == nil {
+	s := sessionOf(r)
+	if s == nil {
 		return nil
 	}
+	c := s.conn
 	if c.request, err = c.admission.requests.Acquire(context.Background(), key, c.weight); err != nil {
 		return err
 	}
@@ -80,10 +80,11 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 // Reserve charges a request for memory that it will hold while its client takes the
 // answer, or fails with flow.ErrOverloaded.
 func Reserve(r *http.Request, bytes int64) error {
-	c := connOf(r)
-	if c == nil {
+	s := sessionOf(r)
+	if s == nil {
 		return nil
 	}
+	c := s.conn
 	if c.request.Held() > 0 {
 		if err := c.request.Grow(context.Background(), bytes); err != nil {
 			return err
@@ -92,17 +93,6 @@ func Reserve(r *http.Request, bytes int64) error {
 	c.weigh(c.weight + bytes)
 	return nil
 }
-
-// phase is where a connection is between two requests.
-type phase int32
-
-const (
-	// readingHead includes the TLS handshake.
-	readingHead phase = iota
-	serving
-	answered
-	idle
-)
 
 // weigh sets what the connection counts for.
 func (c *conn) weigh(bytes int64) {
@@ -117,12 +107,11 @@ func (c *conn) weigh(bytes int64) {
 // connection has received may be part of it. A head that comes in one piece is not charged.
 func (c *conn) beforeRead() (longHead bool) {
 	c.endTurn()
-	if phase(c.phase.Load()) != readingHead {
+	if !c.readingHead {
 		return false
 	}
-	received := c.received.Load()
-	c.weigh(headFactor * min(received, maxHeaderBytes))
-	return received >= longHeadBytes
+	c.weigh(headFactor * min(c.received, maxHeaderBytes))
+	return c.received >= longHeadBytes
 }
 
 // awaitTurn waits until more of a long head, which has just been read, may be parsed. The
@@ -143,10 +132,22 @@ func (c *conn) endTurn() {
 	}
 }
 
-// beginRequest charges for a head that has been parsed.
+// beginHead and endHead enclose the reading of a head, or a TLS handshake.
+func (c *conn) beginHead() {
+	c.readingHead = true
+	c.allowForRead(headTime)
+}
+
+func (c *conn) endHead() {
+	c.readingHead = false
+	c.endTurn()
+}
+
+// beginRequest charges for a head that has been parsed, and notes how to send its answer.
 func (c *conn) beginRequest(r *http.Request) {
 	const separatorBytes = 2
-	c.endTurn()
+	c.answerOptional.Store(r.Method != http.MethodGet && r.Method != http.MethodHead)
+	c.holding.wanted.Store(mayBePipelined(r))
 	bytes := len(r.RequestURI)
 	for _, header := range [...]http.Header{r.Header, r.Trailer} {
 		for name, values := range header {
@@ -156,11 +157,10 @@ func (c *conn) beginRequest(r *http.Request) {
 			}
 		}
 	}
-	c.phase.Store(int32(serving))
 	c.weigh(headFactor * int64(bytes))
 }
 
-// endRequest follows the handler. What net/http does from here on, it does at its own risk.
+// endRequest follows the handler. The connection may be closed to make room even while the end of its answer is sent.
 func (c *conn) endRequest() {
 	if c.request.Held() > 0 {
 		c.seat.Unpin()
@@ -171,20 +171,7 @@ func (c *conn) endRequest() {
 // becomeIdle follows the last byte of an answer.
 func (c *conn) becomeIdle() {
 	c.setCaller(nil)
-	c.phase.Store(int32(answered))
 	c.weigh(connBytes)
-}
-
-// noteDeadline follows the phases between two requests, which net/http tells of in no other
-// way. It sets one read deadline for being idle and another when a head or a handshake
-// begins, and lifts that when it is complete.
-func (c *conn) noteDeadline(deadline time.Time) {
-	switch now := phase(c.phase.Load()); {
-	case now == answered, now == readingHead && deadline.IsZero():
-		c.phase.Store(int32(idle))
-	case now == idle && !deadline.IsZero():
-		c.phase.Store(int32(readingHead))
-	}
 }
 
 func (c *conn) setCaller(caller Caller) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -76,10 +75,7 @@ func forEachScheme(t *testing.T, test func(s *site)) {
 				public = tls.NewListener(public, certified.TLS)
 				s.secure = &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"}
 			}
-			server := newServer(s)
-			server.ErrorLog = log.New(io.Discard, "", 0)
-			go func() { _ = server.Serve(public) }()
-			defer server.Close()
+			serve(t, public, s)
 			test(s)
 		})
 	}
@@ -146,7 +142,6 @@ func TestAKeysIdleConnectionOutlastsAnotherKeysMany(t *testing.T) {
 	})
 }
 
-// This fails if net/http comes to begin a head in another way, which would leave it uncharged.
 func TestAnUnfinishedHeadIsChargedEvenBehindAnotherRequest(t *testing.T) {
 	forEachScheme(t, func(s *site) {
 		unfinished := "GET /key HTTP/1.1\r\n" + strings.Repeat("a:\r\n", 900)

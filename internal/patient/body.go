@@ -1,66 +1,63 @@
 package patient
 
 import (
-	"context"
-	"crypto/tls"
+	"errors"
 	"io"
-	"net"
 	"net/http"
-	"time"
 )
 
-type connKey struct{}
+// mostDiscardedBytes is how much of a body that its handler has left is read to keep the connection.
+const mostDiscardedBytes = 256 << 10
 
-func belowTLS(c net.Conn) *conn {
-	if secured, ok := c.(*tls.Conn); ok {
-		c = secured.NetConn()
-	}
-	return c.(*conn)
-}
+var errBodyLeft = errors.New("the rest of the body was given up")
 
-func withConn(ctx context.Context, c net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, belowTLS(c))
-}
-
-// connOf returns nil for a request that another server has received.
-func connOf(r *http.Request) *conn {
-	c, _ := r.Context().Value(connKey{}).(*conn)
-	return c
-}
-
-// connWithBody returns nil for a request that has no body.
-func connWithBody(r *http.Request) *conn {
-	if r.ContentLength == 0 {
-		return nil
-	}
-	return connOf(r)
-}
-
-// awaitBody gives the client its time for the next byte. It fails only on a closed connection, as the read then does.
-func (c *conn) awaitBody() { _ = c.SetReadDeadline(time.Now().Add(c.writerStall)) }
-
-// Body returns a request's body, which fails when its sender stands still.
-func Body(r *http.Request) io.Reader {
-	c := connWithBody(r)
-	if c == nil {
-		return r.Body
-	}
-	if r.ContentLength > 0 {
-		c.watch.forgo()
-	}
-	return &body{c, r.Body}
-}
-
+// body is a request's body. It fails when its sender stands still.
 type body struct {
-	conn *conn
-	from io.Reader
+	session *session
+	from    io.Reader
+	// unread is negative if the length is unknown.
+	unread int64
+	// uninvited is set while the client may be waiting for 100 Continue.
+	uninvited bool
+	// err is io.EOF after the last byte. After any other, the next request's place is unknown.
+	err error
 }
 
-func (b *body) Read(buffer []byte) (int, error) {
-	b.conn.awaitBody()
-	count, err := b.from.Read(buffer)
-	if err == io.EOF {
-		_ = b.conn.SetReadDeadline(time.Time{}) // Left in force, it would cancel the request later.
+// begin takes the place of a request's body.
+func (b *body) begin(s *session, r *http.Request) {
+	if r.ContentLength == 0 {
+		*b = body{err: io.EOF}
+		return
 	}
-	return count, err
+	*b = body{session: s, from: r.Body, unread: r.ContentLength, uninvited: r.ProtoMinor > 0 && expectsContinue(r)}
+	r.Body = b
+}
+
+func (b *body) Read(buffer []byte) (count int, _ error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	if b.uninvited {
+		b.session.answer.WriteHeader(http.StatusContinue)
+	}
+	b.session.conn.allowForRead(b.session.conn.writerStall)
+	count, b.err = b.from.Read(buffer)
+	b.unread -= int64(count)
+	return count, b.err
+}
+
+// Close does nothing, as the session deals with what is left.
+func (*body) Close() error { return nil }
+
+func (b *body) ended() bool { return b.err == io.EOF } //nolint:errorlint // Only that very error is an end.
+
+// discard reads what is left, unless that is much, and reports whether the body has ended.
+func (b *body) discard() bool {
+	if b.err == nil && b.unread < mostDiscardedBytes {
+		_, _ = io.CopyN(io.Discard, b, mostDiscardedBytes+1) // An error stays in b.
+	}
+	if b.err == nil {
+		b.err = errBodyLeft
+	}
+	return b.ended()
 }

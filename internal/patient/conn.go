@@ -1,5 +1,7 @@
-// Package patient is the doors' HTTP server. It lets a client be as slow
-// as it likes, but not stand still for ever.
+// Package patient is the doors' HTTP server. It lets a client be as slow as it likes, but not
+// stand still for ever. Requests are parsed by net/http, and served by its kind of handler.
+// Only the loop around them is not net/http's, whose contexts, goroutines and copies of
+// headers were a sixth of what an append cost a gateway.
 package patient
 
 import (
@@ -23,6 +25,8 @@ const (
 	writerStall = 2 * time.Minute
 	// check is how often a blocked read or write looks at the time, and at its caller's rights.
 	check = 5 * time.Second
+	// forever outlasts any connection.
+	forever = 100 * 365 * 24 * time.Hour
 )
 
 // Listen returns a listener of patient connections.
@@ -64,34 +68,31 @@ type socket interface {
 	CloseWrite() error
 }
 
-// conn keeps its deadlines only to within a check. net/http moves them ten times a
-// request, and with real timers that is a twentieth of what an append costs a gateway.
-// The socket's own deadlines just ring now and then.
+// conn keeps its deadlines only to within a check. They move several times a
+// request, which would be costly with real timers. The socket's own deadlines just ring now and then.
 type conn struct {
 	socket
 	// holding is the socket again, with its own type.
 	holding            *holdingSocket
-	arrival            *arrival
 	check, writerStall time.Duration
-	watch              hangUpWatch
 	// answerOptional is set while a write is answered. If its client has closed the socket,
-	// the answer is dropped without an error. Otherwise net/http would give the connection
+	// the answer is dropped without an error. Otherwise the session would give the connection
 	// up, and with it the pipelined writes that have arrived behind this one.
 	answerOptional atomic.Bool
 
 	admission *Admission
 	address   flow.Key
 	seat      *flow.Seat
-	phase     atomic.Int32
-	received  atomic.Int64
 	// open ends when the connection is closed.
 	open       context.Context
 	markClosed context.CancelFunc
 	// turn is set while a part of a long head is parsed.
 	turn atomic.Pointer[flow.Claim]
-	// weight and request belong to the goroutine that serves the connection.
-	weight  int64
-	request flow.Claim
+	// These belong to the goroutine that reads the connection.
+	readingHead bool
+	received    int64
+	weight      int64
+	request     flow.Claim
 
 	mu     sync.Mutex
 	readBy time.Time
@@ -101,7 +102,6 @@ type conn struct {
 }
 
 func (c *conn) SetReadDeadline(deadline time.Time) error {
-	c.noteDeadline(deadline)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.readBy = deadline; c.readOverdue() {
@@ -110,11 +110,14 @@ func (c *conn) SetReadDeadline(deadline time.Time) error {
 	return nil
 }
 
+// allowForRead moves the deadline. That fails only on a closed connection, as the read then does.
+func (c *conn) allowForRead(wait time.Duration) { _ = c.SetReadDeadline(time.Now().Add(wait)) }
+
 func (c *conn) readOverdue() bool { return !c.readBy.IsZero() && time.Until(c.readBy) <= 0 }
 
 // readOn sets the socket's deadline anew, unless the one that was asked for has passed
 // or the caller is revoked. Then the socket's stays in the past, and so each later read
-// comes here too: net/http does not recover from a failed read, but would go on reading.
+// comes here too.
 func (c *conn) readOn(timeout error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -131,14 +134,11 @@ func (c *conn) readOn(timeout error) error {
 }
 
 func (c *conn) Read(buffer []byte) (int, error) {
-	if c.watch.dismisses(buffer) {
-		return 0, nil
-	}
 	longHead := c.beforeRead()
 	for {
 		count, err := c.socket.Read(buffer)
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			c.received.Add(int64(count))
+			c.received += int64(count)
 			if longHead && err == nil {
 				if err := c.awaitTurn(); err != nil {
 					return 0, err
@@ -159,7 +159,6 @@ func (*conn) SetWriteDeadline(time.Time) error { return nil }
 // a slow reader an hour.
 func (c *conn) Write(data []byte) (written int, err error) {
 	c.endTurn()
-	c.watch.allow()
 	for stalled, waited := -c.check, false; stalled < readerStall; stalled, waited = stalled+c.check, true {
 		var count int
 		count, err = c.socket.Write(data[written:])

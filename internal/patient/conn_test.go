@@ -3,10 +3,12 @@ package patient
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -28,6 +30,24 @@ func listen(t *testing.T) (listener, net.Conn) {
 	}
 	t.Cleanup(func() { _, _ = inner.Close(), client.Close() })
 	return listener{inner, NewAdmission(task.System(), 256), time.Millisecond, writerStall}, client
+}
+
+// serve runs a server until the test ends, or stop is called.
+func serve(t testing.TB, l net.Listener, handler http.Handler) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		if err := Serve(ctx, l, handler, slog.New(slog.DiscardHandler)); err != nil {
+			t.Error(err)
+		}
+	}()
+	stop = func() {
+		cancel()
+		<-stopped
+	}
+	t.Cleanup(stop)
+	return stop
 }
 
 func TestAReadEndsAtItsDeadlineAndAtNoCheckBefore(t *testing.T) {
@@ -52,17 +72,15 @@ func TestAReadEndsAtItsDeadlineAndAtNoCheckBefore(t *testing.T) {
 func TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies(t *testing.T) {
 	l, client := listen(t)
 	waiting, cancelled := make(chan struct{}), make(chan struct{})
-	server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if body := Body(r); r.URL.Path == "/echo" {
-			_, _ = io.Copy(w, body)
+	serve(t, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/echo" {
+			_, _ = io.Copy(w, r.Body)
 		} else if r.Method == http.MethodGet {
 			close(waiting)
 			<-UntilHangUp(r).Context().Done()
 			close(cancelled)
 		}
 	}))
-	go func() { _ = server.Serve(l) }()
-	defer server.Close()
 	answers := bufio.NewReader(client)
 	for _, step := range [][2]string{{"/echo", "x"}, {"/ignore", ""}, {"/echo", "x"}, {"/ignore", ""}} {
 		_, _ = fmt.Fprintf(client, "POST %s HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\nx", step[0])
@@ -80,24 +98,6 @@ func TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies(t *testing.T) {
 	<-cancelled
 }
 
-// This fails if net/http comes to watch in another way, which would cost every append unseen.
-func TestTheWatchAfterABodyIsRecognised(t *testing.T) {
-	l, client := listen(t)
-	server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = io.ReadAll(Body(r))
-		for watch := &connWithBody(r).watch; watch.unwanted.Load() && t.Context().Err() == nil; {
-			time.Sleep(time.Millisecond)
-		}
-	}))
-	go func() { _ = server.Serve(l) }()
-	defer server.Close()
-	_ = client.SetDeadline(time.Now().Add(10 * time.Second))
-	_, _ = io.WriteString(client, "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\nab")
-	if _, err := bufio.NewReader(client).ReadString('\n'); err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestAStalledBodyEndsItsConnection(t *testing.T) {
 	certified := httptest.NewTLSServer(nil)
 	defer certified.Close()
@@ -112,13 +112,11 @@ func TestAStalledBodyEndsItsConnection(t *testing.T) {
 					trust := certified.Client().Transport.(*http.Transport).TLSClientConfig
 					client = tls.Client(client, &tls.Config{RootCAs: trust.RootCAs, ServerName: "example.com"})
 				}
-				server := newServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				serve(t, public, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 					if r.URL.Path == "/read" {
-						_, _ = io.ReadAll(Body(r))
+						_, _ = io.ReadAll(r.Body)
 					}
 				}))
-				go func() { _ = server.Serve(public) }()
-				defer server.Close()
 				_ = client.SetDeadline(time.Now().Add(10 * time.Second))
 				_, _ = fmt.Fprintf(client, "POST %s HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\nx", path)
 				if answer, err := io.ReadAll(client); err != nil || len(answer) == 0 {
@@ -129,7 +127,7 @@ func TestAStalledBodyEndsItsConnection(t *testing.T) {
 	}
 }
 
-// net/http hands a copy into an answer to the connection's ReadFrom, if it has one.
+// io.Copy would go around a connection's rules if that had a ReadFrom.
 func TestACopyOutlastsTheChecks(t *testing.T) {
 	l, client := listen(t)
 	server, err := l.Accept()

@@ -102,11 +102,11 @@ func (a *arrival) obstacle() (changed <-chan struct{}, until time.Time) {
 // AwaitTurn returns once the one-off uploads that must precede a request have ended. For
 // any other kind of request that is at once.
 func AwaitTurn(r *http.Request) {
-	c := connOf(r)
-	if c == nil || c.arrival.place == nil {
+	s := sessionOf(r)
+	if s == nil || s.arrival.place == nil {
 		return
 	}
-	for changed, until := c.arrival.obstacle(); changed != nil; changed, until = c.arrival.obstacle() {
+	for changed, until := s.arrival.obstacle(); changed != nil; changed, until = s.arrival.obstacle() {
 		select {
 		case <-changed:
 		case <-time.After(time.Until(until)):

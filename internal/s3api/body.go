@@ -16,7 +16,6 @@ import (
 	"fernhill.example/quarry/internal/entry"
 	"fernhill.example/quarry/internal/files"
 	"fernhill.example/quarry/internal/keyring"
-	"fernhill.example/quarry/internal/patient"
 	"fernhill.example/quarry/internal/problem"
 )
 
@@ -60,7 +59,7 @@ func (x *exchange) openBody(required algorithm) (*body, error) {
 	case inHeader != "" && inTrailer != "" || cmp.Or(named, a) != a || cmp.Or(alsoNamed, a) != a || cmp.Or(required, a) != a:
 		return nil, invalidRequest("a request has one checksum, and a part that of its upload")
 	}
-	b := newBody(sentBody{patient.Body(x.r)}, x.r.ContentLength, a)
+	b := newBody(sentBody{x.r.Body}, x.r.ContentLength, a)
 	b.declared.checksum, b.declared.trailer = declared, trailer
 	if inHeader != "" {
 		if err := a.check(declared); err != nil {
