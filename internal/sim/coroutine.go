@@ -22,6 +22,7 @@ type coroutine struct {
 
 	waiting  bool
 	received bool
+	hasCore  bool
 	timeout  timer
 }
 

@@ -18,6 +18,7 @@ type Process struct {
 	paused  bool
 	waiters []waiter
 	held    []*coroutine // Would run, but for a pause.
+	core    core
 	serving []*call
 	atDeath []func()
 }
@@ -92,6 +93,7 @@ func (p *Process) Kill() {
 	}
 	p.dead = true
 	p.Resume()
+	p.world.runnable, p.core.queue = append(p.world.runnable, p.core.queue...), nil
 	for _, waiter := range p.waiters {
 		waiter.task.makeRunnable()
 	}

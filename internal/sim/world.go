@@ -86,6 +86,9 @@ func (w *World) step() {
 		process.held = append(process.held, c)
 		return
 	}
+	if process.queueForCore(c) {
+		return
+	}
 	w.steps++
 	w.Note(c.task<<40 ^ uint64(w.now))
 	w.current = c
