@@ -78,9 +78,9 @@ func TestTheBacklogOfAFailoverIsNotShed(t *testing.T) {
 	for _, node := range []string{"meta-1", "meta-2", "meta-3"} {
 		rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
 			c.Processes["gateway-1"].SetStepCost(gatewayStepCost)
-			before := offer(c, usualRate, 2*time.Second)
+			before := offer(c, usualRate*5/4, 2*time.Second)
 			c.Processes[node].Pause()
-			after := offer(c, usualRate, 3*time.Second)
+			after := offer(c, usualRate*5/4, 5*time.Second)
 			settle(c, before, after)
 			longest = max(longest, after.slowest)
 			c.Check(after.refused == 0, "after %s froze: %+v", node, after)
