@@ -104,7 +104,7 @@ Four attacks were measured only after the change, and on a machine that others k
 | `batch-flood` | 0 | 80 | 6 | 345, 775 |
 | `append-flood` | 0 | **159** | 54 | 691, 765 |
 
-`append-flood` misses the 100 ms. Its 109,000 appends a second are ordinary requests, and nothing shares the gateway's cores between keys.
+`append-flood` misses the 100 ms. Its 109,000 appends a second are ordinary requests, and nothing shares the gateway's cores between keys ([since mended](surges.md#one-keys-flood)).
 The present `expiry-flips` was not run against eca90d5; [bounded commands](bounded-commands.md) has such a run with another driver.
 
 **The ordinary path.** `scripts/bench.sh appends --rate 50000 --duration 30s --quick`, three runs each in turn: the gateway took 100.0 µs an append at

@@ -1,0 +1,74 @@
+# Surges
+
+**The aim.** When twice the settled rate is offered for a minute, at least 90 % of the settled rate gets through, the rest gets a quick 429, and all is normal 5 s
+later. Nothing may be refused at the settled rate, or because of a short pause.
+
+**The problem.** Nothing was refused at all. The fixed limits of [admission](admission.md) hold 10,000 requests, so the driver's 8,192 connections were all accepted, and the
+queue grew in the driver. At 90,000 a second with 12 s of twice that, the median rose to 8.7 s and had not fallen when the load ended. The shedding of
+[slow shards](slow-shards.md) never began, because the gateway is the bottleneck and no request waits for 3 s inside it.
+
+All runs here are `scripts/bench.sh appends --quick --rate R --duration 30s --surge 10s` (or 32 s and 12 s), one each. "32 cores" is an otherwise idle machine. "5 cores" is
+five for the servers and five for the driver on a busy machine with the data in memory, where about 25,000 a second settle and runs differ much.
+
+## The options
+
+| option | where, and R | got through, of R | 429: median and p99, ms | |
+|---|---|---|---|---|
+| the fixed limits alone | 32 cores, 90,000 | 119 % | none | appends take 8.7 s |
+| an adaptive concurrency limit (a2e900d) | 5 cores, 30,000 | 64 % | 23, 94 | |
+| | 32 cores, 70,000 | 57 % | 11, 82 | |
+| | 32 cores, 90,000 | **16 %** | 399, 741 | |
+| | 32 cores, 110,000 | **9 %** | 2,441, 4,260 | not settled before the surge |
+| and an assured rate, from a quick mean (06f44ff) | 5 cores, 24,000 | 158 % | 209, 324 | it hardly shed; appends took 2.3 s |
+| and an assured rate, from a median (ef72185; chosen) | 5 cores, 25,000 | 142 % | 17, 118 | |
+| | 5 cores, 30,000 | 95 % | 328, 1,262 | not settled before the surge |
+
+**The textbook limit collapsed.** It lets in as many writes as are served in 25 ms, and assumes that a refusal is nearly free. But a refusal is an HTTP request too. A profile
+in the surge showed about 49 µs a request, nearly all of it in `net/http` and the kernel, where an accepted append cost the gateway about 65. Refusals filled the gateway's threads, the
+accepted writes waited behind them and looked slow, the limit fell, and there were more refusals. So a gateway now always lets in 95 % of the usual rate. When
+its CPU does not suffice for both, the refusals become slow and the writes go on.
+
+That also bounds what any policy can do. If an append costs a and a refusal r, the aim takes 0.9 a + 1.1 r for each a that the settled rate takes. With r at two thirds of a, that is
+1.6 times the CPU of the settled rate, in the gateway.
+
+**A pause is told from a surge by counting.** Both leave a standing queue. CoDel waits for an interval, but the backlog of a failover stands for seconds, and a surge that is left
+alone for over 0.4 s already spoils the p99 of a minute's refusals (by calculation). After a pause, however, no more requests have come since the queue began than the usual rate explains. With
+that test removed, a model gateway refused 18,170 requests after a pause of 1.5 s; with it, none. On real processes, a frozen meta node at 24,000 a second cost no request of 338,653.
+
+Judged on paper only:
+
+- *A fixed window with CoDel on the queue before it.* The writes of one dead shard would fill the window, and stop all the others.
+- *Dropping at random, as in PIE.* It knows no keys. Counting each key's writes in flight does.
+- *Replacing the shards' own shedding.* That sees one overloaded shard among sound ones, the commands that are not staged, and the sum of all gateways, so it stays. The new
+  limit is a mode of the existing `small_writes`, whose bound on bytes a pause still needs.
+
+## What went wrong
+
+- The usual rate was first a mean over 2 s. Three seconds into a run it stood at 12,600 of 34,000, so a hiccup passed for a surge. A mean that rose in 0.4 s then
+  followed the first half second of a real surge, and assured 40,000 a second of a usual 24,000. The median of ten seconds does neither.
+- The limit was lifted after a second without a refusal. A garbage collection came every 0.8 s, so shedding outlasted the surge. It is now a quarter of a second.
+- A queue that stood for 10 s was shed even without a surge. The test in which the disks slow down to 150 ms then lost 2,238 requests that the cluster could have
+  served. That rule is gone; the price is that a load which creeps past the cluster's speed meets only the fixed limits.
+- The first draft of `TestTheBacklogOfAFailoverIsNotShed` passed with the counting removed, because its backlog was gone too soon. It has a quarter more load now, and fails without.
+
+## One key's flood
+
+`scripts/bench.sh attacks --attack append-flood --duration 10s`, on seven cores and three for the driver: the other key's p99 was 153 ms, and is 65 and 69 ms in two runs. The flood's 8,000
+clients had all been in the gateway's queues, and now about 2,500 are. Under `batch-flood` it was 50 ms and is 63; those 200 clients are too few to be shed.
+
+A meta node had reached 1.44 GiB with 650,000 files and a flood of batches. `attacks --attack listings,batch-flood --files 650000 --duration 35s` now gives 1,183 MiB, which is still over the
+1 GiB of an empty cluster. It is no queue, so shedding cannot help. The live heap stayed at about 430 MB through both attacks: 180 of cached records, 120 to 150 of the Raft log, and
+the receipts' index, which alone grew (10 to 40). As much again is garbage, and Pebble's cache and tables lie outside the heap. A soft memory limit like the gateway's would save about 150 MiB,
+at the cost of more collections on every append; it was not tried.
+
+## The Go client
+
+It obeyed `Retry-After`, but added only 10 ms of chance, so requests that were refused together came back together. And each came back every second or so for a minute, so a
+program that kept offering too much would soon have sent mostly repeats. It now adds up to a second of chance, and repeats at most 256 refused requests at a time. Reading it also showed a
+bug: `AppendAll` went on behind an append of over 1 MiB that it had given up on after 429s, though it promises to send nothing more once its patience has ended.
+
+## In simulation
+
+`Process.SetStepCost` gives a simulated process one core, which each task takes for a fixed time whenever it runs. With 100 µs on the gateway, the real code makes about 4,500 appends a second.
+Offered 6,000 after a usual 3,000, it made 3,960 a second, the slowest in 0.4 s, and a second later the slowest took 22 ms. Without shedding the slowest took 1.6 s and rising. The runs with random
+faults do not use it: they have far fewer than 1,024 writes in flight.
