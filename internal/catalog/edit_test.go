@@ -49,7 +49,7 @@ func TestWhateverMeetsAPendingEditLosesNoByte(t *testing.T) {
 			checkInvariants(t, r.view(), []*Slab{r.slab})
 			r.checkAndCopy(t)
 		}
-		if replica.Flush(unflushed, func(uint64) {}); !maps.Equal(contents(unflushed), contents(r.store)) {
+		if replica.Flush(unflushed); !maps.Equal(contents(unflushed), contents(r.store)) {
 			t.Fatal("the replicas differ")
 		}
 		for r.do(&Command_Sweep{}).SweepAgain {

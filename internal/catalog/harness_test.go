@@ -70,7 +70,7 @@ func (h *harness) apply(commands ...*Command) []*Result {
 		panic(err)
 	}
 	results := h.shard.Apply(batch, h.index, h.now, decoded)
-	h.shard.Flush(batch, func(uint64) {})
+	h.shard.Flush(batch)
 	batch.Commit()
 	h.longestCommit = max(h.longestCommit, time.Since(began))
 	return results

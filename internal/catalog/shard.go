@@ -123,12 +123,8 @@ func (s *Shard) Recover(w kv.Writer, floor uint64) {
 	}
 }
 
-// Flush writes back what the entries applied since the last Flush have changed,
-// and tells changed about each file among that.
-func (s *Shard) Flush(w kv.Writer, changed func(file uint64)) {
-	for _, file := range s.entries.changed {
-		changed(file)
-	}
+// Flush writes back what the entries applied since the last Flush have changed.
+func (s *Shard) Flush(w kv.Writer) {
 	s.bindings.flush(w, s.Limits.DecodedRecords)
 	s.entries.flush(w, s.Limits.DecodedRecords)
 	s.holds.flush(w, s.Limits.DecodedRecords)
@@ -136,6 +132,9 @@ func (s *Shard) Flush(w kv.Writer, changed func(file uint64)) {
 	s.cached.cache.complete(s.index)
 	save(w, summarySpace.key(), s.summary)
 }
+
+// UnflushedFiles returns the files that have changed since the last Flush. The result is valid until the next call of a method.
+func (s *Shard) UnflushedFiles() []uint64 { return s.entries.changed }
 
 func (s *Shard) apply(command *Command) *Result {
 	switch c := command.GetKind().(type) {

@@ -20,22 +20,25 @@ func (s *Server) newMachine(group uint32, stored kv.Reader) raftgroup.Machine {
 		return &shardMachine{shard: shard, watchers: &s.watchers, changedAt: &s.changedAt[group]}
 	}
 	m := &rootMachine{server: s, roster: s.loadRoster(stored)}
-	m.Committed()
+	m.Applied()
 	return m
 }
 
 // shardMachine runs a catalog on a Raft group.
 type shardMachine struct {
-	shard     *catalog.Shard
-	decoder   catalog.Decoder
-	watchers  *watchers
+	shard    *catalog.Shard
+	decoder  catalog.Decoder
+	watchers *watchers
+	// changed are the files whose watchers are to be woken. If unnoted is set, the last commands may have changed more.
 	changed   []uint64
+	unnoted   bool
 	changedAt *atomic.Uint64
 }
 
 func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
 	batch, err := m.decoder.Decode(command)
 	mustDecode(err)
+	m.unnoted = true
 	// Leases are renewed even in an idle cluster, and nothing is lost with a renewal.
 	if len(batch.Commands) == 0 || slices.ContainsFunc(batch.Commands, func(c *catalog.Command) bool { return c.GetRenew() == nil }) {
 		m.changedAt.Store(index)
@@ -46,12 +49,20 @@ func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command [
 func (m *shardMachine) Recover(w kv.Writer, floor uint64) { m.shard.Recover(w, floor) }
 
 func (m *shardMachine) Flush(w kv.Writer) {
-	m.shard.Flush(w, func(file uint64) { m.changed = append(m.changed, file) })
+	m.noteChanges()
+	m.shard.Flush(w)
 }
 
-func (m *shardMachine) Committed() {
+func (m *shardMachine) Applied() {
+	m.noteChanges()
 	m.watchers.wake(m.changed)
 	m.changed = m.changed[:0]
+}
+
+func (m *shardMachine) noteChanges() {
+	if m.unnoted {
+		m.changed, m.unnoted = append(m.changed, m.shard.UnflushedFiles()...), false
+	}
 }
 
 var rosterKey = []byte("roster")
@@ -78,7 +89,7 @@ func (m *rootMachine) Recover(_ kv.Writer, floor uint64) { m.roster = m.roster.R
 
 func (m *rootMachine) Flush(w kv.Writer) { w.Set(rosterKey, rpc.Marshal(m.roster)) }
 
-func (m *rootMachine) Committed() {
+func (m *rootMachine) Applied() {
 	m.server.applied.Store(m.server.applied.Load().follow(m.roster))
 	m.server.client.adopt(m.roster)
 }

@@ -70,7 +70,7 @@ func (r *replica) apply(firstRound int, entries [][]byte) {
 	}
 	r.machine.Flush(keys)
 	batch.Commit()
-	r.machine.Committed()
+	r.machine.Applied()
 }
 
 // repacks returns what a repacker would send about the files that are due.

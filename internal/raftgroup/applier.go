@@ -22,6 +22,15 @@ type job struct {
 	drop    bool   // delete the replica
 }
 
+func bytesOf(jobs ...job) (bytes int) {
+	for _, j := range jobs {
+		for _, entry := range j.entries {
+			bytes += len(entry.Data)
+		}
+	}
+	return bytes
+}
+
 // outcome is what applying one entry came to.
 type outcome struct {
 	index, term uint64
@@ -38,6 +47,7 @@ type applier struct {
 	machine Machine
 	state   *State
 	history *timeline.History
+	writeBack
 
 	// The rest is guarded by the mutex of the host's appliers.
 	queue       []job
@@ -52,7 +62,9 @@ type applier struct {
 }
 
 func newApplier(g *group, state *State) *applier {
-	return &applier{group: g, store: g.host.config.Store, state: state}
+	a := &applier{group: g, store: g.host.config.Store, state: state}
+	a.storedIndex.Store(state.Index)
+	return a
 }
 
 func (a *applier) startMachine() {
@@ -78,9 +90,11 @@ func (a *applier) do(jobs []job) bool {
 		count := 1
 		switch first := jobs[0]; {
 		case first.drop:
+			a.writeBackNow()
 			a.drop()
 			return false
 		case first.install != nil:
+			a.writeBackNow()
 			a.install(first.install)
 		case first.discard != 0:
 			a.discard(first.discard)
@@ -89,6 +103,7 @@ func (a *applier) do(jobs []job) bool {
 				count++
 			}
 			if err := a.checkEntries(jobs[:count]); err != nil {
+				a.writeBackNow()
 				a.group.host.halt(err)
 				return false
 			}
@@ -99,13 +114,11 @@ func (a *applier) do(jobs []job) bool {
 	return true
 }
 
-// apply commits the jobs' entries as one batch.
+// apply carries out the jobs' entries as one run.
 func (a *applier) apply(jobs []job) {
-	g, old := a.group, a.state
+	g, old, open := a.group, a.state, a.beginRun(bytesOf(jobs...))
 	a.state = &State{Voters: old.Voters, Learners: old.Learners, NowUnixNanos: old.NowUnixNanos, Slot: old.Slot, Protocol: protocol.Version}
-	batch := a.store.NewBatch()
-	keys := kv.WriterWithin(batch, slotPrefix(g.id, old.Slot))
-	outcomes, commands := make([]outcome, 0, len(jobs[0].entries)), 0
+	keys, outcomes, commands := open.keys, make([]outcome, 0, len(jobs[0].entries)), 0
 	for _, j := range jobs {
 		for _, entry := range j.entries {
 			o := outcome{index: entry.GetIndex(), term: entry.GetTerm()}
@@ -125,13 +138,9 @@ func (a *applier) apply(jobs []job) {
 			outcomes = append(outcomes, o)
 		}
 	}
-	if commands > 0 {
-		a.machine.Flush(keys)
-	}
-	writeState(batch, g.id, a.state)
-	batch.Commit()
-	if commands > 0 {
-		a.machine.Committed()
+	open.hasCommands = open.hasCommands || commands > 0
+	if a.endRun(); commands > 0 {
+		a.machine.Applied()
 	}
 	g.doUnsent(func() { g.reportApplied(a.state, a.history, jobs, outcomes) })
 }

@@ -50,9 +50,7 @@ func (a *applier) submit(j job) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	a.queue = append(a.queue, j)
-	for _, entry := range j.entries {
-		a.queuedBytes += len(entry.Data)
-	}
+	a.queuedBytes += bytesOf(j)
 	// The library hands over no more than maxApplyingBytes at a time, so a rest before each
 	// such run would cap a follower's speed below its leader's.
 	a.awaited = a.awaited || !j.canWait || a.queuedBytes >= maxApplyingBytes/4
@@ -62,7 +60,7 @@ func (a *applier) submit(j job) {
 // place puts an applier on the list that its jobs call for. The caller holds the mutex.
 func (p *appliers) place(a *applier) {
 	switch {
-	case a.taken || len(a.queue) == 0:
+	case a.taken || len(a.queue) == 0 && !a.leftOpen:
 	case a.awaited:
 		a.taken, p.ready, p.added = true, append(p.ready, a), true
 	case !a.resting:
@@ -107,7 +105,7 @@ func (p *appliers) work(ctx context.Context) {
 	}
 }
 
-// serveResting applies what the followers have gathered, one group after another.
+// serveResting applies what the followers have gathered, and writes open batches back, one group after another.
 func (p *appliers) serveResting(ctx context.Context) {
 	for rt := p.host.rt; rt.Wait(ctx, p.wakeResting, task.Forever) && ctx.Err() == nil; task.Sleep(ctx, rt, followerRest) {
 		p.mu.Lock()
@@ -118,6 +116,7 @@ func (p *appliers) serveResting(ctx context.Context) {
 				p.place(a)
 			} else if !a.taken && ctx.Err() == nil {
 				a.taken = true
+				a.wantWriteBack()
 				p.run(a)
 				p.mu.Unlock()
 				p.serveAdded()
@@ -151,7 +150,6 @@ func (p *appliers) run(a *applier) {
 	p.host.flushMessages()
 	p.mu.Lock()
 	if goesOn {
-		a.taken = false
-		p.place(a)
+		p.release(a)
 	}
 }

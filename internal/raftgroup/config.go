@@ -21,7 +21,7 @@ import (
 	"fernhill.example/quarry/internal/task"
 )
 
-// Machine is one replica's state machine. One goroutine calls all its methods.
+// Machine is one replica's state machine. One goroutine at a time calls its methods.
 type Machine interface {
 	// Apply carries out a command, deterministically, on the group's own keys, all but the key {0}.
 	// now is the leader's stamp, raised so that it never falls, or zero if the leader
@@ -30,12 +30,12 @@ type Machine interface {
 	// Recover is called when the group goes on from old disks at the operator's word.
 	// Counters that must never repeat a value go on from floor.
 	Recover(w kv.Writer, floor uint64)
-	// Flush writes back cached state after a run of Apply calls, before their
-	// batch commits.
+	// Applied is called after each run of Apply calls, once any new view will
+	// hold them, and before their proposers are answered.
+	Applied()
+	// Flush writes back cached state after one or more runs, before their batch commits.
+	// It may come before the last run's Applied.
 	Flush(w kv.Writer)
-	// Committed is called once readers can see that batch, and before its
-	// proposers are answered.
-	Committed()
 }
 
 // Config is what a Host is made from.

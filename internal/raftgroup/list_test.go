@@ -30,7 +30,7 @@ func (l *list) Apply(w kv.Writer, index uint64, now time.Time, command []byte) a
 func (*list) Recover(kv.Writer, uint64) {}
 
 func (*list) Flush(kv.Writer) {}
-func (*list) Committed()      {}
+func (*list) Applied()        {}
 
 func readList(r kv.Reader) (commands []string) {
 	r.Scan(binary.BigEndian.AppendUint64(nil, 0), []byte{0xff}, func(_, value []byte) bool {

@@ -116,13 +116,16 @@ func (h *Host) image() *Frame {
 func (h *Host) runCheckpoints(ctx context.Context) {
 	for h.rt.Wait(ctx, h.writer.full, task.Forever) && ctx.Err() == nil {
 		groups := h.allGroups()
-		applied := make([]uint64, len(groups))
+		for _, g := range groups {
+			h.appliers.hurry(ctx, g.applier) // What the store lacks must be copied into the next segment.
+		}
+		stored := make([]uint64, len(groups))
 		for i, g := range groups {
-			g.do(func() { applied[i] = g.applied.Index })
+			g.do(func() { stored[i] = min(g.applied.Index, g.applier.storedIndex.Load()) })
 		}
 		h.config.Store.Flush()
 		for i, g := range groups {
-			g.do(func() { g.flushed = applied[i] })
+			g.do(func() { g.flushed = stored[i] })
 		}
 		h.writer.mu.Lock()
 		h.writer.checkpointed = true

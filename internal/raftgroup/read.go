@@ -38,7 +38,7 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 	if round.err != nil {
 		return nil, round.err
 	}
-	return h.view(group)
+	return h.view(g)
 }
 
 // Peek returns a view on a node that believes it leads, without asking the
@@ -54,23 +54,26 @@ func (h *Host) Peek(group uint32) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.view(group)
+	return h.view(g)
 }
 
-func (h *Host) view(group uint32) (*View, error) {
+func (h *Host) view(g *group) (*View, error) {
 	if !h.enter() {
 		return nil, &NotLeaderError{}
 	}
 	defer h.leave()
+	if !h.awaitWriteBack(g) {
+		return nil, &NotLeaderError{}
+	}
 	snapshot := h.config.Store.NewSnapshot()
-	state := readState(snapshot, group)
+	state := readState(snapshot, g.id)
 	if state.Index == 0 { // Dropped a moment ago.
 		snapshot.Close()
 		return nil, &NotLeaderError{}
 	}
 	now, latest := h.clocks.tell(state.Voters)
 	return &View{
-		Snapshot: kv.SnapshotWithin(snapshot, slotPrefix(group, state.Slot)),
+		Snapshot: kv.SnapshotWithin(snapshot, slotPrefix(g.id, state.Slot)),
 		Index:    state.Index,
 		Now:      time.Unix(0, max(state.NowUnixNanos, now)),
 		Latest:   time.Unix(0, max(state.NowUnixNanos, latest)),

@@ -122,6 +122,7 @@ func (a *applier) install(state *State) {
 	batch.Commit()
 	a.store.Flush()
 	a.state = state
+	a.storedIndex.Store(state.Index)
 	a.startMachine()
 	g.logger.Info("installed a snapshot", "index", state.Index)
 	g.do(func() { g.installed(state, a.history) })

@@ -64,6 +64,9 @@ func (h *Host) sendSnapshot(ctx context.Context, to uint64, page *Page) error {
 		return err
 	}
 	defer turn.Release()
+	if !h.awaitWriteBack(h.group(page.Group)) {
+		return errTermOver
+	}
 	snapshot := h.config.Store.NewSnapshot()
 	defer snapshot.Close()
 	state := readState(snapshot, page.Group)

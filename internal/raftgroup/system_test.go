@@ -154,7 +154,7 @@ func (counter) Apply(w kv.Writer, _ uint64, _ time.Time, _ []byte) any {
 func (counter) Recover(kv.Writer, uint64) {}
 
 func (counter) Flush(kv.Writer) {}
-func (counter) Committed()      {}
+func (counter) Applied()        {}
 
 func TestReadsSeeWritesWhileRealNodesRestart(t *testing.T) {
 	c := startRealCluster(t, 32<<10)
