@@ -40,8 +40,9 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 	} else {
 		ballast = make([]byte, 64<<20)
 	}
-	if role == config.Gateway || role == config.Meta {
-		task.PreferHugePages(1 << 30)
+	// A busy meta node's heap grows to about 2 GiB, and the large tables that come last need huge pages most.
+	if heapBytes := map[config.Role]int{config.Gateway: 1 << 30, config.Meta: 3 << 30}[role]; heapBytes > 0 {
+		task.PreferHugePages(heapBytes)
 	}
 	return ballast
 }
