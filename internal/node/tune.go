@@ -15,9 +15,9 @@ import (
 
 // timerSlack slows down the runtime's polling. Its monitor thread (sysmon) sleeps 20 µs at a time while any
 // goroutine runs or waits for the disk, and a thread that looks for work sleeps 3 µs. At light load, waking from those sleeps
-// is a third of a node's CPU. The price is that timers are late by up to this much, and that a goroutine
+// is a quarter of a node's CPU. The price is that timers are late by up to this much, and that a goroutine
 // in a system call keeps its place among the GOMAXPROCS for twice as long as this.
-const timerSlack = 600 * time.Microsecond
+const timerSlack = time.Millisecond
 
 // tuneRuntime fits Go's runtime to a role, unless the environment already does.
 // The result must be kept alive.
