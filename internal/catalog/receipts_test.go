@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -45,4 +46,37 @@ func TestEveryReceiptIsFound(t *testing.T) {
 	if pages := firstKeys(h.store, receiptSpace.key(), receiptSpace.end(), 1); len(pages) > 0 || len(h.shard.receipts.layers) > 0 {
 		t.Fatalf("%d layers of the index are left, and the pages %x", len(h.shard.receipts.layers), pages)
 	}
+}
+
+// BenchmarkReceiptIndex looks new keys up and adds them, a log entry's worth at a time, in 16 indexes
+// that are as full as after a quarter of an hour at 60,000 appends a second.
+func BenchmarkReceiptIndex(b *testing.B) {
+	const shards, keysAnEntry, entriesAPeriod = 16, 16, 42_000
+	var indexes [shards]receiptIndex
+	var keys [keysAnEntry][KeyBytes]byte
+	entries := uint64(0)
+	applyEntry := func() {
+		x, index := &indexes[entries%shards], entries/shards
+		page := receiptPage{uint32(index / entriesAPeriod), index}
+		for i := range keys {
+			binary.LittleEndian.PutUint64(keys[i][:], entries*keysAnEntry+uint64(i))
+			x.prefetch(keys[i][:])
+		}
+		for i := range keys {
+			for range x.pages(keys[i][:]) {
+				continue
+			}
+			x.add(keys[i][:], page)
+		}
+		if entries++; index%entriesAPeriod == 0 {
+			x.dropBefore(max(page.period, pastReceiptPeriods) - pastReceiptPeriods)
+		}
+	}
+	for entries < shards*entriesAPeriod*(pastReceiptPeriods+2) {
+		applyEntry()
+	}
+	for b.Loop() {
+		applyEntry()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/keysAnEntry, "ns/key")
 }
