@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"slices"
 	"time"
 )
 
@@ -19,9 +18,9 @@ const (
 	// Shedding begins when a queue has stood for patience, and came with surgeFactor times the usual rate.
 	patience    = 100 * time.Millisecond
 	surgeFactor = 1.1
-	// The usual rate is the median of so many samples without a queue. A mean would follow
-	// the start of a surge, and lag behind a load that has only just begun.
-	usualSamples = 200
+	// A load that starts from rest is slow at first, while connections are opened and heaps grow.
+	// Its queue may stand for longer, unless another key has to wait in it.
+	startPatience = 3 * time.Second
 	// The limit moves by a tenth after each sample, and is lifted when it has refused nothing for liftAfter.
 	sampleTime = 50 * time.Millisecond
 	liftAfter  = 250 * time.Millisecond
@@ -46,8 +45,7 @@ type overload struct {
 	// One request is assured in every assuredGap, and the next at assuredAt.
 	assuredGap, assuredAt time.Duration
 
-	// calmRates are the requests a second in the latest samples without a queue.
-	calmRates []float64
+	calm calmRates
 	// idleLatency is what a request takes that meets no queue.
 	idleLatency time.Duration
 
@@ -87,7 +85,7 @@ func (o *overload) begin(now time.Duration) {
 	o.assuredAt = min(max(o.assuredAt, now-assuredBurst), now) + o.assuredGap
 }
 
-func (o *overload) end(now, latency time.Duration) {
+func (o *overload) end(now, latency time.Duration, keys int) {
 	o.inFlight--
 	o.congestion.ended++
 	if o.sample.ended++; o.sample.ended == 1 || latency < o.sample.quickest {
@@ -97,15 +95,15 @@ func (o *overload) end(now, latency time.Duration) {
 		o.sample.slow++
 	}
 	if now-o.sample.since >= sampleTime {
-		o.judge(now)
+		o.judge(now, keys)
 		o.sample = tally{since: now}
 	}
 }
 
 func (o *overload) target() time.Duration { return max(targetLatency, 2*o.idleLatency) }
 
-// judge draws the conclusions from a complete sample.
-func (o *overload) judge(now time.Duration) {
+// judge draws the conclusions from a complete sample, at whose end so many keys have requests in flight.
+func (o *overload) judge(now time.Duration, keys int) {
 	// By Little's law, so many in flight would each take the target.
 	prompt := max(int(o.sample.perSecond(o.sample.ended, now)*o.target().Seconds()), leastLimit)
 	queued, slow := o.inFlight > prompt, o.sample.slow > o.sample.ended/2
@@ -116,14 +114,14 @@ func (o *overload) judge(now time.Duration) {
 	case o.limit > 0:
 		o.limit, o.congestion = min(o.limit+o.limit/10, max(o.limit, 2*o.inFlight)), o.sample
 	case !queued && !slow:
-		o.calmRates = append(o.calmRates[max(len(o.calmRates)+1-usualSamples, 0):], o.sample.perSecond(o.sample.begun, now))
+		o.calm.add(o.sample.perSecond(o.sample.begun, now))
 		o.congestion, o.standingSince = o.sample, 0
 	case !queued || !slow:
 		o.standingSince = 0 // Few requests are slow, or some are stuck on a shard that is down while the others pass.
 	case o.standingSince == 0:
 		o.standingSince = now
 	case now-o.standingSince >= patience:
-		o.shedIfSurge(now, prompt)
+		o.shedIfSurge(now, prompt, keys)
 	}
 }
 
@@ -135,14 +133,12 @@ func (o *overload) learnLatency() {
 	o.idleLatency = min(o.idleLatency, o.sample.quickest)
 }
 
-func (o *overload) shedIfSurge(now time.Duration, limit int) {
-	var usual float64
-	if len(o.calmRates) > 0 {
-		usual = slices.Sorted(slices.Values(o.calmRates))[len(o.calmRates)/2]
+func (o *overload) shedIfSurge(now time.Duration, limit, keys int) {
+	usual, rate := o.calm.usual(), o.congestion.perSecond(o.congestion.begun-o.calm.overdue(), now)
+	if rate <= surgeFactor*usual || o.calm.wasAtRest(rate) && keys == 1 && now-o.standingSince < startPatience {
+		return
 	}
-	if o.congestion.perSecond(o.congestion.begun, now) > surgeFactor*usual {
-		assured := max(assuredOfUsual*usual, assuredOfUtmost*o.congestion.perSecond(o.congestion.ended, now))
-		o.assuredGap = time.Duration(float64(time.Second) / assured)
-		o.limit, o.refusedAt, o.assuredAt, o.standingSince = limit, now, now, 0
-	}
+	assured := max(assuredOfUsual*usual, assuredOfUtmost*o.congestion.perSecond(o.congestion.ended, now))
+	o.assuredGap = time.Duration(float64(time.Second) / assured)
+	o.limit, o.refusedAt, o.assuredAt, o.standingSince = limit, now, now, 0
 }

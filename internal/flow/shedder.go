@@ -73,5 +73,5 @@ func (t *Turn) Release() {
 	if s.inFlight[key]--; s.inFlight[key] == 0 {
 		delete(s.inFlight, key)
 	}
-	s.overload.end(now, now-t.began)
+	s.overload.end(now, now-t.began, len(s.inFlight))
 }

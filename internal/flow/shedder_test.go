@@ -66,8 +66,10 @@ func (m *model) compute(cost time.Duration) {
 }
 
 // offer is an open loop over a bounded number of connections. Each rate lasts for a second.
-func (m *model) offer(key flow.Key, rates ...int) {
-	free, due := flow.NewSemaphore(m.rt, connections), m.rt.Elapsed()
+func (m *model) offer(key flow.Key, rates ...int) { m.offerSince(m.rt.Elapsed(), key, rates) }
+
+func (m *model) offerSince(due time.Duration, key flow.Key, rates []int) {
+	free := flow.NewSemaphore(m.rt, connections)
 	m.pending++
 	m.rt.Go(func() {
 		for _, rate := range rates {
@@ -200,6 +202,31 @@ func TestDistantNodesAreNotTakenForAQueue(t *testing.T) {
 	m := runModel(t, func(m *model) {
 		m.elsewhere = func(int) time.Duration { return 100 * time.Millisecond }
 		m.offer("busy", slices.Concat(steady(100, 12), steady(usualRate, 3))...)
+	})
+	if all := m.between(0, time.Hour, ""); all.refused > 0 {
+		t.Errorf("%+v", all)
+	}
+}
+
+func TestASlowStartFromRestIsNotShed(t *testing.T) {
+	for _, before := range [][]int{nil, steady(100, 3)} {
+		m := runModel(t, func(m *model) {
+			m.offer("busy", append(before, steady(usualRate, 3)...)...)
+			m.sleep(time.Duration(len(before))*time.Second + 100*time.Millisecond)
+			m.compute(300 * time.Millisecond) // As when connections are opened and the heap grows.
+		})
+		if all := m.between(0, time.Hour, ""); all.refused > 0 {
+			t.Errorf("after %v: %+v", before, all)
+		}
+	}
+}
+
+func TestClientsThatFellBehindMayCatchUp(t *testing.T) {
+	m := runModel(t, func(m *model) {
+		m.offer("busy", steady(usualRate/8, 5)...)
+		m.offer("busy", steady(usualRate, 3)...)
+		m.sleep(warmUp + 400*time.Millisecond)
+		m.offerSince(warmUp, "busy", steady(usualRate, 2))
 	})
 	if all := m.between(0, time.Hour, ""); all.refused > 0 {
 		t.Errorf("%+v", all)

@@ -1,0 +1,42 @@
+package flow
+
+import "slices"
+
+const (
+	// A Shedder remembers mostSamples, and knows little of the load with under fewestSamples.
+	mostSamples, fewestSamples = 200, 30
+	// Requests that were missing from the last lateSamples may still come.
+	lateSamples = 10
+	// A load of under a restShare of the present one tells little about it.
+	restShare = 1.0 / 3
+)
+
+// calmRates are the requests a second in the latest samples without a queue, oldest first.
+type calmRates []float64
+
+func (c *calmRates) add(rate float64) { *c = append(c.latest(mostSamples-1), rate) }
+
+func (c calmRates) latest(count int) calmRates { return c[max(len(c)-count, 0):] }
+
+// usual is the median. A mean would follow the start of a surge, and lag behind a load that has only just begun.
+func (c calmRates) usual() float64 {
+	if len(c) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(c))[len(c)/2]
+}
+
+// overdue is how many requests fewer than usual came lately. They were probably held up
+// on their way, and are no surge when they come at once.
+func (c calmRates) overdue() int {
+	usual, missing := c.usual(), 0.0
+	for _, rate := range c.latest(lateSamples) {
+		missing += (usual - rate) * sampleTime.Seconds()
+	}
+	return max(int(missing), 0)
+}
+
+// wasAtRest reports whether a load of this rate has only just begun.
+func (c calmRates) wasAtRest(rate float64) bool {
+	return len(c) < fewestSamples || c.usual() < restShare*rate
+}
