@@ -83,6 +83,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	}
 	if c.Role == config.Gateway {
 		n.always(func(ctx context.Context) { limitGarbage(ctx, n.Runtime) })
+		n.always(func(ctx context.Context) { paceThreads(ctx, n.Runtime) })
 	}
 	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen, "protocol", protocol.Version)
 	return n.Run(ctx)

@@ -1,0 +1,34 @@
+package node
+
+import "testing"
+
+func TestThreadsRiseAtOnceAndFallOnlyAfterACalmTime(t *testing.T) {
+	count := threadCount{now: 10, most: 10}
+	for _, step := range []struct {
+		what    string
+		looks   int
+		cores   float64
+		crowded bool
+		want    int
+	}{
+		{"nearly calm for long enough", calmLooks - 1, 0, false, 10},
+		{"idle", 1, 0, false, fewestBusyThreads},
+		{"both threads busy", 1, 2, false, 3},
+		{"starved of cores", 1, 0.5, true, 10},
+		{"one peak", 1, 3.4, false, 10},
+		{"calm since the peak", calmLooks - 1, 1, false, 5},
+		{"calm for longer", calmLooks, 1, false, 2},
+		{"more than there is", 1, 9.5, false, 10},
+	} {
+		for range step.looks {
+			count.look(step.cores, step.crowded)
+		}
+		if count.now != step.want {
+			t.Fatalf("%s: %d threads, want %d", step.what, count.now, step.want)
+		}
+	}
+	one := threadCount{now: 1, most: 1}
+	if one.look(1, true); one.now != 1 {
+		t.Errorf("%d threads on a machine of one core", one.now)
+	}
+}
