@@ -11,13 +11,15 @@ import (
 // layOut gives each payload its place in a slab, from an offset on.
 func layOut(record *catalog.Slab, offset int64, payloads [][]byte) []*catalog.NewChunk {
 	chunks := make([]*catalog.NewChunk, len(payloads))
+	places, additions := make([]entry.Chunk, len(payloads)), make([]catalog.NewChunk, len(payloads)) // Two allocations for all.
 	for i, payload := range payloads {
-		chunk := &entry.Chunk{
+		places[i] = entry.Chunk{
 			Slab: record.Id, Code: record.Code, Offset: offset, Length: int64(len(payload)),
 			Checksum: slab.Checksum(0, payload), Staged: record.Kind == catalog.SlabKind_SLAB_KIND_STAGING,
 		}
-		offset += slab.StoredLength(record.Code.Share(chunk.Length))
-		chunks[i] = &catalog.NewChunk{Chunk: chunk, Serial: record.Serial, End: offset, ExcludedShards: record.ExcludedShards}
+		offset += slab.StoredLength(record.Code.Share(places[i].Length))
+		additions[i] = catalog.NewChunk{Chunk: &places[i], Serial: record.Serial, End: offset, ExcludedShards: record.ExcludedShards}
+		chunks[i] = &additions[i]
 	}
 	return chunks
 }

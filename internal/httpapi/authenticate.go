@@ -15,10 +15,10 @@ func (x *exchange) authenticate() (err error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return problem.New(http.StatusUnauthorized, "unauthorized", "send Authorization: Bearer TOKEN, with a token from cluster.json or quarry key create")
 	}
-	if x.caller, err = x.Keys.ByToken(x.r.Context(), token); err != nil {
+	if x.caller, err = x.Keys.ByToken(x.ctx, token); err != nil {
 		return err
 	}
-	x.r = x.r.WithContext(keyring.With(x.r.Context(), x.caller))
+	x.ctx = keyring.With(x.ctx, x.caller)
 	return nil
 }
 

@@ -43,7 +43,7 @@ func (x *exchange) batch() error {
 }
 
 func (x *exchange) appendBatch(body io.Reader, length int64) error {
-	appended, err := x.Files.AppendBatch(x.r.Context(), body, length, func(body []byte) ([]files.Append, error) {
+	appended, err := x.Files.AppendBatch(x.ctx, body, length, func(body []byte) ([]files.Append, error) {
 		appends, err := decodeBatch(body, x.caller)
 		for i := range appends {
 			appends[i].Decoded = x.encoding() != ""

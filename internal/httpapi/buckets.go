@@ -47,11 +47,11 @@ func (x *exchange) putBucket() error {
 		rules = nil
 	}
 	key, _ := x.header(keyHeader)
-	return x.Files.PutBucket(x.r.Context(), files.Call{Bucket: x.name, IdempotencyKey: key}, rules)
+	return x.Files.PutBucket(x.ctx, files.Call{Bucket: x.name, IdempotencyKey: key}, rules)
 }
 
 func (x *exchange) getBucket() error {
-	rules, err := x.Files.BucketRules(x.r.Context(), x.name)
+	rules, err := x.Files.BucketRules(x.ctx, x.name)
 	if err != nil {
 		return err
 	}
@@ -66,4 +66,4 @@ func (x *exchange) getBucket() error {
 	return x.answerJSON(http.StatusOK, settings)
 }
 
-func (x *exchange) headBucket() error { return x.Files.RecallBucket(x.r.Context(), x.name) }
+func (x *exchange) headBucket() error { return x.Files.RecallBucket(x.ctx, x.name) }

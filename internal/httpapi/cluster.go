@@ -3,38 +3,38 @@ package httpapi
 import "net/http"
 
 func (x *exchange) listNodes() error {
-	list, err := x.Members.List(x.r.Context())
+	list, err := x.Members.List(x.ctx)
 	if err != nil {
 		return err
 	}
 	return x.answerJSON(http.StatusOK, list)
 }
 
-func (x *exchange) drainNode() error   { return x.Members.Drain(x.r.Context(), x.name) }
-func (x *exchange) undrainNode() error { return x.Members.Undrain(x.r.Context(), x.name) }
-func (x *exchange) removeNode() error  { return x.Members.Remove(x.r.Context(), x.name) }
+func (x *exchange) drainNode() error   { return x.Members.Drain(x.ctx, x.name) }
+func (x *exchange) undrainNode() error { return x.Members.Undrain(x.ctx, x.name) }
+func (x *exchange) removeNode() error  { return x.Members.Remove(x.ctx, x.name) }
 
-func (x *exchange) acceptLoss() error { return x.Members.AcceptLoss(x.r.Context()) }
+func (x *exchange) acceptLoss() error { return x.Members.AcceptLoss(x.ctx) }
 
 func (x *exchange) setReplicas() error {
 	count, err := x.number("count", 0)
 	if err != nil {
 		return err
 	}
-	return x.Members.SetReplicas(x.r.Context(), int(count))
+	return x.Members.SetReplicas(x.ctx, int(count))
 }
 
 func (x *exchange) status() error {
-	return x.answerJSON(http.StatusOK, x.Inspector.Status(x.r.Context()))
+	return x.answerJSON(http.StatusOK, x.Inspector.Status(x.ctx))
 }
 
 func (x *exchange) fsck() error {
-	result, err := x.Inspector.Fsck(x.r.Context())
+	result, err := x.Inspector.Fsck(x.ctx)
 	if err != nil {
 		return err
 	}
 	return x.answerJSON(http.StatusOK, result)
 }
 
-func (x *exchange) pauseRepacking() error  { return x.Repacker.Pause(x.r.Context()) }
-func (x *exchange) resumeRepacking() error { return x.Repacker.Resume(x.r.Context()) }
+func (x *exchange) pauseRepacking() error  { return x.Repacker.Pause(x.ctx) }
+func (x *exchange) resumeRepacking() error { return x.Repacker.Resume(x.ctx) }

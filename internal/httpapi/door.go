@@ -3,6 +3,7 @@
 package httpapi
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -42,6 +43,7 @@ func New(c Config) http.Handler {
 type exchange struct {
 	*door
 	fields
+	ctx    context.Context
 	w      http.ResponseWriter
 	r      *http.Request
 	query  url.Values
@@ -53,7 +55,7 @@ type exchange struct {
 }
 
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	began, x := time.Now(), &exchange{door: d, fields: fields(r.Header), w: w, r: r}
+	began, x := time.Now(), &exchange{door: d, fields: fields(r.Header), ctx: r.Context(), w: w, r: r}
 	operation, err := x.serve()
 	status := http.StatusOK
 	if err != nil {
@@ -63,7 +65,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		d.Metrics.Served(patient.Connection(r), operation, status, time.Since(began))
 		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
 	}
-	d.Metrics.Served(x.r.Context(), operation, status, time.Since(began))
+	d.Metrics.Served(x.ctx, operation, status, time.Since(began))
 }
 
 // appendQuery is nearly every request's, and is parsed once. Nothing changes a query.

@@ -80,7 +80,7 @@ func (x *exchange) withPlainBody(use func(body io.Reader, length int64) error) e
 	if x.encoding() == "" {
 		return use(x.r.Body, x.r.ContentLength)
 	}
-	decoded, err := x.Files.Decode(x.r.Context(), x.encoding(), x.r.Body)
+	decoded, err := x.Files.Decode(x.ctx, x.encoding(), x.r.Body)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ func (x *exchange) follow() error {
 	if err != nil {
 		return err
 	}
-	ctx, out := x.r.Context(), flushing{x.w}
+	ctx, out := x.ctx, flushing{x.w}
 	end, err := x.Files.Follow(ctx, x.name, min(from, entry.MaxSize), func(info *catalog.Info) error {
 		if err := x.admitRead(info); err != nil {
 			return err

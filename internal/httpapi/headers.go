@@ -1,12 +1,12 @@
 package httpapi
 
 import (
-	"net/http"
 	"strconv"
 	"time"
 
 	"fernhill.example/quarry/internal/catalog"
 	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/patient"
 )
 
 // showVersion sets the headers that describe a version. They are spelt as net/http
@@ -14,7 +14,7 @@ import (
 func (x *exchange) showVersion(info *catalog.Info) {
 	values := []string{
 		formatFileID(info.File), strconv.FormatUint(info.Version, 10), strconv.FormatInt(info.Size, 10),
-		info.ETag(), time.Unix(0, info.ModifiedAt).UTC().Format(http.TimeFormat),
+		info.ETag(), patient.FormatTime(time.Unix(0, info.ModifiedAt)),
 	}
 	header := x.w.Header()
 	for i, name := range [...]string{"Quarry-File-Id", "Quarry-Version", "Quarry-Size", "Etag", "Last-Modified"} {

@@ -18,7 +18,7 @@ func (x *exchange) readJSON(value any, mostBytes int64) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return invalid("the body must be one JSON value")
 	}
-	return x.caller.Check(x.r.Context()) // A body can be kept open past a revocation.
+	return x.caller.Check(x.ctx) // A body can be kept open past a revocation.
 }
 
 func (x *exchange) answerJSON(status int, value any) error {

@@ -39,7 +39,7 @@ func (x *exchange) createKey() error {
 		return err
 	}
 	idempotencyKey, _ := x.header(keyHeader)
-	record, key, err := x.Keys.Create(x.r.Context(), idempotencyKey, scope.Name, right, scope.Buckets)
+	record, key, err := x.Keys.Create(x.ctx, idempotencyKey, scope.Name, right, scope.Buckets)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (x *exchange) createKey() error {
 }
 
 func (x *exchange) listKeys() error {
-	records, err := x.Keys.List(x.r.Context())
+	records, err := x.Keys.List(x.ctx)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (x *exchange) listKeys() error {
 
 func (x *exchange) revokeKey() error {
 	idempotencyKey, _ := x.header(keyHeader)
-	if err := x.Keys.Revoke(x.r.Context(), idempotencyKey, x.name); err != nil {
+	if err := x.Keys.Revoke(x.ctx, idempotencyKey, x.name); err != nil {
 		return err
 	}
 	x.Logger.Info("a key was revoked", "id", x.name)

@@ -27,7 +27,7 @@ type extentJSON struct {
 // layout streams its JSON, as a layout may have millions of extents.
 func (x *exchange) layout() error {
 	encoder, separator := json.NewEncoder(x.w), ""
-	digest, err := x.Files.Layout(x.r.Context(), x.name, func(info *catalog.Info, e *entry.Entry) error {
+	digest, err := x.Files.Layout(x.ctx, x.name, func(info *catalog.Info, e *entry.Entry) error {
 		if err := x.admitRead(info); err != nil {
 			return err
 		}

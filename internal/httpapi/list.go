@@ -29,7 +29,7 @@ func (x *exchange) list() error {
 	if err != nil {
 		return err
 	}
-	listed, more, err := x.Files.Browse(x.r.Context(), files.Listing{
+	listed, more, err := x.Files.Browse(x.ctx, files.Listing{
 		Bucket: bucket, Prefix: x.query.Get("prefix"), After: x.query.Get("after"), Limit: int(min(limit, files.MaxListed)),
 	})
 	if err != nil {

@@ -19,11 +19,11 @@ func (x *exchange) rangeIsStale(info *catalog.Info) bool {
 
 func (x *exchange) get() error {
 	part, partial := files.ParseRange(x.r.Header.Get("Range"))
-	reader, err := x.Files.Open(x.r.Context(), x.name, part)
+	reader, err := x.Files.Open(x.ctx, x.name, part)
 	if err == nil && partial && x.rangeIsStale(reader.Info) {
 		reader.Close()
 		partial = false
-		reader, err = x.Files.Open(x.r.Context(), x.name, files.Whole)
+		reader, err = x.Files.Open(x.ctx, x.name, files.Whole)
 	}
 	if err != nil {
 		return err
@@ -41,7 +41,7 @@ func (x *exchange) get() error {
 }
 
 func (x *exchange) head() error {
-	info, err := x.Files.Stat(x.r.Context(), x.name)
+	info, err := x.Files.Stat(x.ctx, x.name)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,7 @@ package httpapi
 import "net/http"
 
 func (x *exchange) beginRotation() error {
-	key, err := x.Keys.BeginRotation(x.r.Context(), x.name)
+	key, err := x.Keys.BeginRotation(x.ctx, x.name)
 	if err != nil {
 		return err
 	}
@@ -19,17 +19,17 @@ func (x *exchange) finishRotation() error {
 	if err := x.readJSON(&request, maxKeyRequestBytes); err != nil {
 		return err
 	}
-	if err := x.Keys.FinishRotation(x.r.Context(), x.name, request.Keep); err != nil {
+	if err := x.Keys.FinishRotation(x.ctx, x.name, request.Keep); err != nil {
 		return err
 	}
 	x.Logger.Info("the other versions of a key of cluster.json were ended", "name", x.name)
 	return nil
 }
 
-func (x *exchange) syncRotations() error { return x.Keys.Sync(x.r.Context()) }
+func (x *exchange) syncRotations() error { return x.Keys.Sync(x.ctx) }
 
 func (x *exchange) records() error {
-	records, current := x.Members.Records(x.r.Context())
+	records, current := x.Members.Records(x.ctx)
 	records.Keys = x.Keys.ClusterTokens(current)
 	x.w.Header().Set("Cache-Control", "no-store")
 	return x.answerJSON(http.StatusOK, records)

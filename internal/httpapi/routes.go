@@ -75,7 +75,7 @@ var routes = map[string][]route{
 // take hours without a byte to send, and change no file's content.
 func whileAwaited(serve func(*exchange) error) func(*exchange) error {
 	return func(x *exchange) error {
-		x.r = patient.UntilHangUp(x.r)
+		x.ctx = patient.UntilHangUp(x.ctx, x.r)
 		return serve(x)
 	}
 }

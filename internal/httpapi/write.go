@@ -28,7 +28,7 @@ func (x *exchange) change(request *files.Request) (err error) {
 	if c := request.Conditions; c != nil && request.Destination != "" {
 		request.DestinationConditions, c.NoneMatch = &catalog.Conditions{NoneMatch: c.NoneMatch}, nil
 	}
-	info, err := x.Files.Change(x.r.Context(), request)
+	info, err := x.Files.Change(x.ctx, request)
 	if err != nil {
 		return err
 	}
@@ -135,14 +135,14 @@ func (x *exchange) repack() error {
 	if err != nil {
 		return err
 	}
-	info, err := x.Files.Stat(x.r.Context(), x.name)
+	info, err := x.Files.Stat(x.ctx, x.name)
 	if err != nil {
 		return err
 	}
 	if !conditions.Met(info) {
 		return files.ErrConditionFailed
 	}
-	if err := x.Repacker.File(x.r.Context(), info); err != nil {
+	if err := x.Repacker.File(x.ctx, info); err != nil {
 		return err
 	}
 	x.showVersion(info)

@@ -77,7 +77,7 @@ func TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies(t *testing.T) {
 			_, _ = io.Copy(w, r.Body)
 		} else if r.Method == http.MethodGet {
 			close(waiting)
-			<-UntilHangUp(r).Context().Done()
+			<-UntilHangUp(r.Context(), r).Done()
 			close(cancelled)
 		}
 	}))

@@ -25,13 +25,13 @@ func Connection(r *http.Request) context.Context {
 	return s.watch.ctx
 }
 
-// UntilHangUp returns the request with a context that also ends with its Connection. It is
+// UntilHangUp returns a context that also ends with the Connection of a request. It is
 // for work that may take very long, and is of no use once nobody waits for it.
-func UntilHangUp(r *http.Request) *http.Request {
+func UntilHangUp(ctx context.Context, r *http.Request) context.Context {
 	connection := Connection(r)
-	ctx, cancel := context.WithCancelCause(r.Context())
+	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(connection, func() { cancel(context.Cause(connection)) })
-	return r.WithContext(ctx)
+	return ctx
 }
 
 // hangUpWatch reads ahead to learn whether a client hangs up. That takes a goroutine, so it

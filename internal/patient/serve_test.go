@@ -17,7 +17,7 @@ func TestAServerThatStopsAnswersWhatItHasBegun(t *testing.T) {
 		if r.URL.Path != "/follow" {
 			return
 		}
-		ctx := UntilHangUp(r).Context()
+		ctx := UntilHangUp(r.Context(), r)
 		close(begun)
 		if <-ctx.Done(); Stopping(ctx) {
 			w.WriteHeader(http.StatusAccepted)
