@@ -9,6 +9,8 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -149,24 +151,35 @@ func conversations() (all []string) {
 		fmt.Sprintf("PUT /ignore HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(large), large))
 }
 
+// differsOnPurpose reports whether a conversation has what the two servers are known to treat differently.
+var differsOnPurpose = regexp.MustCompile(strings.Join([]string{
+	`(?s)^.{1,3}$`,              // So short a first request gets no 400, as a later one never did.
+	`(?i)host:\s*\n`,            // An empty Host counts as a missing one.
+	` [^/\s]\S* HTTP/|CONNECT `, // So a target that names a host needs none, and HTTP/2's preface gets 505.
+	`(?i)(connection|expect):.*[^\s,:][ \t]+[^\s,]`, // Only commas separate their words.
+	`(?i)expect:[^\n]*\n(?s:.*)expect:`,             // A second Expect is heeded.
+}, "|")).MatchString
+
 // A request could be smuggled if the two disagreed on where one ends, or on whether to go on after it.
-func TestServesAsNetHTTPDoes(t *testing.T) {
-	for i, sent := range conversations() {
-		t.Run(strconv.Itoa(i), func(t *testing.T) {
-			t.Parallel()
-			ours, err := NewAdmission(task.System(), 256).Listen("127.0.0.1:0")
-			theirs, otherErr := net.Listen("tcp", "127.0.0.1:0")
-			if err = errors.Join(err, otherErr); err != nil {
-				t.Fatal(err)
-			}
-			h := &witness{}
-			serve(t, ours, h)
-			standard := &http.Server{Handler: h, MaxHeaderBytes: maxHeaderBytes, ErrorLog: log.New(io.Discard, "", 0)}
-			go func() { _ = standard.Serve(theirs) }()
-			defer standard.Close()
-			if got, want := h.converse(t, ours.Addr().String(), sent), h.converse(t, theirs.Addr().String(), sent); got != want {
-				t.Errorf("for %.200q\ngot  %.900s\nwant %.900s", sent, got, want)
-			}
-		})
+func FuzzServesAsNetHTTPDoes(f *testing.F) {
+	ours, err := NewAdmission(task.System(), 256).Listen("127.0.0.1:0")
+	theirs, otherErr := net.Listen("tcp", "127.0.0.1:0")
+	if err = errors.Join(err, otherErr); err != nil {
+		f.Fatal(err)
 	}
+	h := &witness{}
+	serve(f, ours, h)
+	standard := &http.Server{Handler: h, MaxHeaderBytes: maxHeaderBytes, ErrorLog: log.New(io.Discard, "", 0)}
+	go func() { _ = standard.Serve(theirs) }()
+	defer standard.Close()
+	seeds := conversations()
+	for _, sent := range seeds {
+		f.Add(sent)
+	}
+	f.Fuzz(func(t *testing.T, sent string) {
+		got, want := h.converse(t, ours.Addr().String(), sent), h.converse(t, theirs.Addr().String(), sent)
+		if got != want && (slices.Contains(seeds, sent) || !differsOnPurpose(sent)) {
+			t.Errorf("for %.300q\ngot  %.900s\nwant %.900s", sent, got, want)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package patient
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -43,22 +44,19 @@ func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
 	if s.conn.endHead(); err != nil {
 		return nil, s.explain(err)
 	}
-	s.limit.N = math.MaxInt64
+	s.limit.N, s.afterPost = math.MaxInt64, r.Method == http.MethodPost
 	*r = *r.WithContext(s.ctx) // Written so, it allocates no second request.
 	r.RemoteAddr, r.TLS = s.remoteAddress, s.security
 	return r, checkHead(r)
 }
 
-// awaitRequest skips the empty lines that some old clients send after a body.
+// awaitRequest waits for the first bytes of a request. It skips the empty lines that some old clients send after a POST.
 func (s *session) awaitRequest() bool {
-	const mostSkippedBytes = 4
-	for skipped := 0; ; skipped++ {
-		next, err := s.in.Peek(1)
-		if err != nil || next[0] != '\r' && next[0] != '\n' || skipped == mostSkippedBytes {
-			return err == nil
-		}
-		_, _ = s.in.Discard(1) // It is in the buffer.
+	next, err := s.in.Peek(len("\r\n\r\n"))
+	if s.afterPost {
+		_, _ = s.in.Discard(len(next) - len(bytes.TrimLeft(next, "\r\n"))) // They are in the buffer.
 	}
+	return err == nil
 }
 
 // explain says what to answer to a head that could not be parsed.
@@ -66,7 +64,7 @@ func (s *session) explain(err error) error {
 	switch {
 	case s.limit.N <= 0:
 		return refusal{http.StatusRequestHeaderFieldsTooLarge, "the head is too long"}
-	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, net.ErrClosed):
+	case errors.Is(err, io.EOF), errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, net.ErrClosed):
 		return errNoRequest
 	case fmt.Sprintf("%T", err) == "*http.unsupportedTEError": // net/http does not export it.
 		return refusal{http.StatusNotImplemented, "the only transfer encoding is chunked"}

@@ -27,8 +27,9 @@ type session struct {
 	stream net.Conn
 	conn   *conn
 	// in reads the stream through limit, which bounds a head.
-	in    *bufio.Reader
-	limit io.LimitedReader
+	in        *bufio.Reader
+	limit     io.LimitedReader
+	afterPost bool
 
 	// These are given to each request. The context never ends, and leads back to the session.
 	ctx           context.Context
