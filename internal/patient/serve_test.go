@@ -2,12 +2,16 @@ package patient
 
 import (
 	"bufio"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/flow"
 )
 
 func TestAServerThatStopsAnswersWhatItHasBegun(t *testing.T) {
@@ -62,5 +66,19 @@ func TestPlainHTTPOnAPortWithTLSIsToldSo(t *testing.T) {
 				s.t.Error("it got no 400")
 			}
 		}
+	})
+}
+
+func TestALongHandshakeWaitsForATurnAsALongHeadDoes(t *testing.T) {
+	forEachScheme(t, func(s *site) {
+		if s.secure == nil {
+			return
+		}
+		all, _ := s.admission.longHeads.TryAcquire(flow.NoKey, longHeadTurns)
+		defer all.Release()
+		const recordOf16KiB, helloOf60KiB = "\x16\x03\x01\x40\x00", "\x01\x00\xf0\x00"
+		record := recordOf16KiB + helloOf60KiB + strings.Repeat("a", 16<<10-len(helloOf60KiB))
+		_, _ = io.WriteString(s.dial().Conn.(*tls.Conn).NetConn(), record+record)
+		s.awaitWaitingHeads(1)
 	})
 }
