@@ -369,3 +369,12 @@ Read by someone who made none of them, together with two earlier changes that ha
 | The driver keeps up to 3,072 spare connections | As strict: the rate, the requests in flight and the limits are the same. It dials less often, so figures from before and after do not compare exactly |
 
 **Found on the way.** The status no longer showed a withdrawn store as `foreign`, because the root group stops before it can record that. It now goes by the store's own report.
+
+## Changes that came with the gateway's own loop
+
+Not yet read by anyone else.
+
+| change | why |
+|---|---|
+| `TestTheWatchAfterABodyIsRecognised` is removed | It checked that `patient` could tell net/http's watch for a hang-up from other reads. That watch no longer runs ([the gateway's CPU](the-gateways-cpu.md)). `TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies` stays, and `TestAWatchForAHangUpLeavesTheNextRequestWhole` is new |
+| The other tests of `internal/patient` start their server with `Serve`, read `r.Body`, and pass a context to `UntilHangUp` | The functions that they called are gone or changed. No step, limit or expectation changed |
