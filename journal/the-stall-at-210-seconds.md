@@ -34,6 +34,24 @@ A read's first byte had a p99 of 36 ms, against 40. That is weak evidence: from 
 second run, and next to none from the first. Neither run was settled.
 
 **2. The meta nodes take four more cores for a second.** This happens all through a run, and hurts most when it meets the reads.
-Commits then take 80 to 140 ms. It looks like a garbage collection or a compaction; which was not established, and nothing was changed there.
+Commits then take 80 to 140 ms. It looked like a garbage collection or a compaction, and [was mostly the first](#the-collector).
 
 The first run also had a p99 of 465 ms in its very first second, with a quick disk. That was not explained.
+
+## The collector
+
+One meta node was profiled for each second of two minutes at 55,000 appends a second, in batches, with `GODEBUG=gctrace=1`. Both suspects showed.
+A compaction took up to 0.6 of a core for a second or two, on a thread of its own. A collection took about as much CPU, and more as the run went on,
+but took it on all eight threads at once, for a fifth of a second. Three nodes that apply the same log tend to do either at the same time.
+
+Of the node's 1.5 million live objects, half were its shards' decoded entries and names, and over a third the entries of the Raft log. Both lay scattered among
+garbage. The records are now [cached as bytes](cheaper-applying.md#records-are-cached-as-bytes), and the log's entries lie in blocks (`raftgroup/replicalog.go`),
+which leaves 250,000 objects. The collections of the second minute, in one run each on ten cores of a busy machine:
+
+| | collections | marking, mean and longest, ms | CPU for each, ms |
+|---|---|---|---|
+| before | 15 | 188, 299 | 887 |
+| after | 32 | 16, 44 | 49 |
+
+The first run was built with cgo by mistake, which keeps Pebble's memory out of the heap, and so flatters it if anything.
+Compactions are as they were: about 0.9 s of CPU on each node, every 18 s.
