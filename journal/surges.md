@@ -22,6 +22,11 @@ five for the servers and five for the driver on a busy machine with the data in 
 | and an assured rate, from a quick mean (06f44ff) | 5 cores, 24,000 | 158 % | 209, 324 | it hardly shed; appends took 2.3 s |
 | and an assured rate, from a median (ef72185; chosen) | 5 cores, 25,000 | 142 % | 17, 118 | |
 | | 5 cores, 30,000 | 95 % | 328, 1,262 | not settled before the surge |
+| the same, with the new HTTP server and at most 10 threads | 32 cores, 90,000 | 107 % | none | not settled before the surge; the host withheld 30 core-seconds |
+| and at most 16 threads (chosen) | 32 cores, 90,000 | 96 % | 137, 399 | not settled before the surge; the host withheld 11 |
+| | 32 cores, 75,000 | 166 % | 2, 68 | normal at once afterwards |
+
+No run met the benchmark's bound for a quick refusal, a p99 of 50 ms.
 
 **The textbook limit collapsed.** It lets in as many writes as are served in 25 ms, and assumes that a refusal is nearly free. But a refusal is an HTTP request too. A profile
 in the surge showed about 49 µs a request, nearly all of it in `net/http` and the kernel, where an accepted append cost the gateway about 65. Refusals filled the gateway's threads, the
@@ -29,7 +34,7 @@ accepted writes waited behind them and looked slow, the limit fell, and there we
 its CPU does not suffice for both, the refusals become slow and the writes go on.
 
 That also bounds what any policy can do. If an append costs a and a refusal r, the aim takes 0.9 a + 1.1 r for each a that the settled rate takes. With r at two thirds of a, that is
-1.6 times the CPU of the settled rate, in the gateway.
+1.6 times the CPU of the settled rate, in the gateway. Ten threads were nearly full at 107,000 a second, so a gateway may now use 16. It takes them only while its load needs them.
 
 **A pause is told from a surge by counting.** Both leave a standing queue. CoDel waits for an interval, but the backlog of a failover stands for seconds, and a surge that is left
 alone for over 0.4 s already spoils the p99 of a minute's refusals (by calculation). After a pause, however, no more requests have come since the queue began than the usual rate explains. With
@@ -46,14 +51,18 @@ Judged on paper only:
 
 - The usual rate was first a mean over 2 s. Three seconds into a run it stood at 12,600 of 34,000, so a hiccup passed for a surge. A mean that rose in 0.4 s then
   followed the first half second of a real surge, and assured 40,000 a second of a usual 24,000. The median of ten seconds does neither.
-- The limit was lifted after a second without a refusal. A garbage collection came every 0.8 s, so shedding outlasted the surge. It is now a quarter of a second.
+- The limit was lifted after a second without a refusal. A garbage collection came about once a second, so shedding outlasted the surge. It is now a quarter of a second.
 - A queue that stood for 10 s was shed even without a surge. The test in which the disks slow down to 150 ms then lost 2,238 requests that the cluster could have
   served. That rule is gone; the price is that a load which creeps past the cluster's speed meets only the fixed limits.
+- The last three runs in the table refused 13,000 to 61,000 requests in the ten seconds before their surge. Those runs kept no trace, so the cause is inferred. In the model, two things
+  were taken for a surge: a hiccup just after a start from rest (943 refusals), and clients that catch up after a stall of their own (2,918). A start from rest may now queue for 3 s, unless
+  another key waits with it, and requests that were missing in the last half second are not counted when they come.
+- In the run with 10 threads the queue already stood before the surge. The gateway could take hardly more than its usual rate, the rest waited in the driver, and so it saw no surge.
 - The first draft of `TestTheBacklogOfAFailoverIsNotShed` passed with the counting removed, because its backlog was gone too soon. It has a quarter more load now, and fails without.
 
 ## One key's flood
 
-`scripts/bench.sh attacks --attack append-flood --duration 10s`, on seven cores and three for the driver: the other key's p99 was 153 ms, and is 65 and 69 ms in two runs. The flood's 8,000
+`scripts/bench.sh attacks --attack append-flood --duration 10s`, on seven cores and three for the driver: the other key's p99 was 153 ms, and is 65, 69 and 92 ms in three runs (the last for 15 s, with the new HTTP server). The flood's 8,000
 clients had all been in the gateway's queues, and now about 2,500 are. Under `batch-flood` it was 50 ms and is 63; those 200 clients are too few to be shed.
 
 A meta node had reached 1.44 GiB with 650,000 files and a flood of batches. `attacks --attack listings,batch-flood --files 650000 --duration 35s` now gives 1,183 MiB, which is still over the

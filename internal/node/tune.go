@@ -26,7 +26,7 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 	// Work comes in bursts, and each burst wakes every idle thread that there is. But a thread that
 	// waits for the disk counts too, so even the smallest machine needs a few.
 	const fewestThreads = 4
-	threads := map[config.Role]int{config.Gateway: 10, config.Meta: 8, config.Store: 8, config.Repacker: 8}[role]
+	threads := map[config.Role]int{config.Gateway: 16, config.Meta: 8, config.Store: 8, config.Repacker: 8}[role]
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(threads, max(runtime.GOMAXPROCS(0), fewestThreads)))
 	}
