@@ -25,6 +25,7 @@ five for the servers and five for the driver on a busy machine with the data in 
 | the same, with the new HTTP server and at most 10 threads | 32 cores, 90,000 | 107 % | none | not settled before the surge; the host withheld 30 core-seconds |
 | and at most 16 threads (chosen) | 32 cores, 90,000 | 96 % | 137, 399 | not settled before the surge; the host withheld 11 |
 | | 32 cores, 75,000 | 166 % | 2, 68 | normal at once afterwards |
+| as it is now, with a surge of 20 s, two runs | 5 cores, 32,000 | 124 %, 124 % | 179, 1,876; 35, 614 | not settled before the surge, at a load average of 40 to 60 |
 
 No run met the benchmark's bound for a quick refusal, a p99 of 50 ms.
 
