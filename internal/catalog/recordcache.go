@@ -9,18 +9,25 @@ import (
 	"fernhill.example/quarry/internal/kv"
 )
 
-// generationBytes bounds each of a RecordCache's two generations. That is about 8,000 files.
-const generationBytes = 4 << 20
+// A RecordCache has two generations. Those of all shards share clusterGenerationBytes, so that a
+// node's memory does not grow with their number. A MiB holds about 2,000 files.
+const clusterGenerationBytes, leastGenerationBytes, mostGenerationBytes = 128 << 20, 128 << 10, 4 << 20
 
 // RecordCache keeps the names, entries and holds that a shard has used lately, as they are stored.
 // It has no pointers, so the garbage collector need not look into it. The shard writes every
 // change through it, and its views may read it too.
 type RecordCache struct {
+	generationBytes int
+
 	mu sync.Mutex
 	// What is used goes into young. When that is full it becomes old, and old is forgotten.
 	young, old generation
 	// completeTo is the log index up to which every change has been written through.
 	completeTo uint64
+}
+
+func newRecordCache(shards int) *RecordCache {
+	return &RecordCache{generationBytes: min(max(clusterGenerationBytes/max(shards, 1), leastGenerationBytes), mostGenerationBytes)}
 }
 
 type generation struct {
@@ -104,7 +111,7 @@ func (c *RecordCache) keep(hash uint64, key, value []byte, exists bool, since ui
 	g.byHash[hash] = record
 	copy(g.bytes[record.offset:], key)
 	copy(g.bytes[record.offset+record.keyBytes:], value)
-	if len(g.bytes) >= generationBytes {
+	if len(g.bytes) >= c.generationBytes {
 		clear(c.old.byHash)
 		c.young, c.old = generation{c.old.byHash, c.old.bytes[:0]}, c.young
 	}

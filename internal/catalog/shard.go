@@ -70,7 +70,7 @@ type Shard struct {
 
 // NewShard resumes from a shard's stored state, which may be empty.
 func NewShard(settings Settings, stored kv.Reader) *Shard {
-	s := &Shard{state: newState(settings, stored), cached: cacheUser{cache: &RecordCache{}, isShard: true}}
+	s := &Shard{state: newState(settings, stored), cached: cacheUser{cache: newRecordCache(settings.Shards), isShard: true}}
 	s.readThrough(&s.cached)
 	s.indexReceipts()
 	return s

@@ -26,7 +26,6 @@ to add nodes; no existing one changes. That also writes a lost cluster.json anew
 
 A plan is YAML or JSON. Only "host" and "roles" are required:
 
-  shards: 64
   replicas: 3
   expiry_granularity: 1m
   port: 7400

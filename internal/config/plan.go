@@ -19,7 +19,7 @@ import (
 const (
 	DefaultPort              = 7400
 	DefaultExpiryGranularity = time.Minute
-	defaultShards            = 64
+	defaultShards            = 256
 	defaultReplicas          = 3
 )
 
