@@ -34,3 +34,5 @@ A program built with cgo cannot reach all its threads, and gets only the raw cal
 - I expected slack for all threads to add up to a millisecond to every hand-off between goroutines, and built the intricate option 2 to avoid that. No median at light load shows it.
   On a RAM disk, where nothing else takes time, one ordered writer did lose about a tenth of its rate.
 - [The idle cost](idle-cost.md) says that no setting removes the monitor's share. I had looked only among Go's settings.
+- After this change I expected two threads on each meta node and store, instead of eight, to save as much as they had [before](commit-rounds.md). In three pairs of runs at 5,000 a second
+  an append cost 347, 346 and 350 µs against 371, 367 and 341, so they keep eight.
