@@ -27,7 +27,9 @@ five for the servers and five for the driver on a busy machine with the data in 
 | | 32 cores, 75,000 | 166 % | 2, 68 | normal at once afterwards |
 | as it is now, with a surge of 20 s, two runs | 5 cores, 32,000 | 124 %, 124 % | 179, 1,876; 35, 614 | not settled before the surge, at a load average of 40 to 60 |
 
-No run met the benchmark's bound for a quick refusal, a p99 of 50 ms.
+One run had the full minute: `--quick --rate 80000 --duration 90s --surge 1m` on 32 cores, at 784b109. It served 88,932 a second (111 %) and was normal 1 s after the surge. Its 4.3 million
+refusals had a median of 14 ms and a p99 of 1.5 s, as a backlog formed in the driver for about 20 s. Nothing was refused before the surge, but the first ten seconds had a p99 of 270 ms, whose
+cause is not known. The host withheld 20 core-seconds. **No run met the benchmark's bound for a quick refusal, a p99 of 50 ms.**
 
 **The textbook limit collapsed.** It lets in as many writes as are served in 25 ms, and assumes that a refusal is nearly free. But a refusal is an HTTP request too. A profile
 in the surge showed about 49 µs a request, nearly all of it in `net/http` and the kernel, where an accepted append cost the gateway about 65. Refusals filled the gateway's threads, the
