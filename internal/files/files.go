@@ -48,6 +48,7 @@ type Service struct {
 func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, scratch disk.Dir) (*Service, error) {
 	s := &Service{rt: rt, meta: metadata, session: session, chunks: data, scratch: scratch, limits: newLimits(rt, metadata.Shards())}
 	paced := smallLimits
+	s.pacer.writeTime = task.NewQuantile(2, moderatePace)
 	s.pacer.rt, s.pacer.meta, paced.Pace = rt, metadata, s.pacer.pace
 	s.smallWrites, s.mediumWrites = s.newStager(paced), s.newStager(mediumLimits)
 	return s, removeScratchFiles(scratch)

@@ -102,8 +102,12 @@ func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*parcel] {
 				batch, payloads = append(batch, stagedWrite{write: w, parcel: p}), append(payloads, w.body.small)
 			}
 		}
-		s.rightOfWay.noteWrites(s.rt.Elapsed(), len(batch))
+		began := s.rt.Elapsed()
+		s.rightOfWay.noteWrites(began, len(batch))
 		written, err := lanes[worker].Write(context.Background(), payloads)
+		if limits.Pace != nil {
+			s.pacer.writeTime.Note(min(s.rt.Elapsed()-began, longestPace))
+		}
 		for i, w := range batch {
 			if err != nil {
 				w.finish(commitReply{Err: err})
