@@ -13,6 +13,9 @@ const (
 	// results, and a long run is far cheaper than many short ones: a record that several
 	// commands change is stored once.
 	followerRest = 200 * time.Millisecond
+	// All followers together would keep a core for tens of milliseconds, which a small machine cannot
+	// spare. So after each longestStretch of work, a part of the rest is taken early.
+	longestStretch, pauseFactor = time.Millisecond, 4
 	// A follower that has gathered busyRestBytes in a rest takes another, up to mostRests in a row.
 	busyRestBytes = 16 << 10
 	mostRests     = 5
@@ -107,7 +110,8 @@ func (p *appliers) work(ctx context.Context) {
 
 // serveResting applies what the followers have gathered, and writes open batches back, one group after another.
 func (p *appliers) serveResting(ctx context.Context) {
-	for rt := p.host.rt; rt.Wait(ctx, p.wakeResting, task.Forever) && ctx.Err() == nil; task.Sleep(ctx, rt, followerRest) {
+	for rt := p.host.rt; rt.Wait(ctx, p.wakeResting, task.Forever) && ctx.Err() == nil; {
+		rest, began := followerRest, rt.Elapsed()
 		p.mu.Lock()
 		resting := p.resting
 		p.resting = nil
@@ -120,10 +124,16 @@ func (p *appliers) serveResting(ctx context.Context) {
 				p.run(a)
 				p.mu.Unlock()
 				p.serveAdded()
+				if worked := rt.Elapsed() - began; worked >= longestStretch && rest > 0 {
+					pause := min(pauseFactor*worked, rest)
+					task.Sleep(ctx, rt, pause)
+					rest, began = rest-pause, rt.Elapsed()
+				}
 				p.mu.Lock()
 			}
 		}
 		p.mu.Unlock()
+		task.Sleep(ctx, rt, rest)
 	}
 }
 
