@@ -24,8 +24,6 @@ type Host struct {
 	lastSlot atomic.Uint32 // no key space is used twice in one boot
 	ticks    atomic.Int64
 
-	narrowPatience *task.Quantile
-
 	testimony              atomic.Pointer[datedTestimony]
 	wantTestimony, newLead task.Signal
 

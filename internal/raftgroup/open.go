@@ -52,8 +52,6 @@ func Open(config Config) (*Host, error) {
 		dropped:  map[uint32]bool{},
 		idle:     task.NewSignal(),
 
-		narrowPatience: task.NewQuantile(narrowOdds, shortestPatience),
-
 		wantTestimony: task.NewSignal(),
 		newLead:       task.NewSignal(),
 	}

@@ -9,12 +9,9 @@ import (
 	"fernhill.example/quarry/internal/task"
 )
 
-// A reader waits for the quickest quorum until its wait is among the longest, one in narrowOdds, and then all
-// members are asked. So this patience follows the network, and is the most that a follower which stalls can cost.
-const (
-	narrowOdds                        = 10
-	shortestPatience, longestPatience = 2 * time.Millisecond, 10 * time.Millisecond
-)
+// narrowPatience is how long a reader waits for the quickest quorum before all members
+// are asked, and so the most that a follower which stalls can cost it.
+const narrowPatience = 2 * time.Millisecond
 
 // View is a group's keys at one index of its log. It must be closed.
 type View struct {
@@ -33,13 +30,11 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 	if g.do(func() { round, err = g.joinRead() }); err != nil {
 		return nil, err
 	}
-	began := h.rt.Elapsed()
-	if !h.rt.Wait(ctx, round.done, h.narrowPatience.Value()) {
+	if !h.rt.Wait(ctx, round.done, narrowPatience) {
 		if g.do(func() { g.widen(round) }); !h.rt.Wait(ctx, round.done, task.Forever) {
 			return nil, fmt.Errorf("wait for a quorum of group %d: %w", group, ctx.Err())
 		}
 	}
-	h.narrowPatience.Note(min(h.rt.Elapsed()-began, longestPatience))
 	if round.err != nil {
 		return nil, round.err
 	}
