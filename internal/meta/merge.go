@@ -16,37 +16,23 @@ import (
 // what reaches it from all of them. It starts the entries of all the shards that it
 // leads together, and they share their packets and fsyncs too.
 
-const (
-	// mergedBytes bounds an entry that is merged from several proposals.
-	mergedBytes      = 256 << 10
-	longestMergePace = 8 * time.Millisecond
-)
+// mergedBytes bounds an entry that is merged from several proposals.
+const mergedBytes = 256 << 10
 
 func (s *Server) newMerger() *task.Batcher[[]proposal] {
-	commitTime := task.NewQuantile(2, 100*time.Microsecond)
-	pace := func(rounds int) time.Duration { return mergePace(rounds, int(s.gateways.Load()), commitTime.Value()) }
-	limits := task.BatchLimits{Workers: 1, BatchWeight: 1 << 20, QueueWeight: 64 << 20, Pace: pace}
+	limits := task.BatchLimits{Workers: 1, BatchWeight: 1 << 20, QueueWeight: 64 << 20, Pace: s.mergePace}
+	times := newRoundTimes()
 	return task.NewBatcher(s.rt, limits, func(_ int, rounds [][]proposal) {
-		entries, began := mergeByShard(slices.Concat(rounds...)), s.rt.Elapsed()
-		sample := &entries[s.rt.Random()%uint64(len(entries))]
-		done := sample.Done
-		sample.Done = func(result any, err error) {
-			commitTime.Note(min(s.rt.Elapsed()-began, longestMergePace))
-			done(result, err)
-		}
+		entries := mergeByShard(slices.Concat(rounds...))
+		s.timeRound(times, entries)
 		s.host.ProposeAll(entries)
 	})
 }
 
 // mergePace lets rounds grow with the load, and with the gateways that there are to wait for.
-//
-// Whatever its size, a round costs every meta node packets and an fsync. So rounds are also no closer
-// together than the median commit takes. Over a network that wait is a small part of an append's time, and
-// on machines that are short of CPU, commits slow down, rounds become fewer, and the machines recover.
-func mergePace(rounds, gateways int, commitTime time.Duration) time.Duration {
-	const eachRound, eachGateway, longestForLoad = time.Millisecond, time.Millisecond, 4 * time.Millisecond
-	forLoad := min(time.Duration(rounds)*eachRound, time.Duration(gateways-1)*eachGateway, longestForLoad)
-	return max(forLoad, commitTime)
+func (s *Server) mergePace(rounds int) time.Duration {
+	const eachRound, eachGateway, longest = time.Millisecond, time.Millisecond, 4 * time.Millisecond
+	return min(time.Duration(rounds)*eachRound, time.Duration(s.gateways.Load()-1)*eachGateway, longest)
 }
 
 func (s *Server) countGateways() { s.gateways.Store(int64(s.client.Roster().Count(config.Gateway))) }

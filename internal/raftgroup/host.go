@@ -17,6 +17,7 @@ type Host struct {
 	rt       task.Runtime
 	writer   *logWriter
 	outbox   *outbox
+	cadence  cadence
 	appliers *appliers
 	clocks   *clocks
 	liveness liveness
@@ -47,6 +48,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.spawnLocked(h.appliers.work)
 	h.spawnLocked(h.appliers.serveResting)
 	h.spawnLocked(h.outbox.run)
+	h.spawnLocked(h.cadence.run)
 	h.spawnLocked(h.runTicker)
 	h.spawnLocked(h.runCheckpoints)
 	h.spawnLocked(h.runTestimonies)
@@ -76,6 +78,10 @@ func (h *Host) flush() {
 
 // flushMessages is flush for a worker, which goes on to the ready appliers itself.
 func (h *Host) flushMessages() {
+	if h.Cadence() > 0 {
+		h.cadence.wake.Notify()
+		return
+	}
 	h.writer.serveSubmitted()
 	h.outbox.sendPosted()
 }

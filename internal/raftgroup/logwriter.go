@@ -27,6 +27,8 @@ type logWriter struct {
 	asked   bool
 	// submitted is set if a write was queued since the writer was last woken.
 	submitted atomic.Bool
+	// writing is set while the writer is awake.
+	writing atomic.Bool
 
 	mu           sync.Mutex
 	queue        []write
@@ -45,15 +47,19 @@ func (w *logWriter) submit(job write) {
 	w.submitted.Store(true)
 }
 
-func (w *logWriter) serveSubmitted() {
-	if w.submitted.Swap(false) {
+// serveSubmitted reports whether there was anything to wake the writer for.
+func (w *logWriter) serveSubmitted() bool {
+	submitted := w.submitted.Swap(false)
+	if submitted {
 		w.wake.Notify()
 	}
+	return submitted
 }
 
 func (w *logWriter) run(ctx context.Context) error {
 	var round []write
 	for w.host.rt.Wait(ctx, w.wake, task.Forever) && ctx.Err() == nil {
+		w.writing.Store(true)
 		clear(round)
 		w.mu.Lock()
 		round, w.queue = w.queue, round[:0]
@@ -75,6 +81,7 @@ func (w *logWriter) run(ctx context.Context) error {
 			w.asked = true
 			w.full.Notify()
 		}
+		w.writing.Store(false)
 	}
 	return nil
 }
@@ -96,6 +103,7 @@ func (w *logWriter) writeRound(round []write) error {
 		job.group.doUnsent(func() { job.group.written(job) })
 	}
 	w.host.flush()
+	w.host.outbox.sendPosted() // On a cadence, flush has left that to the writer.
 	return nil
 }
 

@@ -56,6 +56,7 @@ func Open(config Config) (*Host, error) {
 		newLead:       task.NewSignal(),
 	}
 	h.outbox = newOutbox(config, clocks)
+	h.cadence.host, h.cadence.wake = h, task.NewSignal()
 	h.writer, h.appliers = newLogWriter(h), newAppliers(h)
 	for _, id := range slices.Sorted(maps.Keys(states)) {
 		h.recoverGroup(id, cmp.Or(logs[id], &replicaLog{}), states[id])

@@ -1,0 +1,50 @@
+package meta
+
+import (
+	"time"
+
+	"fernhill.example/quarry/internal/raftgroup"
+	"fernhill.example/quarry/internal/task"
+)
+
+// A leader whose rounds follow each other faster than they commit puts its host on a cadence. The interval
+// is the time that a commit takes by itself. So it costs an append no more than the network and the disks do, and
+// machines that are short of CPU slow their own rounds down until they have recovered.
+const (
+	// Where commits are quicker than shortestCadence, the pace of merging saves as much.
+	shortestCadence = 2500 * time.Microsecond
+	longestCadence  = 6 * time.Millisecond
+)
+
+// roundTimes are the medians of a leader's recent rounds.
+type roundTimes struct {
+	// gap is the time from one to the next. Commit leaves out the wait for the cadence.
+	gap, commit *task.Quantile
+	lastAt      time.Duration
+}
+
+func newRoundTimes() *roundTimes {
+	return &roundTimes{gap: task.NewQuantile(2, time.Millisecond), commit: task.NewQuantile(2, time.Millisecond)}
+}
+
+// cadence returns the interval that the host should keep, or zero.
+func (t *roundTimes) cadence() time.Duration {
+	if commit := t.commit.Value(); commit >= max(t.gap.Value(), shortestCadence) {
+		return commit
+	}
+	return 0
+}
+
+// timeRound takes in a round that is about to be proposed, and has one of its entries report its time.
+func (s *Server) timeRound(times *roundTimes, entries []raftgroup.Proposal) {
+	began := s.rt.Elapsed()
+	times.gap.Note(min(began-times.lastAt, 2*longestCadence))
+	times.lastAt = began
+	cadence, sample := times.cadence(), &entries[s.rt.Random()%uint64(len(entries))]
+	s.host.KeepCadence(cadence)
+	done := sample.Done
+	sample.Done = func(result any, err error) {
+		times.commit.Note(min(s.rt.Elapsed()-began-cadence, longestCadence))
+		done(result, err)
+	}
+}
