@@ -27,24 +27,29 @@ func newRoundTimes() *roundTimes {
 	return &roundTimes{gap: task.NewQuantile(2, time.Millisecond), commit: task.NewQuantile(2, time.Millisecond)}
 }
 
-// cadence returns the interval that the host should keep, or zero.
-func (t *roundTimes) cadence() time.Duration {
+// begin takes in a round, and returns the cadence that the host should keep, or zero.
+func (t *roundTimes) begin(now time.Duration) time.Duration {
+	t.gap.Note(min(now-t.lastAt, 2*longestCadence))
+	t.lastAt = now
 	if commit := t.commit.Value(); commit >= max(t.gap.Value(), shortestCadence) {
 		return commit
 	}
 	return 0
 }
 
-// timeRound takes in a round that is about to be proposed, and has one of its entries report its time.
+// end takes in how long a round took, and the cadence on which it began.
+func (t *roundTimes) end(took, cadence time.Duration) {
+	t.commit.Note(min(took-cadence, longestCadence))
+}
+
+// timeRound sets the cadence for a round that is about to be proposed, and has one of its entries report its time.
 func (s *Server) timeRound(times *roundTimes, entries []raftgroup.Proposal) {
 	began := s.rt.Elapsed()
-	times.gap.Note(min(began-times.lastAt, 2*longestCadence))
-	times.lastAt = began
-	cadence, sample := times.cadence(), &entries[s.rt.Random()%uint64(len(entries))]
+	cadence, sample := times.begin(began), &entries[s.rt.Random()%uint64(len(entries))]
 	s.host.KeepCadence(cadence)
 	done := sample.Done
 	sample.Done = func(result any, err error) {
-		times.commit.Note(min(s.rt.Elapsed()-began-cadence, longestCadence))
+		times.end(s.rt.Elapsed()-began, cadence)
 		done(result, err)
 	}
 }

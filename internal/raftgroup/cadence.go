@@ -29,21 +29,23 @@ func (h *Host) KeepCadence(interval time.Duration) {
 	h.cadence.lapsesAt.Store(int64(h.rt.Elapsed() + cadenceLasts))
 }
 
-// Cadence returns the interval that the host keeps, or zero.
-func (h *Host) Cadence() time.Duration {
-	if h.rt.Elapsed() >= time.Duration(h.cadence.lapsesAt.Load()) {
+// current returns the interval that the host keeps, or zero.
+func (c *cadence) current() time.Duration {
+	if c.host.rt.Elapsed() >= time.Duration(c.lapsesAt.Load()) {
 		return 0
 	}
-	return time.Duration(h.cadence.interval.Load())
+	return time.Duration(c.interval.Load())
 }
 
 func (c *cadence) run(ctx context.Context) {
 	h := c.host
 	for h.rt.Wait(ctx, c.wake, task.Forever) && ctx.Err() == nil {
-		// The writer sends when it has written. But messages do not wait for a disk that is slow.
-		if slow := h.writer.writing.Load(); !h.writer.serveSubmitted() || slow {
+		// The writer sends when it has written. If that takes the whole interval, the messages leave without it.
+		if !h.writer.serveSubmitted() {
 			h.outbox.sendPosted()
 		}
-		task.Sleep(ctx, h.rt, h.Cadence())
+		if task.Sleep(ctx, h.rt, c.current()); h.writer.writing.Load() {
+			h.outbox.sendPosted()
+		}
 	}
 }

@@ -78,7 +78,7 @@ func (h *Host) flush() {
 
 // flushMessages is flush for a worker, which goes on to the ready appliers itself.
 func (h *Host) flushMessages() {
-	if h.Cadence() > 0 {
+	if h.cadence.current() > 0 {
 		h.cadence.wake.Notify()
 		return
 	}
