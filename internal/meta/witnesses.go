@@ -143,7 +143,11 @@ func (s *Server) chooseWitnesses(all []*witness, latest []*timeline.Point) (chos
 		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return !precedes(w.seen.Of(p.Group), p) }):
 			chosen = append(chosen, w)
 		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return w.seen.Of(p.Group).Index < s.changedAt[p.Group].Load() }):
-			lagging = append(lagging, w)
+			if w.failed { // It is asked again, but takes no place from a store that would answer.
+				chosen = append(chosen, w)
+			} else {
+				lagging = append(lagging, w)
+			}
 		}
 	}
 	for range min(witnessesAtATime, len(lagging)) {
