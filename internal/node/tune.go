@@ -27,8 +27,13 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 	// waits for the disk counts too, so even the smallest machine needs a few.
 	const fewestThreads = 4
 	threads := map[config.Role]int{config.Gateway: 16, config.Meta: 8, config.Store: 8, config.Repacker: 8}[role]
+	available := max(runtime.GOMAXPROCS(0), fewestThreads)
+	if role == config.Repacker {
+		// Files come due in waves, and each would take all cores from a node on the same machine. A repacker has no disk to wait for.
+		available = max(runtime.GOMAXPROCS(0)/2, 1)
+	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(threads, max(runtime.GOMAXPROCS(0), fewestThreads)))
+		runtime.GOMAXPROCS(min(threads, available))
 	}
 	if role == config.Gateway {
 		task.ReserveDescriptors()
