@@ -41,7 +41,8 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 			polls.Start(node.Id, func() {
 				backlogs, _ := r.meta.Backlogs(ctx, node) // If it is down, others will lead its shards.
 				for _, backlog := range backlogs {
-					if r.throttle.observe(r.rt.Elapsed(), backlog); backlog.Due && r.onDuty(name, backlog.Shard) {
+					r.throttle.observe(r.rt.Elapsed(), backlog, r.meta.Roster().Count(config.Repacker))
+					if backlog.Due && r.onDuty(name, backlog.Shard) {
 						shards.Start(backlog.Shard, func() { r.workOff(ctx, name, backlog.Shard) })
 					}
 				}

@@ -30,6 +30,7 @@ const (
 type throttle struct {
 	writes [gentle + 1]*flow.Limit
 	shards []shardPressure
+	pacer  pacer
 	// All shards share the disks, so they are quiet only if none has been seen written.
 	lastWritten atomic.Int64
 	quiet       atomic.Bool
@@ -47,10 +48,14 @@ func newThrottle(rt task.Runtime, shards int) *throttle {
 	}
 }
 
-// observe takes what a poll has learned about a shard.
-func (t *throttle) observe(now time.Duration, backlog *meta.Backlog) {
+// observe takes what a poll has learned about a shard. So many repackers share the shards.
+func (t *throttle) observe(now time.Duration, backlog *meta.Backlog, repackers int) {
 	s, level := &t.shards[backlog.Shard], gentle
-	written := s.writtenBytes.Swap(backlog.WrittenBytes) != backlog.WrittenBytes
+	before := s.writtenBytes.Swap(backlog.WrittenBytes)
+	written := before != backlog.WrittenBytes
+	if before > 0 { // The first poll sees all that was ever written.
+		t.pacer.note(now, max(backlog.WrittenBytes-before, 0)/int64(max(repackers, 1)))
+	}
 	switch overdue := time.Duration(backlog.OverdueNanos); {
 	case !written || overdue > unhinderedAfter:
 		level = unhindered
@@ -68,6 +73,14 @@ func (t *throttle) observe(now time.Duration, backlog *meta.Backlog) {
 // overdue is how late a shard's oldest repack was at the last poll.
 func (t *throttle) overdue(shard uint32) time.Duration {
 	return time.Duration(t.shards[shard].overdue.Load())
+}
+
+// delay returns how long a write for a shard must wait to keep the pace.
+func (t *throttle) delay(now time.Duration, shard uint32, bytes int) time.Duration {
+	if urgency(t.shards[shard].urgency.Load()) == unhindered {
+		return 0
+	}
+	return t.pacer.book(now, bytes, t.overdue(shard))
 }
 
 // allowance returns the limit that a write for a shard counts against, and its pace.

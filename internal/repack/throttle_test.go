@@ -21,9 +21,9 @@ func TestRepacksGoAtFullPaceOnlyWhileNoShardIsWritten(t *testing.T) {
 		return &meta.Backlog{Shard: shard, WrittenBytes: bytes}
 	}
 	want(chunks.Yielding, "before any shard has been seen")
-	throttle.observe(time.Minute, written(2, 1))
-	throttle.observe(time.Minute+quietAfter, written(1, 0))
+	throttle.observe(time.Minute, written(2, 1), 1)
+	throttle.observe(time.Minute+quietAfter, written(1, 0), 1)
 	want(chunks.Yielding, "while another shard is written")
-	throttle.observe(time.Minute+2*quietAfter, written(2, 1))
+	throttle.observe(time.Minute+2*quietAfter, written(2, 1), 1)
 	want(chunks.Full, "once that has ended")
 }

@@ -96,6 +96,9 @@ func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lan
 		if swaps[0].effort == Freeing {
 			pace = chunks.Freeing
 		}
+		if delay := r.throttle.delay(r.rt.Elapsed(), shard, bytes); delay > 0 {
+			task.Sleep(ctx, r.rt, delay)
+		}
 		turn, err := writes.Acquire(ctx, flow.NoKey, 1)
 		if err != nil {
 			return err
