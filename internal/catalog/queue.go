@@ -15,9 +15,10 @@ const (
 	// one small piece between two large ones, a file has at most one piece a MiB.
 	LargePiece = 2 << 20
 
-	// A file that has gathered this much is repacked at once.
+	// A file that has gathered this much is repacked at once. Bytes enough for a large
+	// piece gain nothing by waiting: they are rewritten once in any case.
 	urgentExtents = 512
-	urgentBytes   = 8 << 20
+	urgentBytes   = LargePiece
 
 	firstRefusalPause = 250 * time.Millisecond
 	mostRefusals      = 6
