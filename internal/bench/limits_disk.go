@@ -35,37 +35,46 @@ func (l Limits) measureDisk(ctx context.Context, r *Report) error {
 	r.figure("fsync_4kib_p50_ms", fsyncs.percentile(50))
 	r.figure("fsync_4kib_p99_ms", fsyncs.percentile(99))
 
-	rates := make([]float64, diskPasses)
+	rates, lateRates := make([]float64, diskPasses), make([]float64, diskPasses)
 	for pass := range rates {
-		if rates[pass], err = l.writeSequentially(ctx, block); err != nil {
+		if rates[pass], lateRates[pass], err = l.writeSequentially(ctx, block); err != nil {
 			return err
 		}
 	}
 	r.figure("disk_write_worst_mb_per_second", slices.Min(rates))
+	r.figure("disk_write_second_half_mb_per_second", slices.Max(lateRates))
 	r.figure("disk_write_mb_per_second", slices.Max(rates))
 	r.figure("disk_three_copies_mb_per_second", slices.Max(rates)/3)
 	return nil
 }
 
-// writeSequentially writes three files side by side, as three copies are, and
-// returns the megabytes a second of all together.
-func (l Limits) writeSequentially(ctx context.Context, block []byte) (float64, error) {
+// writeSequentially writes three files side by side, as three copies are, and returns the
+// megabytes a second of all together: overall, and in the second half. Only that shows what a disk
+// with a write cache sustains, and only if the first half has filled the cache.
+func (l Limits) writeSequentially(ctx context.Context, block []byte) (overall, late float64, err error) {
 	const writers, blocksPerSync = 3, 8
 	blocks := max(1, int(l.Bytes)/writers/len(block))
-	var elapsed [writers]time.Duration
+	var halfway, elapsed [writers]time.Duration
 	start := time.Now()
-	err := each(ctx, writers, writers, func(ctx context.Context, i int) error {
+	err = each(ctx, writers, writers, func(ctx context.Context, i int) error {
 		return l.withScratchFile(func(file *os.File) (err error) {
 			for written := 1; written <= blocks && err == nil && ctx.Err() == nil; written++ {
-				if _, err = file.Write(block); err == nil && (written%blocksPerSync == 0 || written == blocks) {
+				if _, err = file.Write(block); err == nil && (written%blocksPerSync == 0 || written == blocks/2 || written == blocks) {
 					err = file.Sync()
+				}
+				if written == blocks/2 {
+					halfway[i] = time.Since(start)
 				}
 			}
 			elapsed[i] = time.Since(start)
 			return err
 		})
 	})
-	return megabytes(int64(writers*blocks*len(block))) / slices.Max(elapsed[:]).Seconds(), err
+	rate := func(blocks int, took time.Duration) float64 {
+		return megabytes(int64(writers*blocks*len(block))) / took.Seconds()
+	}
+	end := slices.Max(elapsed[:])
+	return rate(blocks, end), rate(blocks-blocks/2, end-slices.Min(halfway[:])), err
 }
 
 func (l Limits) withScratchFile(use func(*os.File) error) error {

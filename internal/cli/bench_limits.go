@@ -38,7 +38,7 @@ func (b *benchVerbs) limitsCommand() *cobra.Command {
 	}
 	cmd.Flags().Var(positive(&limits.Rate), "rate", "requests a second at which to try the driver out")
 	cmd.Flags().StringVar(&limits.Dir, "dir", limits.Dir, "a `folder` on the disk to measure")
-	cmd.Flags().Var((*byteCount)(&limits.Bytes), "size", "how much to write to it")
+	cmd.Flags().Var((*byteCount)(&limits.Bytes), "size", "how much to write to it; a disk with a large write cache may need 32GB")
 	return cmd
 }
 
