@@ -59,7 +59,9 @@ It made no clear difference to the p99 there: 21 ms against 37 in one pair of sh
 Two longer runs at 55 MB/s on that machine had stalls of 1 to 2 s after 90 s, while other programs used its disk.
 
 *The price.* A file of 2 to 8 MiB that is deleted within 30 s is now repacked first. A repack that users' writes did not cause, such as a change of tier, goes at 64 MiB/s
-while its shard is being written, unless it is 15 s late.
+while users write, unless it is 15 s late.
+
+All these runs had 16 shards, and the pace then applied only to a shard that was itself being written. Of 256 shards many see no write between two polls, so now a write to any shard counts.
 
 *A wrong guess* was that discards caused the stalls of a second. Without Quarry, at 330 MB/s, the slowest write took 49 ms while files were being deleted, 75 ms while none were, and 24 ms when they were overwritten.
 So files are still reused only for staging.

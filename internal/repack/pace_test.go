@@ -25,10 +25,11 @@ func TestRepacksKeepToTheUsersRateUnlessTheyAreLate(t *testing.T) {
 		"without users":    {0, 1, 0, math.Inf(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			throttle, now := newThrottle(task.System(), 1), time.Duration(0)
+			throttle, now := newThrottle(task.System(), 2), time.Duration(0)
 			for second := range int64(60) {
 				now += time.Second
-				throttle.observe(now, &meta.Backlog{Shard: 1, WrittenBytes: second * c.usersRate, OverdueNanos: int64(c.overdue)}, c.repackers)
+				throttle.observe(now, &meta.Backlog{Shard: 1, OverdueNanos: int64(c.overdue)}, c.repackers)
+				throttle.observe(now, &meta.Backlog{Shard: 2, WrittenBytes: second * c.usersRate}, c.repackers)
 			}
 			if wait := throttle.delay(now, 1, megabyte); wait != 0 {
 				t.Errorf("the first write waits for %v", wait)

@@ -77,7 +77,9 @@ func (t *throttle) overdue(shard uint32) time.Duration {
 
 // delay returns how long a write for a shard must wait to keep the pace.
 func (t *throttle) delay(now time.Duration, shard uint32, bytes int) time.Duration {
-	if urgency(t.shards[shard].urgency.Load()) == unhindered {
+	// Writes to any shard count: of hundreds, many have had none since the last poll.
+	usersWrite := t.lastWritten.Load() != 0 && !t.quiet.Load()
+	if !usersWrite || t.overdue(shard) > unhinderedAfter {
 		return 0
 	}
 	return t.pacer.book(now, bytes, t.overdue(shard))
