@@ -89,4 +89,4 @@ the sender's own write was made to block, and when the rest of a partial write w
 
 At 60,000 appends a second the gateway now takes more CPU than the meta nodes, 92 µs an append against 74, and as much as on eca90d5. One profile of eight seconds
 (36c1778, AMD EPYC) shows why the transport could not change that. Calls to other nodes are 9 % of the gateway. Serving HTTP connections is 70 %, of which Quarry's handler is 25,
-reading and writing the clients' sockets 24, and the rest of `net/http` about 21. So even a server library that cost nothing would save a tenth of the cluster's CPU, and none was tried.
+reading and writing the clients' sockets 24, and the rest of `net/http` about 21. So even a server library that cost nothing would save a tenth of the cluster's CPU, and none was tried then. [Three were tried later](the-gateways-cpu.md).

@@ -34,7 +34,7 @@ reads with their puts 8.7–10.2 s and 8.8–9.7 s. The machine was overloaded, 
 `patient` tells net/http's watch from other reads by its size, one byte, which looks like a fix at the wrong depth. Two others were
 thought through, and neither was built. A flag set at the body's end races with the watch, which net/http starts inside the last
 read. Holding back the last byte fails because nothing below net/http knows whether it has buffered it. Only another HTTP server
-would do, and [that was ruled out](the-stall-at-each-checkpoint.md). So the rule stays, in `patient/hangup.go`, with a test that fails if net/http changes.
+would do, and [that was ruled out](the-stall-at-each-checkpoint.md). So the rule stays, in `patient/hangup.go`, with a test that fails if net/http changes. (It went with [a loop of our own](the-gateways-cpu.md).)
 
 ## versitygw again
 

@@ -23,12 +23,18 @@ const (
 	// Goroutines are crowded if over a tenth of them wait longer than this for a thread.
 	crowdedWait = 5 * time.Millisecond
 	// calmLooks is for how many looks in a row a thread must have been spare. Each change stops the world.
-	calmLooks = 10
+	calmLooks = 40
+	// lookPause is about how long a flood waits for threads. Were it much longer, the queue would be taken for an overload.
+	lookPause = task.Grain / 4
+	// A node that uses less than restingCores has nothing to save, and keeps all threads ready.
+	restingCores = 0.05
 )
 
 // threadCount decides how many threads run Go code.
 type threadCount struct {
 	now, most int
+	// cores is how many were used over about the last four looks.
+	cores float64
 	// calm counts the looks at which fewer would have done, and needed is the most that one of them asked for.
 	calm, needed int
 }
@@ -36,14 +42,25 @@ type threadCount struct {
 // look takes in how many cores were used since the last look. That is too few if the threads
 // were not given a core when they wanted one, which shows in goroutines being crowded.
 func (c *threadCount) look(cores float64, crowded bool) {
-	wanted := min(max(int(math.Ceil(cores/threadLoad)), fewestBusyThreads), c.most)
-	if crowded {
+	c.cores += (cores - c.cores) / 4
+	wanted := min(max(int(math.Ceil(c.cores/threadLoad)), fewestBusyThreads), c.most)
+	if crowded || c.resting() {
 		wanted = c.most
 	}
 	c.calm, c.needed = c.calm+1, max(c.needed, wanted)
 	if wanted >= c.now || c.calm == calmLooks {
 		c.now, c.calm, c.needed = c.needed, 0, 0
 	}
+}
+
+func (c *threadCount) resting() bool { return c.cores < restingCores }
+
+// pause is the time until the next look. A node at rest wakes only when it would anyway.
+func (c *threadCount) pause(rt task.Runtime) time.Duration {
+	if c.resting() {
+		return task.ToGrain(rt, task.Grain)
+	}
+	return lookPause
 }
 
 // paceThreads keeps GOMAXPROCS at what the load needs, up to what it is now.
@@ -53,7 +70,7 @@ func paceThreads(ctx context.Context, rt task.Runtime) {
 	}
 	count := threadCount{now: runtime.GOMAXPROCS(0), most: runtime.GOMAXPROCS(0)}
 	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
-	for last := readEffort(rt, waits); task.Sleep(ctx, rt, task.ToGrain(rt, task.Grain)); {
+	for last := readEffort(rt, waits); task.Sleep(ctx, rt, count.pause(rt)); {
 		next := readEffort(rt, waits)
 		count.look(float64(next.cpu-last.cpu)/float64(next.at-last.at), 10*(next.longWaits-last.longWaits) > next.waits-last.waits)
 		runtime.GOMAXPROCS(count.now) // It returns at once if that is no change.

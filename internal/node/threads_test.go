@@ -11,14 +11,17 @@ func TestThreadsRiseAtOnceAndFallOnlyAfterACalmTime(t *testing.T) {
 		crowded bool
 		want    int
 	}{
-		{"nearly calm for long enough", calmLooks - 1, 0, false, 10},
-		{"idle", 1, 0, false, fewestBusyThreads},
-		{"both threads busy", 1, 2, false, 3},
+		{"at rest", 2 * calmLooks, 0.01, false, 10},
+		{"nearly calm for long enough", calmLooks - 1, 0.5, false, 10},
+		{"a light load", 1, 0.5, false, fewestBusyThreads},
+		{"both threads busy", 4, 2, false, 3},
 		{"starved of cores", 1, 0.5, true, 10},
-		{"one peak", 1, 3.4, false, 10},
-		{"calm since the peak", calmLooks - 1, 1, false, 5},
+		{"a peak", calmLooks / 2, 3.4, false, 10},
+		{"calm since the peak", calmLooks / 2, 1, false, 5},
 		{"calm for longer", calmLooks, 1, false, 2},
-		{"more than there is", 1, 9.5, false, 10},
+		{"more than there is", calmLooks, 9.5, false, 10},
+		{"a light load again", 3 * calmLooks, 0.5, false, 2},
+		{"at rest again", calmLooks / 2, 0, false, 10},
 	} {
 		for range step.looks {
 			count.look(step.cores, step.crowded)
