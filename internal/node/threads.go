@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math"
 	"os"
 	"runtime"
 	"runtime/metrics"
@@ -12,45 +11,43 @@ import (
 	"fernhill.example/quarry/internal/task"
 )
 
-// Work comes in batches, and Go spreads each over all the threads that it may use. They are woken for
-// it, look for more, and fetch the same memory into their caches. A few busy threads do the same work
-// with much less CPU than many idle ones, so a node uses only as many as its load needs.
+// Work comes in batches, and Go spreads each over all the threads that it may use. Under a light load,
+// waking them costs as much as the work, so a node then uses only two. Under a heavy
+// one it uses all: fewer would save little, and lengthen the slowest requests.
 const (
 	// With one thread, any long job would hold up all requests.
-	fewestBusyThreads = 2
-	// threadLoad is how busy the threads may be.
-	threadLoad = 0.7
+	lightThreads = 2
+	// A load is light while it takes between these numbers of cores. Below that there is nothing
+	// to save, and all threads stay ready for a load that starts at its full rate.
+	restingCores, lightCores = 0.05, 1.1
 	// Goroutines are crowded if over a tenth of them wait longer than this for a thread.
 	crowdedWait = 5 * time.Millisecond
-	// calmLooks is for how many looks in a row a thread must have been spare. Each change stops the world.
-	calmLooks = 40
 	// lookPause is about how long a flood waits for threads. Were it much longer, the queue would be taken for an overload.
 	lookPause = task.Grain / 4
-	// A node that uses less than restingCores has nothing to save, and keeps all threads ready.
-	restingCores = 0.05
+	// calmLooks is for how many looks in a row a load must have been light. Each change stops the world.
+	calmLooks = 40
 )
 
 // threadCount decides how many threads run Go code.
 type threadCount struct {
-	now, most int
+	most int
 	// cores is how many were used over about the last four looks.
 	cores float64
-	// calm counts the looks at which fewer would have done, and needed is the most that one of them asked for.
-	calm, needed int
+	// calm counts the latest looks that found a light load.
+	calm int
 }
 
-// look takes in how many cores were used since the last look. That is too few if the threads
-// were not given a core when they wanted one, which shows in goroutines being crowded.
-func (c *threadCount) look(cores float64, crowded bool) {
+// look takes in how many cores were used since the last look, and returns the number of threads. Few
+// cores are no light load if the machine had no more to give, which shows in goroutines being crowded.
+func (c *threadCount) look(cores float64, crowded bool) int {
 	c.cores += (cores - c.cores) / 4
-	wanted := min(max(int(math.Ceil(c.cores/threadLoad)), fewestBusyThreads), c.most)
-	if crowded || c.resting() {
-		wanted = c.most
+	if c.calm++; crowded || c.resting() || c.cores > lightCores {
+		c.calm = 0
 	}
-	c.calm, c.needed = c.calm+1, max(c.needed, wanted)
-	if wanted >= c.now || c.calm == calmLooks {
-		c.now, c.calm, c.needed = c.needed, 0, 0
+	if c.calm < calmLooks {
+		return c.most
 	}
+	return min(lightThreads, c.most)
 }
 
 func (c *threadCount) resting() bool { return c.cores < restingCores }
@@ -63,17 +60,17 @@ func (c *threadCount) pause(rt task.Runtime) time.Duration {
 	return lookPause
 }
 
-// paceThreads keeps GOMAXPROCS at what the load needs, up to what it is now.
+// paceThreads lowers GOMAXPROCS while the load is light.
 func paceThreads(ctx context.Context, rt task.Runtime) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	count := threadCount{now: runtime.GOMAXPROCS(0), most: runtime.GOMAXPROCS(0)}
+	count := threadCount{most: runtime.GOMAXPROCS(0)}
 	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	for last := readEffort(rt, waits); task.Sleep(ctx, rt, count.pause(rt)); {
 		next := readEffort(rt, waits)
-		count.look(float64(next.cpu-last.cpu)/float64(next.at-last.at), 10*(next.longWaits-last.longWaits) > next.waits-last.waits)
-		runtime.GOMAXPROCS(count.now) // It returns at once if that is no change.
+		threads := count.look(float64(next.cpu-last.cpu)/float64(next.at-last.at), 10*(next.longWaits-last.longWaits) > next.waits-last.waits)
+		runtime.GOMAXPROCS(threads) // It returns at once if that is no change.
 		last = next
 	}
 }
