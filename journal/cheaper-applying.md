@@ -5,7 +5,9 @@ A profile under batches of appends had no peak. Applying was 46 %, and its large
 receipts' index (7 %), finding the file (9 %) and decoding (5 %). Allocating was 13 %, spread over everything, and the collector 5 %.
 Pebble's flushes and compactions were 6 %, and queries 7 %. Most of the rest was Raft and its messages.
 
-**The aim was missed.** The meta nodes take about a fifth less, and most of what remains is the cost of each log entry and message, not of each append.
+**The aim was missed.** On a quiet machine, in one run each of 56 s at 60,000 a second, the meta nodes took 80 µs before (6d2977f) and 49 after (60856ef).
+That flatters these changes: the later commit has others too, and the host withheld 19 core-seconds from the first run and 1.5 from the second.
+On a busy machine at 22,000 a second they took 77 and 81 before, and 63 and 55 after (e947fd4). At 120,000 they took 42, in a run that fell behind after 30 s.
 
 ## How it was measured
 

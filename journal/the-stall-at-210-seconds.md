@@ -55,3 +55,6 @@ which leaves 250,000 objects. The collections of the second minute, in one run e
 
 The first run was built with cgo by mistake, which keeps Pebble's memory out of the heap, and so flatters it if anything.
 Compactions are as they were: about 0.9 s of CPU on each node, every 18 s.
+
+In one run of 230 s at 60,000 a second on a quiet machine (60856ef), the windows of ten seconds from 200 s had a p99 of 40, 40 and 34 ms. From 152 s on, the
+meta nodes took about 4.2 cores, and 6.6 in their busiest second. Four other windows missed 50 ms, for reasons not known: the first with 159, and three with 65 to 73.
