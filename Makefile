@@ -59,10 +59,10 @@ generate:
 # After a change to a .proto file: record it under a protocol.Version that you have raised,
 # or under the present one if that was never released.
 protocol:
-	go test -count 1 ./internal/policy -run TestTheProtocolChangesOnlyWithItsVersion -record
+	go test -count 1 ./internal/node/policy -run TestTheProtocolChangesOnlyWithItsVersion -record
 
 protocol-amend:
-	go test -count 1 ./internal/policy -run TestTheProtocolChangesOnlyWithItsVersion -amend
+	go test -count 1 ./internal/node/policy -run TestTheProtocolChangesOnlyWithItsVersion -amend
 
 clean:
 	rm -rf bin

@@ -9,4 +9,4 @@ plugins:
       - paths=source_relative
       - features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool
       # The catalog's Decoder reuses the chunks of a Change.
-      - pool=fernhill.example/quarry/internal/catalog.Change
+      - pool=fernhill.example/quarry/internal/metadata/catalog.Change

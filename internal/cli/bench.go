@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/internal/bench"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // benchVerbs holds what all of bench's scenarios share.

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/launch"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 )
 
 func (a *app) nodeListCommand() *cobra.Command {

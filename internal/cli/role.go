@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/launch"
 	"fernhill.example/quarry/internal/node"
 )

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/console"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/gateway/console"
 	"fernhill.example/quarry/internal/launch"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/keyring"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 // These two files lie in a cluster's directory, and the client package loads either.

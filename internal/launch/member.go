@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 )
 
 // Folder is a cluster's directory, open for a change of members.

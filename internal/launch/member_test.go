@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/launch"
 )
 

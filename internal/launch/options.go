@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 )
 
 const loopback = "127.0.0.1"

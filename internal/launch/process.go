@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 )
 
 // logTailBytes is how much of its log explains a node's failure to start.

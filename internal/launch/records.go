@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 )
 
 const askTimeout = 5 * time.Second

@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 )
 
 // Rotation changes keys of a cluster.json, in the file and in its cluster. Wherever

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 )
 
 const (

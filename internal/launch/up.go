@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 )
 
 // Cluster is a running local cluster. Its nodes outlive this process unless Stop is called.

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/launch"
 	"fernhill.example/quarry/test/testcluster"
 )

@@ -7,11 +7,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/files"
-	"fernhill.example/quarry/internal/flow"
-	"fernhill.example/quarry/internal/metrics"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // httpConnections is how many connections a node keeps open on its HTTP ports. It leaves

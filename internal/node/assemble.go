@@ -8,14 +8,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/disk"
-	"fernhill.example/quarry/internal/httpapi"
-	"fernhill.example/quarry/internal/kv"
-	"fernhill.example/quarry/internal/metrics"
-	"fernhill.example/quarry/internal/raftgroup"
-	"fernhill.example/quarry/internal/s3api"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/gateway/httpapi"
+	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/gateway/s3api"
 )
 
 // doors are what a node serves over HTTP beside its metrics.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/test/rig"
 )
 

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/inspect"
-	"fernhill.example/quarry/internal/members"
-	"fernhill.example/quarry/internal/meta"
-	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/maintenance/members"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // ErrRemoved ends a node that has learned that it is no longer a member.

@@ -1,14 +1,14 @@
 package node
 
 import (
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/disk"
-	"fernhill.example/quarry/internal/inspect"
-	"fernhill.example/quarry/internal/kv"
-	"fernhill.example/quarry/internal/members"
-	"fernhill.example/quarry/internal/meta"
-	"fernhill.example/quarry/internal/reclaim"
-	"fernhill.example/quarry/internal/repair"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/maintenance/members"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/maintenance/reclaim"
+	"fernhill.example/quarry/internal/maintenance/repair"
 )
 
 // MetaDisk is a meta node's storage.

@@ -6,14 +6,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/meta"
-	"fernhill.example/quarry/internal/metrics"
-	"fernhill.example/quarry/internal/raftgroup"
-	"fernhill.example/quarry/internal/repair"
-	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/maintenance/repair"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // metaMetrics reads a meta node's state when it is scraped. What is true of a whole

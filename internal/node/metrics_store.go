@@ -3,8 +3,8 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/metrics"
-	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 func storeMetrics(server *store.Server) prometheus.Collector {

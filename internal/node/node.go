@@ -10,17 +10,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/census"
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/disk"
-	"fernhill.example/quarry/internal/flow"
-	"fernhill.example/quarry/internal/inspect"
-	"fernhill.example/quarry/internal/meta"
-	"fernhill.example/quarry/internal/policy"
-	"fernhill.example/quarry/internal/roster"
-	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/store"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/node/policy"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // World is what a node is handed.
@@ -107,6 +107,6 @@ func (n *Node) report() *inspect.Report {
 
 func (n *Node) stores() store.Client { return store.Client{Network: n.Network, Timeline: n.timeline} }
 
-func (n *Node) census() census.Taker {
-	return census.Taker{Runtime: n.Runtime, Meta: n.Meta, Stores: n.stores()}
+func (n *Node) census() inventory.Taker {
+	return inventory.Taker{Runtime: n.Runtime, Meta: n.Meta, Stores: n.stores()}
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 func TestOneFailedJobEndsTheOthers(t *testing.T) {

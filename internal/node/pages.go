@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/console"
-	"fernhill.example/quarry/internal/flow"
-	"fernhill.example/quarry/internal/patient"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/gateway/console"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 )
 
 // withPages serves /metrics and /healthz, and on a gateway the console, in front of a
@@ -47,7 +47,7 @@ func (n *Node) oneAtATime(page http.Handler) http.Handler {
 	turns := flow.NewLimit(n.Runtime, flow.Config{Capacity: 1, Queue: 256, Wait: 5 * time.Second})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		made := &heldBack{ResponseWriter: w}
-		turn, err := turns.Acquire(patient.Connection(r), flow.AddressKey(r.RemoteAddr), 1)
+		turn, err := turns.Acquire(httpserver.Connection(r), flow.AddressKey(r.RemoteAddr), 1)
 		if err != nil {
 			http.Error(w, "too many requests for this page", http.StatusTooManyRequests)
 			return
@@ -56,7 +56,7 @@ func (n *Node) oneAtATime(page http.Handler) http.Handler {
 			defer turn.Release()
 			page.ServeHTTP(made, r)
 		}()
-		_ = patient.Reserve(r, int64(made.body.Cap())) // Only a request with a key can be refused.
+		_ = httpserver.Reserve(r, int64(made.body.Cap())) // Only a request with a key can be refused.
 		_, _ = made.body.WriteTo(w)
 	})
 }

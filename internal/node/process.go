@@ -11,14 +11,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/disk"
-	"fernhill.example/quarry/internal/flow"
-	"fernhill.example/quarry/internal/metrics"
-	"fernhill.example/quarry/internal/patient"
-	"fernhill.example/quarry/internal/protocol"
-	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // Run is a real node: it takes a data directory and its ports, and serves until
@@ -59,7 +59,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
 		return rpc.Serve(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Handlers()))
 	})
-	admission := patient.NewAdmission(n.Runtime, httpConnections(c.Role))
+	admission := httpserver.NewAdmission(n.Runtime, httpConnections(c.Role))
 	if c.Role == config.Gateway {
 		n.limits = append(n.limits, func(visit func(string, *flow.Limit)) { visit("requests", admission.Requests()) })
 		n.watchLimits(registry)
@@ -76,7 +76,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		if c.PublicTLS {
 			public = tls.NewListener(public, identity.PublicTLSConfig())
 		}
-		n.jobs = append(n.jobs, func(ctx context.Context) error { return patient.Serve(ctx, public, handler, logger) })
+		n.jobs = append(n.jobs, func(ctx context.Context) error { return httpserver.Serve(ctx, public, handler, logger) })
 	}
 	if c.Role == config.Gateway || c.Role == config.Meta {
 		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime) })

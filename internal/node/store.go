@@ -1,11 +1,11 @@
 package node
 
 import (
-	"fernhill.example/quarry/internal/disk"
-	"fernhill.example/quarry/internal/inspect"
-	"fernhill.example/quarry/internal/reclaim"
-	"fernhill.example/quarry/internal/roster"
-	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/maintenance/reclaim"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // NewStore assembles a store.

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // Work comes in batches, and Go spreads each over all the threads that it may use. Under a light load,

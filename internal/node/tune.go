@@ -9,8 +9,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // timerSlack slows down the runtime's polling. Its monitor thread (sysmon) sleeps 20 µs at a time while any

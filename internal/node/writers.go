@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/chunks"
-	"fernhill.example/quarry/internal/disk"
-	"fernhill.example/quarry/internal/files"
-	"fernhill.example/quarry/internal/inspect"
-	"fernhill.example/quarry/internal/keyring"
-	"fernhill.example/quarry/internal/lease"
-	"fernhill.example/quarry/internal/repack"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/maintenance/repack"
 )
 
 // newWriter assembles a node that writes and reads chunks under leases.

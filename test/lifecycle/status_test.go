@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/testcluster"
 )
 

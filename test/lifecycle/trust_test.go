@@ -15,14 +15,14 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/inspect"
-	"fernhill.example/quarry/internal/meta"
-	"fernhill.example/quarry/internal/protocol"
-	"fernhill.example/quarry/internal/raftgroup"
-	"fernhill.example/quarry/internal/roster"
-	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -232,7 +232,7 @@ func TestAMetaNodeHaltsAtARecordThatItDoesNotUnderstand(t *testing.T) {
 func buildNextVersion(t *testing.T) string {
 	t.Helper()
 	dir := t.TempDir()
-	original, pathErr := filepath.Abs("../../internal/protocol/version.go")
+	original, pathErr := filepath.Abs("../../internal/base/protocol/version.go")
 	overlay, jsonErr := json.Marshal(map[string]any{"Replace": map[string]string{original: filepath.Join(dir, "version.go")}})
 	if err := errors.Join(pathErr, jsonErr,
 		os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600),

@@ -7,12 +7,12 @@ import (
 	"maps"
 	"slices"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/raftgroup"
-	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/sim"
 )
 
 // machine is what a node has besides its disk, boot after boot.

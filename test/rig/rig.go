@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/meta"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/sim"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // Shape says how many there are of each. By default a shard has one replica, so that the

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/files"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // Check ends the run unless something holds.

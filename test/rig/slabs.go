@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/census"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/lease"
-	"fernhill.example/quarry/internal/slab"
-	"fernhill.example/quarry/internal/store"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // PlantSlabs makes slabs of one byte on some stores, which the first shard keeps for
@@ -36,7 +36,7 @@ func (c *Cluster) PlantSlabs(count int, stores ...string) []*catalog.Slab {
 		record := do(&catalog.Command{Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}})
 		frames := slab.AppendChunk(nil, slab.ID{Slab: record.Id}.Salt(), 0, []byte{1})
 		for _, held := range record.Copies {
-			c.Must(c.Inspector.Stores.Append(ctx, held.Store, &store.AppendRequest{Id: census.CopyID(record, held), Frames: frames}))
+			c.Must(c.Inspector.Stores.Append(ctx, held.Store, &store.AppendRequest{Id: inventory.CopyID(record, held), Frames: frames}))
 		}
 		closing := &catalog.CloseSlab{Slab: record.Id, Length: int64(len(frames)), Holders: []uint32{1}}
 		records[i] = do(&catalog.Command{Kind: &catalog.Command_CloseSlab{CloseSlab: closing}})

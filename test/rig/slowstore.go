@@ -3,8 +3,8 @@ package rig
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/kv"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // slowStore charges the cluster's WriteCost when a batch is committed, and calls its BeforeListing.

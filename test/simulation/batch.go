@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // appendBatch sends a few appends in one request, and repeats singly those that

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/sim"
 )
 
 // watchForFalseDeaths fails a cluster that takes a node for down which no fault has

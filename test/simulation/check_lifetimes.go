@@ -3,7 +3,7 @@ package simulation
 import (
 	"fmt"
 
-	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/base/entry"
 )
 
 // checkLifetimes holds the third promise: every chunk is kept at least as long

@@ -3,12 +3,12 @@ package simulation
 import (
 	"fmt"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/sim"
-	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // checkRefusal holds that the policy leaves each role all that it needs. Nodes try

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/repack"
+	"fernhill.example/quarry/internal/maintenance/repack"
 )
 
 // promptness is generous for a few round trips, and far below every lease.

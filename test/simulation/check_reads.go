@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"fernhill.example/quarry/internal/chunks"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 // checkReadsFinish holds that a version is not reclaimed under its reader,

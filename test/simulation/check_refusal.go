@@ -7,13 +7,13 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/repack"
-	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/maintenance/repack"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 const contestedName, contestedLink = "default/contested", "default/contested-link"

@@ -6,9 +6,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/kv"
-	"fernhill.example/quarry/internal/raftgroup"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 // replicasAgree holds that replicas which have applied the same entries have

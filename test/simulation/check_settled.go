@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/census"
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // reclaimedWithin is the fifth promise.
@@ -71,11 +71,11 @@ func (c *cluster) verify(ctx context.Context, g *node.Gateway, slab *catalog.Sla
 		return fmt.Errorf("a slab is not sealed: %v", slab)
 	}
 	for _, held := range slab.Copies {
-		if err := c.auditor(g).Verify(ctx, storeTarget(held), census.Shape(slab, held)); err != nil {
+		if err := c.auditor(g).Verify(ctx, storeTarget(held), inventory.Shape(slab, held)); err != nil {
 			return err
 		}
 		for _, gap := range slab.Gaps {
-			request := &store.ReadRequest{Id: census.CopyID(slab, held), Offsets: []int64{gap.Offset}, Lengths: []int64{gap.Length}}
+			request := &store.ReadRequest{Id: inventory.CopyID(slab, held), Offsets: []int64{gap.Offset}, Lengths: []int64{gap.Length}}
 			left, err := stores.Read(ctx, storeTarget(held), request)
 			if err != nil || slices.Max(left) != 0 {
 				return errors.Join(fmt.Errorf("%s keeps an aborted repack in %v", held.Store, slab), err)

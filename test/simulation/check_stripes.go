@@ -6,14 +6,14 @@ import (
 	"fmt"
 	"slices"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/census"
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/slab"
-	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // coldCode is what cold data must end up in on the stores that are left, worked
@@ -109,7 +109,7 @@ func (c *cluster) verifyStripe(ctx context.Context, stores store.Client, record 
 	copies, holders := make([][]byte, len(record.Copies)), make([]string, len(record.Copies))
 	for i, held := range record.Copies {
 		holders[i] = held.Store
-		request := &store.ReadRequest{Id: census.CopyID(record, held), Offsets: []int64{0}, Lengths: []int64{record.Length}}
+		request := &store.ReadRequest{Id: inventory.CopyID(record, held), Offsets: []int64{0}, Lengths: []int64{record.Length}}
 		if copies[i], err = stores.Read(ctx, storeTarget(held), request); err != nil {
 			return err
 		}

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/node"
 )
 

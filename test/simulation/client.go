@@ -6,12 +6,12 @@ import (
 	"errors"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/repack"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/maintenance/repack"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // perform carries an operation out and records it. A change with a key is

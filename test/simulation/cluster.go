@@ -9,13 +9,13 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/sim"
-	"fernhill.example/quarry/internal/slab"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // cluster is a run's machines. Clients and faults are tasks of its director.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/lease"
-	"fernhill.example/quarry/internal/rpc"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/base/rpc"
 )
 
 // trap waits for one call. A fault at a random time would hardly ever fall

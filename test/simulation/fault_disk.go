@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/placement"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // withStaleMeta lets work make one meta node forget, if no other has. That

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/sim"
 )
 
 // longestDelay is the longest that a bad network holds a message back.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/node"
 )
 

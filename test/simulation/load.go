@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/files"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 const (

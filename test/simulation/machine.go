@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/kv"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/sim"
-	"fernhill.example/quarry/internal/store"
+	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // storage is a node's data directory. Only a meta node uses the state.

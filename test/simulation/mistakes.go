@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/inspect"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/placement"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // mistake is a way to start all meta nodes on the wrong folders.

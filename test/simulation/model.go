@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
 )
 
 // file is what the contract says a file is. It is never changed.

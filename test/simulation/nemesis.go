@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/lease"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // nemesis inflicts faults, a few at a time, within the limits of the promises.

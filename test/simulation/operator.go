@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/config"
-	"fernhill.example/quarry/internal/inspect"
-	"fernhill.example/quarry/internal/members"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/placement"
-	"fernhill.example/quarry/internal/roster"
-	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/timeline"
+	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/timeline"
 )
 
 // mostMetas keeps a world small enough to run by the thousand.

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 const (

@@ -67,7 +67,7 @@ func plantedBugs() []plantedBug {
 			// openSlab is`},
 			{"policy/rules.go", `"store.Delete": allow(&store.CopyList{}, metas`, `"store.Delete": allow(&store.CopyList{}, metas|gateways`},
 			{"store/witness.go", "seen != nil && seen.Timeline != timelineID", "seen != nil && timelineID != 0 && seen.Timeline != timelineID"},
-			{"chunks/open.go", "import (", `import ("fernhill.example/quarry/internal/store"`},
+			{"chunks/open.go", "import (", `import ("fernhill.example/quarry/internal/storage/store"`},
 			{"files/change.go", "info, err := s.commit(ctx, &w)", `info, err := s.commit(ctx, &w)
 				for _, chunk := range w.body.written { if err != nil && w.uncertain { s.chunks.CleanUp(chunk) } }`},
 		}},

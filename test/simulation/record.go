@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/files"
-	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/base/sim"
 )
 
 const never = time.Duration(math.MaxInt64 / 2)

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/roster"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // cooledFamily is the one whose files a rule may make cold.

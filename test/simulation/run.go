@@ -1,5 +1,5 @@
 // Package simulation runs whole clusters of Quarry's real nodes in the seeded
-// world of internal/sim, under load and faults, heals them, and checks every
+// world of internal/base/sim, under load and faults, heals them, and checks every
 // promise. The seed decides everything, so a failure replays:
 //
 //	go test ./test/simulation -run 'TestSeeds$' -seed 1234 -log
@@ -10,7 +10,7 @@ import (
 	"io"
 	"time"
 
-	"fernhill.example/quarry/internal/sim"
+	"fernhill.example/quarry/internal/base/sim"
 )
 
 // Result is what became of one seed.

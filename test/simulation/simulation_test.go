@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 var (

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/catalog"
-	"fernhill.example/quarry/internal/entry"
-	"fernhill.example/quarry/internal/meta"
-	"fernhill.example/quarry/internal/rpc"
-	"fernhill.example/quarry/internal/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/test/rig"
 )
 

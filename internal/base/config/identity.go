@@ -1,0 +1,145 @@
+package config
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"fernhill.example/quarry/internal/base/rpc"
+)
+
+// The files of an identity directory.
+const (
+	nodeFile        = "node.json"
+	caFile          = "ca.crt"
+	certificateFile = "node.crt"
+	keyFile         = "node.key"
+	foundingFile    = "founding"
+)
+
+// Identity is who a node is, and its proof. It outlives the node's data, which
+// may be lost or replaced by an old copy.
+type Identity struct {
+	Node
+
+	dir         string
+	certificate tls.Certificate
+	ca          *x509.CertPool
+	founding    bool
+}
+
+// Load reads an identity directory.
+func Load(dir string) (*Identity, error) {
+	identity := &Identity{dir: dir, ca: x509.NewCertPool()}
+	if err := identity.read(); err != nil {
+		return nil, fmt.Errorf("load identity %s: %w", dir, err)
+	}
+	return identity, nil
+}
+
+// IsIdentity reports whether Load may find an identity in dir.
+func IsIdentity(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, nodeFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (i *Identity) read() error {
+	if err := readJSON(i.path(nodeFile), nodeKind, &i.Node); err != nil {
+		return err
+	}
+	ca, err := os.ReadFile(i.path(caFile))
+	if err != nil {
+		return err
+	}
+	if !i.ca.AppendCertsFromPEM(ca) {
+		return fmt.Errorf("%s holds no certificate", caFile)
+	}
+	if i.certificate, err = tls.LoadX509KeyPair(i.path(certificateFile), i.path(keyFile)); err != nil {
+		return err
+	}
+	if certified, err := rpc.IdentityIn(i.certificate.Leaf); err != nil {
+		return err
+	} else if certified != i.Certified() {
+		return fmt.Errorf("%s describes %s, but %s is the certificate of %s", nodeFile, i.Certified().URI(), certificateFile, certified.URI())
+	}
+	_, err = os.Stat(i.path(foundingFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	i.founding = err == nil
+	return err
+}
+
+// Dir is the directory that the identity was loaded from.
+func (i *Identity) Dir() string { return i.dir }
+
+func (i *Identity) path(name string) string { return filepath.Join(i.dir, name) }
+
+// PeerTLS is mutual TLS between the cluster's nodes, for either end of a connection.
+func (i *Identity) PeerTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{i.certificate},
+		ServerName:   peerName,
+		RootCAs:      i.ca,
+		ClientCAs:    i.ca,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+	}
+}
+
+// PublicTLSConfig is for a gateway's public port, where users show tokens
+// instead of certificates.
+func (i *Identity) PublicTLSConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{i.certificate}}
+}
+
+// Founding reports whether, when it was loaded, this was a founding meta node
+// that had never run. Only then does an empty data directory mean a new
+// cluster, and not a lost disk.
+func (i *Identity) Founding() bool { return i.founding }
+
+// Founded durably ends Founding for every later Load. A node calls it before
+// it first votes.
+func (i *Identity) Founded() error {
+	if err := os.Remove(i.path(foundingFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return syncDir(i.dir)
+}
+
+// writeIdentity makes an identity directory, which must not exist.
+func writeIdentity(dir string, node Node, own credentials, ca []byte) error {
+	if err := os.Mkdir(dir, privateDir); err != nil {
+		return err
+	}
+	files := map[string][]byte{caFile: ca, certificateFile: own.certificate, keyFile: own.key}
+	if node.Role == Meta && node.isFounder() {
+		files[foundingFile] = nil
+	}
+	for name, content := range files {
+		if err := writeFile(filepath.Join(dir, name), content); err != nil {
+			return err
+		}
+	}
+	marked := struct {
+		Format format `json:"format"`
+		Node
+	}{format{nodeKind, formatVersion}, node}
+	if err := WriteJSON(filepath.Join(dir, nodeFile), marked); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(dir))
+}
+
+func (n Node) isFounder() bool {
+	for _, founder := range n.Cluster.Founders {
+		if founder.ID == n.ID {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,77 @@
+package flow
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// Shedder is a Limit that also adapts to the speed of whatever serves its requests. A Limit
+// alone is sized for bursts and pauses, so under a lasting overload it holds a long queue, in
+// which every request grows old. A Shedder then bounds the requests in flight to as many as
+// are served promptly (overload.go), and refuses the others at once.
+//
+// It suits requests that all take about as long, and that never wait for a client.
+type Shedder struct {
+	// Limit is for metrics. It counts the Shedder's refusals too.
+	Limit *Limit
+
+	mu       sync.Mutex
+	overload overload
+	// inFlight has the keys that have requests in the Limit or waiting for it.
+	inFlight map[Key]int
+}
+
+// NewShedder returns a Shedder in front of a new Limit.
+func NewShedder(rt task.Runtime, config Config) *Shedder {
+	return &Shedder{Limit: NewLimit(rt, config), overload: newOverload(rt.Elapsed()), inFlight: map[Key]int{}}
+}
+
+// Turn is a request that a Shedder has let in. It must be released, once.
+type Turn struct {
+	shedder *Shedder
+	claim   Claim
+	began   time.Duration
+}
+
+// Acquire is like that of a Limit. After an error there is nothing to release.
+func (s *Shedder) Acquire(ctx context.Context, key Key, weight int64) (Turn, error) {
+	turn := Turn{s, s.Limit.Claim(key), s.Limit.rt.Elapsed()}
+	if !s.admit(key, turn.began) {
+		s.Limit.noteRefusal(key)
+		return Turn{}, ErrOverloaded
+	}
+	if err := turn.claim.Grow(ctx, weight); err != nil {
+		turn.Release()
+		return Turn{}, err
+	}
+	return turn, nil
+}
+
+// admit never refuses a key that has no more than an equal share, so that the excess is
+// taken from those who cause it.
+func (s *Shedder) admit(key Key, now time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if o := &s.overload; o.full(now) && s.inFlight[key]*len(s.inFlight) >= o.limit {
+		o.refusedAt = now
+		return false
+	}
+	s.overload.begin(now)
+	s.inFlight[key]++
+	return true
+}
+
+// Release ends the request.
+func (t *Turn) Release() {
+	t.claim.Release()
+	s, key, now := t.shedder, t.claim.key, t.shedder.Limit.rt.Elapsed()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.inFlight[key]--; s.inFlight[key] == 0 {
+		delete(s.inFlight, key)
+	}
+	s.overload.end(now, now-t.began, len(s.inFlight))
+}

@@ -1,0 +1,234 @@
+package flow_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// The model gateway can serve 20,000 requests a second, and usually gets four fifths of that.
+	serveCost   = 50 * time.Microsecond
+	usualRate   = 16_000
+	connections = 8192
+	warmUp      = 3 * time.Second
+)
+
+// model is a gateway in virtual time, with one core that serves in order of arrival. Every request takes
+// readCost of it before it can be refused. One that is let in waits for the other nodes, and then takes the rest.
+type model struct {
+	rt       task.Runtime
+	shedder  *flow.Shedder
+	readCost time.Duration
+	// elsewhere is how long the other nodes take for the request with this number.
+	elsewhere func(number int) time.Duration
+
+	busyUntil time.Duration
+	pending   int
+	outcomes  []outcome
+}
+
+type outcome struct {
+	key        flow.Key
+	due, ended time.Duration
+	refused    bool
+}
+
+func runModel(t *testing.T, script func(m *model)) *model {
+	t.Helper()
+	m := &model{readCost: serveCost / 10, elsewhere: func(int) time.Duration { return 5 * time.Millisecond }}
+	err := sim.NewWorld(1).Run(func(rt *sim.Process) {
+		m.rt, m.shedder = rt, flow.NewShedder(rt, patient)
+		script(m)
+		for m.pending > 0 {
+			m.sleep(time.Second)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if usage := m.shedder.Limit.Usage(); usage.Held != 0 || usage.Refusals != int64(m.between(0, time.Hour, "").refused) {
+		t.Errorf("it left %+v", usage)
+	}
+	return m
+}
+
+func (m *model) sleep(d time.Duration) { task.Sleep(context.Background(), m.rt, max(d, 0)) }
+
+func (m *model) compute(cost time.Duration) {
+	m.busyUntil = max(m.busyUntil, m.rt.Elapsed()) + cost
+	m.sleep(m.busyUntil - m.rt.Elapsed())
+}
+
+// offer is an open loop over a bounded number of connections. Each rate lasts for a second.
+func (m *model) offer(key flow.Key, rates ...int) { m.offerSince(m.rt.Elapsed(), key, rates) }
+
+func (m *model) offerSince(due time.Duration, key flow.Key, rates []int) {
+	free := flow.NewSemaphore(m.rt, connections)
+	m.pending++
+	m.rt.Go(func() {
+		for _, rate := range rates {
+			for number := range rate {
+				due += time.Second / time.Duration(rate)
+				if due > m.rt.Elapsed() {
+					m.sleep(time.Millisecond)
+				}
+				connection, _ := free.Acquire(context.Background(), flow.NoKey, 1)
+				o := outcome{key: key, due: due}
+				m.pending++
+				m.rt.Go(func() {
+					defer connection.Release()
+					m.request(o, number)
+				})
+			}
+		}
+		m.pending--
+	})
+}
+
+func (m *model) request(o outcome, number int) {
+	m.compute(m.readCost)
+	turn, err := m.shedder.Acquire(context.Background(), o.key, 1)
+	if o.refused = err != nil; err == nil {
+		m.sleep(m.elsewhere(number))
+		m.compute(serveCost - m.readCost)
+		turn.Release()
+	}
+	o.ended = m.rt.Elapsed()
+	m.outcomes, m.pending = append(m.outcomes, o), m.pending-1
+}
+
+type summary struct {
+	// perSecond counts successes by their end, and all else counts requests by their due time.
+	perSecond, refused int
+	slowest            time.Duration
+}
+
+// between sums up the requests of one key, or of all.
+func (m *model) between(from, to time.Duration, key flow.Key) (s summary) {
+	served := 0
+	for _, o := range m.outcomes {
+		if key != "" && o.key != key {
+			continue
+		}
+		if !o.refused && o.ended >= from && o.ended < to {
+			served++
+		}
+		if o.due >= from && o.due < to {
+			if s.slowest = max(s.slowest, o.ended-o.due); o.refused {
+				s.refused++
+			}
+		}
+	}
+	s.perSecond = int(float64(served) / (to - from).Seconds())
+	return s
+}
+
+func steady(rate, seconds int) []int { return slices.Repeat([]int{rate}, seconds) }
+
+// surge has twice the usual rate from second 3 to 6.
+func surge() []int {
+	return slices.Concat(steady(usualRate, 3), steady(2*usualRate, 3), steady(usualRate, 2))
+}
+
+func TestASurgeIsShedQuicklyAndLeavesNoQueue(t *testing.T) {
+	m := runModel(t, func(m *model) { m.offer("busy", surge()...) })
+	if during := m.between(warmUp+time.Second, 2*warmUp, ""); during.perSecond < usualRate || during.slowest > 150*time.Millisecond {
+		t.Errorf("during the surge: %+v", during)
+	}
+	if after := m.between(2*warmUp+time.Second, time.Hour, ""); after.refused > 0 || after.slowest > 10*time.Millisecond {
+		t.Errorf("a second after it: %+v", after)
+	}
+}
+
+func TestDearRefusalsDoNotCrowdOutTheUsualLoad(t *testing.T) {
+	m := runModel(t, func(m *model) {
+		m.readCost = serveCost * 2 / 3 // Refusing everything would take more than the core.
+		m.offer("busy", surge()...)
+	})
+	if during := m.between(warmUp, 2*warmUp, ""); during.perSecond < usualRate*9/10 || during.refused == 0 {
+		t.Errorf("during the surge: %+v", during)
+	}
+}
+
+func TestOnlyTheKeyThatSurgesIsRefused(t *testing.T) {
+	m := runModel(t, func(m *model) {
+		m.offer("busy", surge()...)
+		m.offer("quiet", steady(1000, 8)...)
+	})
+	if busy, quiet := m.between(0, time.Hour, "busy"), m.between(0, time.Hour, "quiet"); busy.refused == 0 || quiet.refused > 0 {
+		t.Errorf("the busy key: %+v; the quiet one: %+v", busy, quiet)
+	}
+}
+
+func TestTheUsualLoadIsNotRefusedBecauseOfAFault(t *testing.T) {
+	// stall holds up one request in so many until the end of a pause.
+	stall := func(m *model, oneIn int, pause time.Duration) {
+		until := m.rt.Elapsed() + pause
+		m.elsewhere = func(number int) time.Duration {
+			if number%oneIn != 0 {
+				return 5 * time.Millisecond
+			}
+			return max(until-m.rt.Elapsed(), 5*time.Millisecond)
+		}
+	}
+	for name, fault := range map[string]func(m *model){
+		"all shards pause":      func(m *model) { stall(m, 1, 1500*time.Millisecond) },
+		"a third of them pause": func(m *model) { stall(m, 3, 1500*time.Millisecond) },
+		"one is down for long":  func(m *model) { stall(m, 64, 12*time.Second) },
+		"the gateway freezes":   func(m *model) { m.compute(time.Second) },
+		"the disks slow down":   func(m *model) { m.elsewhere = func(int) time.Duration { return 150 * time.Millisecond } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := runModel(t, func(m *model) {
+				m.offer("busy", steady(usualRate, 16)...)
+				m.sleep(warmUp + 20*time.Millisecond)
+				fault(m)
+			})
+			if all := m.between(0, time.Hour, ""); all.refused > 0 || all.slowest < 150*time.Millisecond {
+				t.Errorf("%+v", all)
+			}
+		})
+	}
+}
+
+func TestDistantNodesAreNotTakenForAQueue(t *testing.T) {
+	m := runModel(t, func(m *model) {
+		m.elsewhere = func(int) time.Duration { return 100 * time.Millisecond }
+		m.offer("busy", slices.Concat(steady(100, 12), steady(usualRate, 3))...)
+	})
+	if all := m.between(0, time.Hour, ""); all.refused > 0 {
+		t.Errorf("%+v", all)
+	}
+}
+
+func TestASlowStartFromRestIsNotShed(t *testing.T) {
+	for _, before := range [][]int{nil, steady(100, 3)} {
+		m := runModel(t, func(m *model) {
+			m.offer("busy", append(before, steady(usualRate, 3)...)...)
+			m.sleep(time.Duration(len(before))*time.Second + 100*time.Millisecond)
+			m.compute(300 * time.Millisecond) // As when connections are opened and the heap grows.
+		})
+		if all := m.between(0, time.Hour, ""); all.refused > 0 {
+			t.Errorf("after %v: %+v", before, all)
+		}
+	}
+}
+
+func TestClientsThatFellBehindMayCatchUp(t *testing.T) {
+	m := runModel(t, func(m *model) {
+		m.offer("busy", steady(usualRate/8, 5)...)
+		m.offer("busy", steady(usualRate, 3)...)
+		m.sleep(warmUp + 400*time.Millisecond)
+		m.offerSince(warmUp, "busy", steady(usualRate, 2))
+	})
+	if all := m.between(0, time.Hour, ""); all.refused > 0 {
+		t.Errorf("%+v", all)
+	}
+}

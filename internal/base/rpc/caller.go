@@ -1,0 +1,144 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// These bound the calls of one connection. Further calls are turned away, because making
+// them wait would hold up the messages and cancellations behind them.
+const (
+	// The express calls that count are those in progress, long polls among them.
+	maxExpressCalls = 16 << 10
+	maxExpressBytes = 256 << 20
+	// The bulk calls that count are those that wait to be among the server's maxBulkCalls.
+	maxWaitingBulkBytes = 2 * MaxMessageBytes
+)
+
+// weigh is what a call counts as, so that a limit on bytes also bounds the number of small calls.
+func weigh(bytes int) int64 { return int64(max(bytes, maxExpressBytes/maxExpressCalls)) }
+
+// caller is the server's end of one connection.
+type caller struct {
+	server *server
+	ctx    context.Context
+	lane   Lane
+	outbox *outbox
+	calls  *flow.Limit
+	// replies bounds the bulk replies that wait for the outbox after they have given up their turn.
+	replies *flow.Limit
+	// cancels holds the context.CancelFunc of each bulk call by its id.
+	cancels sync.Map
+}
+
+func newCaller(ctx context.Context, s *server, lane Lane) *caller {
+	limit := flow.Config{Capacity: maxExpressBytes}
+	if lane == Bulk {
+		limit.Capacity = maxWaitingBulkBytes
+	}
+	return &caller{
+		server: s, ctx: ctx, lane: lane, outbox: newOutbox(&s.buffers),
+		calls: flow.NewLimit(task.System(), limit), replies: flow.NewLimit(task.System(), limit),
+	}
+}
+
+// take runs on the reading goroutine.
+func (c *caller) take(record incoming) error {
+	switch record.kind {
+	case kindMessage:
+		_, _ = c.server.handler(record.route)(c.ctx, record.body) // Nobody waits to hear of a failure.
+	case kindCall:
+		return c.start(record)
+	case kindCancel:
+		c.cancel(record.id)
+	default:
+		return errMalformed
+	}
+	return nil
+}
+
+func (c *caller) start(request incoming) error {
+	claim, ok := c.calls.TryAcquire(flow.NoKey, weigh(len(request.body)))
+	if !ok {
+		_, err := c.outbox.put(c.ctx, Express, outgoing{kind: kindBusy, id: request.id})
+		return err
+	}
+	ctx := c.ctx
+	if c.lane == Bulk {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		c.cancels.Store(request.id, cancel)
+	}
+	c.server.workers.start(call{caller: c, ctx: ctx, handler: c.server.handler(request.route), request: request, claim: claim})
+	return nil
+}
+
+func (c *caller) cancel(id uint64) {
+	if cancel, ok := c.cancels.LoadAndDelete(id); ok {
+		cancel.(context.CancelFunc)()
+	}
+}
+
+// call is a call that has been admitted.
+type call struct {
+	caller  *caller
+	ctx     context.Context
+	handler Handler
+	request incoming
+	claim   flow.Claim
+}
+
+// serve runs on a worker, which also writes the answer.
+func (c call) serve() {
+	defer c.claim.Release()
+	if c.caller.lane == Express {
+		c.send(c.answer())
+		return
+	}
+	defer c.caller.cancel(c.request.id)
+	turn, err := c.caller.server.bulkCalls.Acquire(c.ctx, flow.NoKey, 1)
+	if err != nil {
+		return
+	}
+	defer turn.Release()
+	c.claim.Release()
+	reply := c.answer()
+	if room, ok := c.caller.replies.TryAcquire(flow.NoKey, weigh(len(c.request.body)+reply.bodyBytes)); ok {
+		defer room.Release()
+		turn.Release() // So a peer that is slow to take its replies does not hold up the others.
+	}
+	c.send(reply)
+}
+
+func (c call) send(reply outgoing) {
+	if c.ctx.Err() == nil { // Else the caller should see a broken connection, not the handler's report of it.
+		_, _ = c.caller.outbox.put(c.ctx, c.caller.lane, reply) // It fails only if nobody waits for it any more.
+	}
+	reply.recycle()
+	if _, returned := reply.body.(Returner); returned && c.request.pooled != nil {
+		c.caller.server.buffers.Put(c.request.pooled)
+	}
+}
+
+// answer runs the handler.
+func (c call) answer() outgoing {
+	var reply outgoing
+	response, err := c.handler(c.ctx, c.request.body)
+	if err == nil {
+		reply, err = newOutgoing(kindReply, "", response)
+	}
+	if err != nil {
+		const maxErrorBytes = 16 << 10
+		kind, text := kindFailure, errorText(err.Error())
+		if refusal, ok := err.(*Refusal); ok { //nolint:errorlint // One that is wrapped is of a call that the handler made.
+			kind, text = kindRefusal, errorText([]byte{byte(refusal.Reason)})+text
+		}
+		text = text[:min(len(text), maxErrorBytes)]
+		reply = outgoing{kind: kind, body: text, bodyBytes: len(text)}
+	}
+	reply.id = c.request.id
+	return reply
+}

@@ -1,0 +1,81 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// maxHandshakes bounds the connections whose peers have not yet shown a certificate.
+	maxHandshakes = 1024
+	// maxBulkCalls bounds the bulk calls that a server works on. Others wait for their turn.
+	maxBulkCalls = 256
+)
+
+type server struct {
+	config     *tls.Config
+	mux        Mux
+	buffers    BufferPool
+	workers    workers
+	handshakes *flow.Lobby
+	bulkCalls  *flow.Limit
+}
+
+// Serve answers the peers that config accepts until ctx ends, which is no
+// error, or the TCP listener fails. It closes the listener, ends the handlers'
+// contexts, and returns once they all have.
+func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux) error {
+	s := &server{config: config, mux: mux, handshakes: flow.NewLobby(maxHandshakes), bulkCalls: flow.NewSemaphore(task.System(), maxBulkCalls)}
+	defer s.workers.stop()
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	running.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close() // It fails only if closed already.
+	})
+	for {
+		plain, err := listener.Accept()
+		switch {
+		case err == nil:
+			running.Go(func() { s.serve(ctx, plain) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
+		default: // A shortage of file descriptors or of memory will pass.
+			task.Sleep(ctx, task.System(), 50*time.Millisecond)
+		}
+	}
+}
+
+// serve is the reading goroutine of one connection.
+func (s *server) serve(ctx context.Context, plain net.Conn) {
+	seat := s.handshakes.Enter(flow.AddressKey(plain.RemoteAddr().String()), 1, plain)
+	connection, who, lane, err := accept(ctx, plain, s.config, &s.buffers)
+	seat.Leave()
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(WithCaller(ctx, who))
+	defer cancel()
+	c := newCaller(ctx, s, lane)
+	_ = connection.run(ctx, c.outbox, c.take) // Connections end all the time, and the caller reports it.
+}
+
+func (s *server) handler(route []byte) Handler {
+	if handler := s.mux[string(route)]; handler != nil {
+		return handler
+	}
+	err := fmt.Errorf("this node does not serve %q", route)
+	return func(context.Context, []byte) (Message, error) { return nil, err }
+}

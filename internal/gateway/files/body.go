@@ -1,0 +1,88 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge, MaxAppendBytes)
+
+// body is a request's bytes.
+type body struct {
+	written []chunks.Written
+	hash    uint64
+	// small is a body that is staged on its way to each commit that needs it.
+	small  []byte
+	memory buffer
+}
+
+func (b *body) chunks() []*catalog.NewChunk {
+	list := make([]*catalog.NewChunk, len(b.written))
+	for i, w := range b.written {
+		list[i] = w.NewChunk
+	}
+	return list
+}
+
+func (b *body) releaseChunks() {
+	for _, w := range b.written {
+		w.Release()
+	}
+	b.written = nil
+}
+
+func (s *Service) releaseBody(b *body) {
+	b.releaseChunks()
+	b.memory.release()
+}
+
+// brokenBody explains a body whose read failed.
+func brokenBody(cause error) error {
+	if errors.Is(cause, keyring.ErrUnknown) {
+		return keyring.ErrUnknown // It was cut off because its key was revoked.
+	}
+	return fmt.Errorf("%w: the body could not be read: %s", ErrInvalid, cause.Error())
+}
+
+// receive reads a small body into memory, and a large one onto the stores.
+func (s *Service) receive(ctx context.Context, request *Request, b *body) error {
+	if request.Length > stagedBytes {
+		return s.stream(ctx, request, request.Body, b)
+	}
+	b.memory = buffer{pool: &s.buffers, claim: s.stagingMemory.Claim(request.sender.FlowKey())}
+	most := request.Length
+	if most < 0 {
+		most = stagedBytes + 1
+		if s.stagingMemory.HalfFull() {
+			most = smallBytes // It is probably a long one, which can do without this memory.
+		}
+	}
+	data, err := b.memory.gather(ctx, request.Body, most)
+	switch {
+	case err != nil:
+		return err
+	case int64(len(data)) < request.Length:
+		return brokenBody(io.ErrUnexpectedEOF)
+	case request.Length < 0 && int64(len(data)) == most:
+		return s.stream(ctx, request, io.MultiReader(bytes.NewReader(data), onReaching(b.memory.release), request.Body), b)
+	}
+	b.small, b.hash = data, xxhash.Sum64(data)
+	return nil
+}
+
+// onReaching is an empty reader that does something when it is read.
+type onReaching func()
+
+func (do onReaching) Read([]byte) (int, error) {
+	do()
+	return 0, io.EOF
+}

@@ -1,0 +1,113 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+// Request is a user's change to a file.
+type Request struct {
+	Verb catalog.Verb
+	// Name and Destination are "bucket/key".
+	Name, Destination string
+	// IdempotencyKey may be empty.
+	IdempotencyKey string
+	// MayBeMissing makes the deletion of a free name a success, which describes no version.
+	// Like any other it uses up the key, so that a repeat cannot delete a later file.
+	MayBeMissing bool
+	Conditions   *catalog.Conditions
+	// DestinationConditions must hold for the file that has a link's or a rename's new name, or for its absence.
+	DestinationConditions *catalog.Conditions
+	// Offset is where to overwrite, or to truncate.
+	Offset int64
+	// Expiry is nil for that of the bucket's rules, and entry.Permanent for none.
+	Expiry *entry.Expiry
+	Tier   entry.Tier
+	// Body is for append, put and overwrite. Its Length is -1 if unknown.
+	Body   io.Reader
+	Length int64
+	// Verify, if set, is called once the body is in, and may still refuse it. It returns
+	// the label of a put, a part or a first append. With a label, Tier counts too.
+	Verify func() (*entry.Label, error)
+	// Label is that of a request without a body.
+	Label *entry.Label
+	// Fields are for a put, or an append that creates a file, which has no label.
+	Fields []*entry.Field
+	// Decoded says that the Body comes from Decode, and so cannot go into an encoded file.
+	Decoded bool
+
+	// assembly makes a rename the completion of an upload.
+	assembly *catalog.Assembly
+	// sender is the key that the request came with, or nil for the cluster's own.
+	sender *keyring.Key
+}
+
+// Change carries a request out, atomically and durably, and describes the
+// version that it made.
+func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, error) {
+	if err := s.check(ctx, request); err != nil {
+		return nil, err
+	}
+	return s.change(ctx, request)
+}
+
+// change carries out a request that has been checked.
+func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info, err error) {
+	request.sender = keyring.From(ctx)
+	w := write{request: request, label: request.Label, route: s.newRoute(&catalog.Target{Name: request.Name})}
+	defer s.releaseBody(&w.body)
+	if request.Body != nil {
+		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
+			return nil, err
+		}
+		if err := s.receive(ctx, request, &w.body); err != nil {
+			return nil, err
+		}
+		if request.Verify != nil {
+			if w.label, err = request.Verify(); err != nil {
+				return nil, err
+			}
+		}
+		if err := request.sender.Check(ctx); err != nil {
+			return nil, err // A body can be kept open for longer than a revocation may take.
+		}
+		w.route = s.newRoute(w.route.target) // A long body's time is not the commit's.
+	}
+	s.identify(&w)
+	info, err := s.commit(ctx, &w)
+	return info, w.explain(err)
+}
+
+func (s *Service) check(ctx context.Context, request *Request) error {
+	switch {
+	case request.Offset < 0:
+		return fmt.Errorf("%w: an offset or a size cannot be negative", ErrInvalid)
+	case request.Verb == catalog.Verb_VERB_APPEND && request.Length > MaxAppendBytes:
+		return errLongAppend
+	case request.Verb == catalog.Verb_VERB_LINK || request.Verb == catalog.Verb_VERB_RENAME:
+		if err := s.checkName(ctx, request.Destination); err != nil {
+			return err
+		}
+	}
+	if err := checkTags(keyring.From(ctx), request.Conditions); err != nil {
+		return err
+	}
+	return s.checkName(ctx, request.Name)
+}
+
+// checkTags keeps a key that may not read from testing guesses of a file's content
+// against its MD5. It looks only at the request, so a refusal tells nothing either.
+func checkTags(sender *keyring.Key, conditions *catalog.Conditions) error {
+	for _, tag := range slices.Concat(conditions.GetMatch(), conditions.GetNoneMatch()) {
+		if tag != "*" && !entry.IsPlainETag(tag) && !sender.MayRead() {
+			return errGuessedTag
+		}
+	}
+	return nil
+}

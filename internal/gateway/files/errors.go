@@ -1,0 +1,82 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/meta"
+)
+
+// After each of these errors nothing has changed. After any other, a write may
+// or may not have happened.
+var (
+	ErrInvalid             = errors.New("bad request")
+	ErrNotFound            = errors.New("no such file")
+	ErrNoSuchBucket        = errors.New("no such bucket")
+	ErrNoSuchUpload        = errors.New("no such upload: it was completed or aborted, or has expired")
+	ErrNoSuchPart          = errors.New("the upload has no such part")
+	ErrBucketExists        = errors.New("the bucket exists")
+	ErrBucketNotEmpty      = errors.New("the bucket is not empty")
+	ErrExists              = errors.New("the name is taken")
+	ErrConditionFailed     = errors.New("a condition of the request does not hold")
+	ErrKeyReused           = meta.ErrKeyReused
+	ErrExpiryInPast        = errors.New("the file would be gone at once")
+	ErrTooLarge            = errors.New("too large")
+	ErrUnsupportedEncoding = errors.New("unsupported Content-Encoding")
+	ErrEncodedFile         = errors.New("the file is stored with a Content-Encoding, so decoded bytes cannot be appended; to append encoded ones, leave the header out")
+	ErrOverloaded          = flow.ErrOverloaded
+)
+
+var errOtherBucket = fmt.Errorf("%w: the name is a link to a file of another bucket, which only a key for all buckets may use", keyring.ErrForbidden)
+
+var errGuessedTag = fmt.Errorf("%w: a key that may not read can name only * or an ETag that an append has answered with", keyring.ErrForbidden)
+
+// Two kinds of ErrInvalid.
+var (
+	ErrLongKey    = fmt.Errorf("%w: a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
+	ErrBucketName = fmt.Errorf("%w", ErrInvalid)
+)
+
+// UnmetError is an ErrConditionFailed with the file that the condition was held
+// against, or nil if the name was free. A later look may find another.
+type UnmetError struct{ Found *catalog.Info }
+
+func (*UnmetError) Error() string { return ErrConditionFailed.Error() }
+func (*UnmetError) Unwrap() error { return ErrConditionFailed }
+
+// ErrUncertain is a refusal that proves nothing, because an earlier attempt at the
+// same write got no answer.
+var ErrUncertain = errors.New("the write may or may not have happened")
+
+func refusal(result *catalog.Result) error {
+	switch result.Outcome {
+	case catalog.Outcome_OUTCOME_NOT_FOUND:
+		return ErrNotFound
+	case catalog.Outcome_OUTCOME_CONDITION_FAILED:
+		return &UnmetError{result.Info}
+	case catalog.Outcome_OUTCOME_NO_SUCH_PART:
+		return ErrNoSuchPart
+	case catalog.Outcome_OUTCOME_ENCODED_FILE:
+		return ErrEncodedFile
+	case catalog.Outcome_OUTCOME_EXISTS:
+		return ErrExists
+	case catalog.Outcome_OUTCOME_KEY_REUSED:
+		return ErrKeyReused
+	case catalog.Outcome_OUTCOME_EXPIRY_IN_PAST:
+		return ErrExpiryInPast
+	case catalog.Outcome_OUTCOME_OTHER_BUCKET:
+		return errOtherBucket
+	case catalog.Outcome_OUTCOME_TOO_LARGE:
+		return fmt.Errorf("%w: a file has at most %d bytes", ErrTooLarge, entry.MaxSize)
+	case catalog.Outcome_OUTCOME_TOO_MANY_LINKS:
+		return fmt.Errorf("%w: a file has at most %d names", ErrInvalid, entry.MaxLinks)
+	case catalog.Outcome_OUTCOME_TIME_UNKNOWN:
+		return meta.ErrTimeUnknown
+	default:
+		return fmt.Errorf("a shard answered %v", result.Outcome)
+	}
+}

@@ -1,0 +1,69 @@
+package files
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// The headers of HTTP that mean the same at both doors.
+
+// ParseTags returns the ETags of an If-Match or If-None-Match header, as conditions
+// take them. It forgives missing quotes.
+func ParseTags(values []string) (tags []string) {
+	for _, list := range values {
+		for tag := range strings.SplitSeq(list, ",") {
+			if tag = strings.TrimSpace(tag); tag != "*" && !strings.HasSuffix(tag, `"`) {
+				tag = `"` + tag + `"`
+			}
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}
+
+// ParseRange returns the one range that a Range header asks for. As HTTP has it, a
+// header that is malformed or asks for several is answered with the whole file.
+func ParseRange(header string) (part Range, partial bool) {
+	spec, ok := strings.CutPrefix(header, "bytes=")
+	firstText, lastText, dashed := strings.Cut(strings.TrimSpace(spec), "-")
+	if !ok || !dashed {
+		return Whole, false
+	}
+	position := func(text string) (int64, bool) {
+		number, _ := strconv.ParseUint(text, 10, 64) // Too large a number comes back as the largest.
+		return int64(min(number, entry.MaxSize)), text != "" && strings.Trim(text, "0123456789") == ""
+	}
+	first, hasFirst := position(firstText)
+	last, hasLast := position(lastText)
+	switch {
+	case hasFirst && hasLast && first <= last:
+		return Range{From: first, To: last + 1}, true
+	case hasFirst && lastText == "":
+		return Range{From: first, To: entry.MaxSize}, true
+	case firstText == "" && hasLast && last == 0:
+		return Range{}, true
+	case firstText == "" && hasLast:
+		return Range{From: -last, To: entry.MaxSize}, true
+	}
+	return Whole, false
+}
+
+// ContentRange is the header of that name for what a file of some size has of a range.
+func (r Range) ContentRange(size int64) string {
+	if r.From >= r.To {
+		return fmt.Sprintf("bytes */%d", size)
+	}
+	return fmt.Sprintf("bytes %d-%d/%d", r.From, r.To-1, size)
+}
+
+// ParseNumber reads a parameter or header that is a size, an offset or a count.
+func ParseNumber(what, text string) (int64, error) {
+	number, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %s must be a whole number, not %.80q", ErrInvalid, what, text)
+	}
+	return int64(number), nil
+}

@@ -1,0 +1,91 @@
+package files
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/base/rpc"
+)
+
+// A write's receipt is found by a key, which covers its URL, and has a fingerprint, which
+// covers its body and headers. A request with the same key is a repeat if it has the same
+// fingerprint, and is refused otherwise.
+
+// identify gives a write whose body is in its key and its fingerprints. They cover what a
+// request asks for, not how that was spelt or encoded.
+func (s *Service) identify(w *write) {
+	r := w.request
+	w.key, w.fingerprint = s.hashKey(r), w.body.hash
+	if r.IdempotencyKey == "" || r.assembly != nil { // An upload is completed once, whoever asks and how.
+		return
+	}
+	effect, expiry := &catalog.Change{Verb: r.Verb, Tier: r.Tier, Label: w.label}, r.Expiry
+	// An append's expiry and fields would mean nothing the second time, as its file exists by
+	// then. The fields never count, because HTTP libraries add a type unbidden.
+	if r.Verb != catalog.Verb_VERB_APPEND {
+		effect.Expiry, effect.Fields, expiry = expiry, r.Fields, nil
+	}
+	bare := hashWith(w.body.hash, effect)
+	conditioned := hashWith(bare, r.Conditions, r.DestinationConditions)
+	w.fingerprint = hashWith(conditioned, expiry)
+	// A repeat that only leaves some of these out asks for nothing that has not been done.
+	for _, other := range [...]uint64{bare, conditioned, hashWith(bare, expiry)} {
+		if other != w.fingerprint && !slices.Contains(w.otherFingerprints, other) {
+			w.otherFingerprints = append(w.otherFingerprints, other)
+		}
+	}
+}
+
+// hashKey ties an idempotency key to its sender and to all that a URL says. A request
+// without one gets a random key, which makes the gateway's own retries safe.
+func (s *Service) hashKey(request *Request) []byte {
+	if request.IdempotencyKey == "" {
+		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.rt.Random()), s.rt.Random())
+	}
+	verb, tier := request.Verb, entry.Tier_TIER_HOT
+	switch verb {
+	case catalog.Verb_VERB_SET_TIER:
+		tier = request.Tier // For the other verbs it comes from a header.
+	case catalog.Verb_VERB_RELABEL:
+		verb = catalog.Verb_VERB_PUT // An S3 copy is either, depending on what it finds.
+	}
+	text := binary.AppendVarint(append(make([]byte, 0, 256), byte(verb), byte(tier)), request.Offset)
+	for _, field := range [...]string{request.Name, request.Destination, request.IdempotencyKey} {
+		text = append(binary.AppendUvarint(text, uint64(len(field))), field...)
+	}
+	sum := sha256.Sum256(append(text, request.sender.Namespace()...))
+	return sum[:catalog.KeyBytes]
+}
+
+// hashWith returns a hash that also covers some messages. An empty one equals a missing one.
+func hashWith(hash uint64, messages ...rpc.Message) uint64 {
+	for i, message := range messages {
+		if message.SizeVT() > 0 {
+			hash = xxhash.Sum64(append(binary.LittleEndian.AppendUint64(rpc.Marshal(message), hash), byte(i)))
+		}
+	}
+	return hash
+}
+
+// FirstChoice returns the choice that the first attempt at a request about a name came with.
+// It is for what a gateway decides itself, and a repeat could otherwise decide differently.
+func (s *Service) FirstChoice(ctx context.Context, name, question, idempotencyKey, choice string) (string, error) {
+	if idempotencyKey == "" {
+		return choice, nil
+	}
+	// No append has a destination, so no write has this key.
+	key := s.hashKey(&Request{Name: name, Destination: question, IdempotencyKey: idempotencyKey, sender: keyring.From(ctx)})
+	remember := &catalog.Command{Kind: &catalog.Command_Remember{Remember: &catalog.Remember{Key: key, Note: choice}}}
+	result, err := s.meta.Do(ctx, entry.ShardOfName(name, s.meta.Shards()), remember)
+	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
+		err = refusal(result)
+	}
+	return result.GetInfo().GetTag(), err
+}

@@ -1,0 +1,65 @@
+package files
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// Piece is an extent, with where its chunk is and how long it is held.
+type Piece struct {
+	*entry.Extent
+	Stores []string
+	Until  int64
+}
+
+// Layout shows how one version of a file is stored. It calls begin once the file
+// is found, then visit for each extent, and returns the digest of the whole.
+func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.Info, *entry.Entry) error, visit func(Piece) error) (entry.Digest, error) {
+	if err := s.checkName(ctx, name); err != nil {
+		return nil, err
+	}
+	turn, err := s.layouts.Acquire(ctx, shareholder(ctx), 1)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.Release()
+	v, err := s.find(ctx, &catalog.Look{Target: &catalog.Target{Name: name}, Limit: catalog.MaxPage, To: entry.MaxSize, Detail: true}, s.ask)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	digester := entry.NewDigester()
+	for nextPage := v.pages(); ; {
+		page, err := nextPage()
+		if err != nil || page == nil {
+			return digester.Sum(v.first.Entry, entry.MaxSize), err
+		}
+		records, err := s.meta.Slabs(ctx, entry.Slabs(page.Extents))
+		if err != nil {
+			return nil, err
+		}
+		if page == v.first {
+			if err := begin(page.Result.Info, page.Entry); err != nil {
+				return nil, err
+			}
+		}
+		slabs := map[uint64]Piece{}
+		for _, hold := range page.Holds {
+			piece := Piece{Until: hold.Until, Stores: []string{}}
+			for _, place := range records.Found[hold.Slab].GetCopies() {
+				piece.Stores = append(piece.Stores, place.Store)
+			}
+			slabs[hold.Slab] = piece
+		}
+		digester.Add(page.Extents)
+		for _, x := range page.Extents {
+			piece := slabs[x.Chunk.Slab]
+			piece.Extent = x
+			if err := visit(piece); err != nil {
+				return nil, err
+			}
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// MaxListed bounds one page of a listing.
+	MaxListed = 10_000
+	// queriesPerListing bounds the queries that one listing has under way, and so the answers that it holds.
+	queriesPerListing = 128
+)
+
+// Listing asks for the keys of a bucket that have a prefix and come after a key.
+// Those that are the same up to the first delimiter after the prefix are one group.
+type Listing struct {
+	Bucket, Prefix, Delimiter, After string
+	Limit                            int
+}
+
+// Listed is one file, upload or group of a listing.
+type Listed struct {
+	// Key is, of a group, what its keys begin with.
+	Key  string
+	Size int64
+	// Info is nil for a group.
+	Info *catalog.Info
+	// Upload is an upload's id.
+	Upload string
+}
+
+// Browse returns a page of files and groups in order, and whether there are more
+// after the last one's key.
+func (s *Service) Browse(ctx context.Context, l Listing) (listed []Listed, more bool, err error) {
+	if err := s.checkListing(ctx, l); err != nil {
+		return nil, false, err
+	}
+	return s.list(ctx, l, l.Bucket+"/", l.Bucket+"/"+l.After)
+}
+
+func (s *Service) checkListing(ctx context.Context, l Listing) error {
+	if l.Limit < 1 || max(len(l.Prefix), len(l.After), len(l.Delimiter)) > MaxKeyBytes {
+		return fmt.Errorf("%w: limit is at least 1, and prefix and after have at most %d bytes", ErrInvalid, MaxKeyBytes)
+	}
+	return s.checkBucket(ctx, l.Bucket)
+}
+
+// list pages through the names that are a root and a key, from after a name on.
+func (s *Service) list(ctx context.Context, l Listing, root, after string) (listed []Listed, more bool, err error) {
+	turn, err := s.listings.Acquire(ctx, shareholder(ctx), listingWeight(l.Limit))
+	if err != nil {
+		return nil, false, err
+	}
+	defer turn.Release()
+	limit, query := min(l.Limit, MaxListed), &catalog.List{Prefix: root + l.Prefix, Delimiter: l.Delimiter}
+	ctx = keyring.Without(ctx) // A link to a file of another bucket is listed like any name.
+	// Each round that finds dead candidates takes more spare ones, so that a long run of them costs few rounds.
+	for cursor, spare := query.Past(after), 0; len(listed) <= limit; spare = min(2*spare+8, catalog.MaxListPage) {
+		wanted := limit + 1 - len(listed) + spare
+		candidates, err := s.mergeShards(ctx, query, cursor, wanted)
+		if err != nil {
+			return nil, false, err
+		}
+		if err := s.confirm(ctx, candidates); err != nil {
+			return nil, false, err
+		}
+		for _, c := range candidates {
+			if cursor = c.end; c.live {
+				listed = append(listed, c.describe(root))
+			}
+		}
+		if len(candidates) < wanted {
+			break
+		}
+	}
+	return listed[:min(len(listed), limit)], len(listed) > limit, nil
+}
+
+// candidate is a name or a group that is listed if it proves to be live.
+type candidate struct {
+	name string
+	// end is the place at which a listing has passed it. Candidates sort by it.
+	end  string
+	live bool
+	info *catalog.Info
+	// shards are those that have names in a group. A single name has none.
+	shards []uint32
+}
+
+func (c *candidate) describe(root string) Listed {
+	if c.shards != nil {
+		return Listed{Key: c.name[len(root):]}
+	}
+	name, upload := entry.CutUploadID(c.name)
+	return Listed{Key: name[len(root):], Size: c.info.Size, Info: c.info, Upload: upload}
+}
+
+// confirm finds out whether the candidates are live that no shard has vouched for.
+func (s *Service) confirm(ctx context.Context, candidates []*candidate) error {
+	open := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.live })
+	return s.eachUntilError(len(open), func(i int) (err error) {
+		c := open[i]
+		if c.shards == nil {
+			c.info, err = s.statIfLive(ctx, c.name)
+			c.live = c.info != nil
+		}
+		for _, shard := range c.shards {
+			if c.live, err = s.hasLiveName(ctx, shard, c.name); c.live || err != nil {
+				break
+			}
+		}
+		return err
+	})
+}
+
+// hasLiveName reports whether a shard has a live name that begins with a prefix.
+func (s *Service) hasLiveName(ctx context.Context, shard uint32, prefix string) (bool, error) {
+	for query := (&catalog.List{Prefix: prefix, Limit: 1}); ; {
+		answer, err := s.meta.Ask(ctx, shard, query.Query())
+		if err != nil {
+			return false, err
+		}
+		for _, l := range answer.Listed {
+			if l.Info != nil {
+				return true, nil
+			}
+			if info, err := s.statIfLive(ctx, l.Name); info != nil || err != nil {
+				return info != nil, err
+			}
+		}
+		if !answer.More {
+			return false, nil
+		}
+		query = &catalog.List{Prefix: prefix, After: answer.LastName, Limit: min(2*query.Limit, catalog.MaxListPage)}
+	}
+}
+
+// statIfLive returns nil for a name that is free.
+func (s *Service) statIfLive(ctx context.Context, name string) (*catalog.Info, error) {
+	info, err := s.stat(ctx, name)
+	if errors.Is(err, ErrNotFound) {
+		return nil, nil
+	}
+	return info, err
+}
+
+// eachUntilError does a listing's work for 0 to count-1, and starts no more after an error.
+func (s *Service) eachUntilError(count int, work func(i int) error) error {
+	var failure atomic.Pointer[error]
+	task.Each(s.rt, count, queriesPerListing, func(i int) {
+		if failure.Load() != nil {
+			return
+		}
+		if err := work(i); err != nil {
+			failure.CompareAndSwap(nil, &err)
+		}
+	})
+	switch err := failure.Load(); {
+	case err == nil:
+		return nil
+	case errors.Is(*err, meta.ErrOverloaded):
+		return ErrOverloaded
+	default:
+		return *err
+	}
+}

@@ -1,0 +1,132 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// An upload in parts lives in a shard, as catalog/parts.go lays out, so any gateway
+// can go on with it. Each method takes the name that it is meant for, and its id.
+
+// BeginUpload returns the id of a new upload, which has a label and a tier. If it
+// is abandoned it expires, as the rules say. Repeats under one idempotency key get one upload.
+func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, label *entry.Label, tier entry.Tier) (string, error) {
+	if err := s.checkName(ctx, name); err != nil {
+		return "", err
+	}
+	id, err := s.FirstChoice(ctx, name, "the id of an upload", idempotencyKey, fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random()))
+	if err != nil {
+		return "", err
+	}
+	_, err = s.change(ctx, &Request{
+		Verb: catalog.Verb_VERB_PUT, Name: entry.UploadName(name, id), IdempotencyKey: idempotencyKey, Tier: tier,
+		Body: strings.NewReader(""), Verify: func() (*entry.Label, error) { return label, nil },
+	})
+	return id, err
+}
+
+// UploadBegan returns when an upload began, by its gateway's clock.
+func UploadBegan(id string) time.Time {
+	nanoseconds, _ := strconv.ParseInt(id[:entry.UploadIDBytes/2], 16, 64) // BeginUpload wrote it.
+	return time.Unix(0, nanoseconds)
+}
+
+// PutPart stores a request's body as a part, in the place of any that has its number.
+func (s *Service) PutPart(ctx context.Context, request Request, id string, number int64) (*catalog.Info, error) {
+	if number < 1 || number > catalog.MaxParts {
+		return nil, fmt.Errorf("%w: parts are numbered from 1 to %d", ErrInvalid, catalog.MaxParts)
+	}
+	request.Verb, request.Offset = catalog.Verb_VERB_PUT_PART, number
+	return s.changeUpload(ctx, request, id)
+}
+
+// AbortUpload ends an upload, and frees its parts.
+func (s *Service) AbortUpload(ctx context.Context, request Request, id string) error {
+	request.Verb = catalog.Verb_VERB_DELETE
+	_, err := s.changeUpload(ctx, request, id)
+	return err
+}
+
+// CompleteUpload puts the chosen parts under the request's name as one new file, in one
+// commit, if the request's conditions hold for what has that name. Otherwise the upload stays.
+func (s *Service) CompleteUpload(ctx context.Context, request Request, id string, assembly *catalog.Assembly) (*catalog.Info, error) {
+	request.Verb, request.Destination = catalog.Verb_VERB_RENAME, request.Name
+	request.Conditions, request.DestinationConditions = nil, request.Conditions
+	request.assembly = assembly
+	return s.changeUpload(ctx, request, id)
+}
+
+func (s *Service) changeUpload(ctx context.Context, request Request, id string) (info *catalog.Info, err error) {
+	if request.Name, err = s.uploadName(ctx, request.Name, id); err == nil {
+		info, err = s.change(ctx, &request)
+	}
+	return info, aboutUpload(err)
+}
+
+// Upload is an unfinished upload, with some of its parts.
+type Upload struct {
+	Info  *catalog.Info
+	Parts []*catalog.Part
+}
+
+// FindUpload returns an upload with up to limit of its parts after a number.
+func (s *Service) FindUpload(ctx context.Context, name, id string, after int64, limit int) (Upload, error) {
+	name, err := s.uploadName(ctx, name, id)
+	if err != nil {
+		return Upload{}, err
+	}
+	turn, err := s.listings.Acquire(ctx, shareholder(ctx), listingWeight(limit))
+	if err != nil {
+		return Upload{}, err
+	}
+	defer turn.Release()
+	parts := &catalog.ListParts{Name: name, After: min(after, catalog.MaxParts), Limit: int32(min(limit, catalog.MaxParts))}
+	v, err := s.find(ctx, &catalog.Look{Target: &catalog.Target{Name: name}}, func(ctx context.Context, shard uint32, _ *catalog.Look) (*catalog.Answer, error) {
+		return s.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Parts{Parts: parts}})
+	})
+	if err != nil {
+		return Upload{}, aboutUpload(err)
+	}
+	v.close()
+	return Upload{v.first.Result.Info, v.first.Parts}, nil
+}
+
+// BrowseUploads is Browse for unfinished uploads, which sort by key and then by age.
+// If afterID is set, the listing's After is not passed until that upload is.
+func (s *Service) BrowseUploads(ctx context.Context, l Listing, afterID string) (listed []Listed, more bool, err error) {
+	if err := s.checkListing(ctx, l); err != nil {
+		return nil, false, err
+	}
+	if afterID == "" || l.After == "" {
+		afterID = strings.Repeat("z", entry.UploadIDBytes)
+	} else if !isUploadID(afterID) {
+		return nil, false, fmt.Errorf("%w: %q is not the id of an upload", ErrInvalid, afterID)
+	}
+	return s.list(ctx, l, entry.UploadMark+l.Bucket+"/", entry.UploadName(l.Bucket+"/"+l.After, afterID))
+}
+
+func isUploadID(id string) bool {
+	return len(id) == entry.UploadIDBytes && strings.Trim(id, "0123456789abcdef") == ""
+}
+
+func (s *Service) uploadName(ctx context.Context, name, id string) (string, error) {
+	err := s.checkName(ctx, name)
+	if err == nil && !isUploadID(id) {
+		err = ErrNoSuchUpload
+	}
+	return entry.UploadName(name, id), err
+}
+
+func aboutUpload(err error) error {
+	if errors.Is(err, ErrNotFound) {
+		return ErrNoSuchUpload
+	}
+	return err
+}

@@ -1,0 +1,69 @@
+package files
+
+import (
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// Whatever its size, a batch of small writes costs three fsyncs on the stores and a round on
+// the meta nodes: the CPU of dozens of appends. Under a light load the cluster can afford that
+// for every write, and none waits. Under a heavier one, batches leave some milliseconds apart.
+const (
+	// Between these two rates, in requests a second, the pace rises from nothing to moderatePace.
+	lightLoad, moderateLoad = 1500, 5000
+	moderatePace            = 2500 * time.Microsecond
+	// It goes on rising, more slowly, up to longestPace at heavyLoad.
+	heavyLoad   = 60_000
+	longestPace = 5 * time.Millisecond
+	// paceMemory is how long the load is averaged over, and how long a second writer is remembered.
+	paceMemory = 100 * time.Millisecond
+)
+
+// pacer sets the least time from one batch of small writes to the next.
+type pacer struct {
+	rt   task.Runtime
+	meta *meta.Client
+	// writeTime is the median time that the stores take for a batch, and at least moderatePace.
+	writeTime *task.Quantile
+
+	inFlight atomic.Int64
+	// sharedAt is when a request last came while another was in flight.
+	sharedAt atomic.Int64
+
+	// The rest belongs to the batcher that calls pace.
+	lastAt            time.Duration
+	requestsPerSecond float64
+}
+
+// begin and end enclose a request's time in the batcher and in its commit.
+func (p *pacer) begin() {
+	if p.inFlight.Add(1) > 1 {
+		p.sharedAt.Store(int64(p.rt.Elapsed()))
+	}
+}
+
+func (p *pacer) end() { p.inFlight.Add(-1) }
+
+// pace takes in a batch of so many requests.
+func (p *pacer) pace(requests int) time.Duration {
+	now := p.rt.Elapsed()
+	since := max(now-p.lastAt, time.Microsecond)
+	p.requestsPerSecond += (float64(requests)/since.Seconds() - p.requestsPerSecond) * min(float64(since)/float64(paceMemory), 1)
+	if p.lastAt = now; now-time.Duration(p.sharedAt.Load()) > paceMemory {
+		return 0 // A lone writer would wait for nobody.
+	}
+	// Stores and meta nodes bear the batches of all gateways, and clients spread over those.
+	return paceAt(p.requestsPerSecond*float64(p.meta.Roster().Count(config.Gateway)), p.writeTime.Value())
+}
+
+// paceAt also follows the time that a write takes. Where that is long, as over a network, the
+// same wait adds less to an append, and the machines have more to do for each batch.
+func paceAt(load float64, writeTime time.Duration) time.Duration {
+	between := func(from, to float64) float64 { return min(max((load-from)/(to-from), 0), 1) }
+	moderate := min(writeTime, longestPace)
+	return time.Duration(between(lightLoad, moderateLoad)*float64(moderate) + between(moderateLoad, heavyLoad)*float64(longestPace-moderate))
+}

@@ -1,0 +1,125 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/codec"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+const (
+	// A read goes through its range in windows, fetching a few ahead of its client.
+	// The one that the client is taking counts among them.
+	windowBytes  = 1 << 20
+	windowsAhead = 4
+	// Those are borrowed. A read's own memory is one small window, with which it goes on
+	// when its client is slow or stalled readers have all the rest.
+	ownWindowBytes = windowBytes / 4
+	// startsOver is how often a read begins again whose version was reclaimed under it.
+	startsOver = 3
+)
+
+// Reader reads one version of a file, whatever becomes of the file meanwhile. It
+// must be closed.
+type Reader struct {
+	Info *catalog.Info
+	// Range is what will be read. It is empty if the one asked for lies past the end.
+	Range Range
+
+	service *Service
+	version *version
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	nextPage func() (*catalog.Answer, error)
+	// extents and offset are where the next window begins.
+	extents []*entry.Extent
+	offset  int64
+	windows []window
+	// borrowed is for the windows that are not yet given back; ownInUse is for the other one.
+	borrowed flow.Claim
+	ownInUse bool
+	slow     bool
+}
+
+// Open starts a read. When it returns, the first bytes are at hand.
+func (s *Service) Open(ctx context.Context, name string, part Range) (*Reader, error) {
+	if err := s.checkName(ctx, name); err != nil {
+		return nil, err
+	}
+	return s.open(ctx, &catalog.Target{Name: name}, part, s.ask)
+}
+
+func (s *Service) open(ctx context.Context, target *catalog.Target, part Range, ask asker) (*Reader, error) {
+	for attempt := 0; ; attempt++ {
+		v, err := s.find(ctx, &catalog.Look{Target: target, Limit: catalog.MaxPage, From: part.From, To: part.To}, ask)
+		if err != nil {
+			return nil, err
+		}
+		r := &Reader{Info: v.first.Result.Info, service: s, version: v, nextPage: v.pages(), offset: v.first.From}
+		r.Range = Range{v.first.From, max(v.first.To, v.first.From)}
+		r.ctx, r.cancel = context.WithCancel(ctx)
+		r.borrowed = s.readAheadMemory.Claim(shareholder(ctx))
+		if err = r.start(); err == nil {
+			return r, nil
+		}
+		r.Close()
+		if !errors.Is(err, chunks.ErrGone) || attempt == startsOver {
+			return nil, err
+		}
+	}
+}
+
+func (r *Reader) start() error {
+	reserved := min(r.Range.To-r.Range.From, ownWindowBytes)
+	if extents := r.version.first.Extents; len(extents) > 0 && extents[0].Chunk.Compression != nil {
+		reserved = max(reserved, min(extents[0].Chunk.Length, codec.MaxStoredBlockBytes)) // Even one byte takes its block.
+	}
+	if err := r.version.memory.Grow(r.ctx, reserved); err != nil {
+		return err
+	}
+	if err := r.fetchAhead(); err != nil || len(r.windows) == 0 {
+		return err
+	}
+	_, err := r.windows[0].Result()
+	return err
+}
+
+// WriteTo writes the whole range, or fails.
+func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
+	for len(r.windows) > 0 {
+		next := r.windows[0]
+		data, err := next.Result()
+		if err != nil {
+			return written, err
+		}
+		r.windows = r.windows[1:]
+		if err := keyring.From(r.ctx).Check(r.ctx); err != nil {
+			return written, err
+		}
+		began := r.service.rt.Elapsed()
+		count, err := w.Write(data)
+		if written += int64(count); err != nil {
+			return written, err
+		}
+		r.slow = r.service.rt.Elapsed()-began > slowClient
+		r.release(next)
+		if err := r.fetchAhead(); err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// Close ends the read, and lets its version's slabs go.
+func (r *Reader) Close() {
+	r.cancel()
+	r.version.close()
+	r.borrowed.Release()
+}

@@ -1,0 +1,59 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"unicode/utf8"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+const maxRuleNameBytes = 255
+
+// BucketRules returns a bucket's rules, which the caller must not change.
+func (s *Service) BucketRules(ctx context.Context, bucket string) ([]*entry.Rule, error) {
+	current, err := s.rosterWith(ctx, bucket)
+	return current.GetRulebook().In(bucket), err
+}
+
+// announceRules hands the rules to every shard. One that this misses gets them from its reclaimer.
+func (s *Service) announceRules(ctx context.Context, current *roster.Roster) error {
+	if current.Rulebook == nil {
+		return nil
+	}
+	if err := s.meta.DoEverywhere(ctx, adoptRules(current)); err != nil {
+		return fmt.Errorf("%w: %s", ErrUncertain, err.Error())
+	}
+	return nil
+}
+
+func adoptRules(current *roster.Roster) *catalog.Command {
+	return &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.Rulebook}}
+}
+
+var errManyRules = fmt.Errorf("%w: all buckets together have at most %d rules", ErrInvalid, entry.MaxRules)
+
+// checkRules returns ErrInvalid for rules that no bucket can have.
+func checkRules(rules []*entry.Rule) error {
+	if len(rules) > entry.MaxRules {
+		return errManyRules
+	}
+	for i, rule := range rules {
+		ttl := rule.Expiry.GetTtl()
+		var flaw string
+		switch {
+		case len(rule.Prefix) > MaxKeyBytes || len(rule.Name) > maxRuleNameBytes || !utf8.ValidString(rule.Prefix) || !utf8.ValidString(rule.Name):
+			flaw = fmt.Sprintf("a prefix is at most %d bytes of UTF-8, and a name at most %d", MaxKeyBytes, maxRuleNameBytes)
+		case rule.Expiry == nil && rule.ColdAfter == 0 && rule.AbortAfter == 0:
+			flaw = "it needs a TTL, or a time after which files go cold or uploads are aborted"
+		case rule.Expiry != nil && (ttl <= 0 || rule.Expiry.At != 0), min(rule.ColdAfter, rule.AbortAfter) < 0, max(ttl, rule.ColdAfter, rule.AbortAfter) > int64(entry.MaxTTL):
+			flaw = "its times must be spans of more than zero, up to a hundred years"
+		default:
+			continue
+		}
+		return fmt.Errorf("%w: rule %d: %s", ErrInvalid, i+1, flaw)
+	}
+	return nil
+}

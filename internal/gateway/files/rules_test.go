@@ -1,0 +1,50 @@
+package files_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/test/rig"
+)
+
+func TestRulesForABucketThatIsDeletedMeanwhileGoWithIt(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		ctx := context.Background()
+		c.Must(c.Files.PutBucket(ctx, files.Call{Bucket: "brief"}, nil))
+		proposals := 0
+		c.Overhear = func(from string, request, _ rpc.Message) {
+			if proposal, ok := request.(*meta.ProposeRequest); ok && proposal.Group == roster.RootGroup && from == "gateway-1" {
+				if proposals++; proposals == 1 {
+					c.Must(c.Files.DeleteBucket(ctx, files.Call{Bucket: "brief"}))
+				}
+			}
+		}
+		c.Must(c.Files.SetBucketRules(ctx, files.Call{Bucket: "brief"}, someRule))
+		c.Check(len(c.Meta.Roster().Rulebook.In("brief")) == 0, "the rules have outlived their bucket")
+		err := c.Files.SetBucketRules(ctx, files.Call{Bucket: "brief"}, someRule)
+		c.Check(errors.Is(err, files.ErrNoSuchBucket) && proposals < 10, "%v, after %d proposals", err, proposals)
+	})
+}
+
+// The deletion stalls once the root group has committed it, and before any shard has heard.
+func TestANewBucketDoesNotInheritTheRulesOfADeletedOne(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		c.Must(c.Files.PutBucket(t.Context(), logs, []*entry.Rule{{Expiry: lasting(time.Minute)}}))
+		c.Must(c.Append("default/a", []byte("x"))) // The gateway now has a slab open.
+		c.Overhear = func(_ string, _, response rpc.Message) {
+			if r, ok := response.(*meta.Response); ok && r.Receipt != nil {
+				c.Overhear = nil
+				c.Must(errors.Join(putLogs(c), c.Append("logs/kept", []byte("x"))))
+			}
+		}
+		c.Must(c.Files.DeleteBucket(t.Context(), logs))
+		c.Check(c.Stat("logs/kept").ExpiresAt == 0, "the file has a TTL that nobody asked for")
+	})
+}

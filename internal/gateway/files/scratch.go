@@ -1,0 +1,54 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/flow"
+)
+
+const scratchPrefix = "spool-"
+
+// scratchFile is a temporary file, which the first write makes. It must be removed.
+type scratchFile struct {
+	dir   disk.Dir
+	name  string
+	file  disk.File
+	claim flow.Claim
+}
+
+func (s *Service) newScratchFile(ctx context.Context) (scratchFile, error) {
+	claim, err := s.scratchFiles.Acquire(ctx, shareholder(ctx), 1)
+	return scratchFile{dir: s.scratch, name: fmt.Sprintf("%s%016x", scratchPrefix, s.rt.Random()), claim: claim}, err
+}
+
+func (f *scratchFile) writeAt(data []byte, offset int64) (err error) {
+	if f.file == nil {
+		if f.file, err = f.dir.Create(f.name); err != nil {
+			return err
+		}
+	}
+	_, err = f.file.WriteAt(data, offset)
+	return err
+}
+
+func (f *scratchFile) remove() {
+	if f.file != nil {
+		// A file that stays is removed at the next start.
+		_ = errors.Join(f.file.Close(), f.dir.Remove(f.name))
+	}
+	f.claim.Release()
+}
+
+func removeScratchFiles(dir disk.Dir) error {
+	names, err := dir.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, scratchPrefix) {
+			err = errors.Join(err, dir.Remove(name))
+		}
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
+)
+
+// spool keeps the pages of a long layout in a temporary file. A nil spool is empty.
+type spool struct {
+	scratchFile
+	// ends holds where each page ends in the file.
+	ends []int64
+}
+
+func (s *Service) newSpool(ctx context.Context) (*spool, error) {
+	file, err := s.newScratchFile(ctx)
+	return &spool{scratchFile: file, ends: []int64{0}}, err
+}
+
+func (s *spool) add(page *catalog.Answer) error {
+	encoded, end := rpc.Marshal(page), s.ends[len(s.ends)-1]
+	if err := s.writeAt(encoded, end); err != nil {
+		return fmt.Errorf("keep a long layout: %w", err)
+	}
+	s.ends = append(s.ends, end+int64(len(encoded)))
+	return nil
+}
+
+// addInShortPages is for a read, which keeps its current page in memory for as long as
+// its client stalls, and needs nothing of a page but the extents.
+func (s *spool) addInShortPages(extents []*entry.Extent) error {
+	for part := range slices.Chunk(extents, shortLayout) {
+		if err := s.add(&catalog.Answer{Extents: part}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// page returns the i'th page, or nil after the last.
+func (s *spool) page(i int) (*catalog.Answer, error) {
+	if s == nil || i+1 >= len(s.ends) {
+		return nil, nil
+	}
+	encoded, page := make([]byte, s.ends[i+1]-s.ends[i]), &catalog.Answer{}
+	if _, err := s.file.ReadAt(encoded, s.ends[i]); err != nil {
+		return nil, fmt.Errorf("read a long layout back: %w", err)
+	}
+	return page, page.UnmarshalVTUnsafe(encoded)
+}
+
+func (s *spool) close() {
+	if s != nil {
+		s.remove()
+	}
+}

@@ -1,0 +1,167 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// A body of up to stagedBytes shares a staging slab with other files' writes.
+	// Those above smallBytes have lanes of their own, and delay no log record.
+	smallBytes  = 64 << 10
+	stagedBytes = 1 << 20
+)
+
+var (
+	smallLimits  = task.BatchLimits{Workers: 3, BatchWeight: 4 << 20, QueueWeight: 32 << 20}
+	mediumLimits = task.BatchLimits{Workers: 4, BatchWeight: 4 << 20, QueueWeight: 512 << 20}
+)
+
+type commitReply = meta.Reply[*catalog.Result]
+
+// parcel is the writes of one request. They travel with a batch, to one slab and on
+// to their shards, and those for one shard share a log entry, in order.
+type parcel struct {
+	writes     []*write
+	unanswered atomic.Int32
+	done       chan struct{}
+}
+
+// stagedWrite is a write in its parcel.
+type stagedWrite struct {
+	*write
+	parcel *parcel
+	shard  uint32
+}
+
+func (w stagedWrite) finish(reply commitReply) {
+	w.reply = reply
+	if w.parcel.unanswered.Add(-1) == 0 {
+		close(w.parcel.done)
+	}
+}
+
+// stageAndCommit writes small bodies to a staging slab, and makes one attempt to
+// commit them. It leaves each write its reply.
+func (s *Service) stageAndCommit(writes ...*write) {
+	const bookkeepingBytes = 256
+	bytes, commandBytes := 0, 0
+	for _, w := range writes {
+		bytes += len(w.body.small)
+		commandBytes += bookkeepingBytes + len(w.request.Name) + w.request.Conditions.SizeVT() + w.label.SizeVT()
+		for _, field := range w.request.Fields {
+			commandBytes += field.SizeVT()
+		}
+	}
+	// One limit stands for two queues: the small writes', and a shard's, which is an eighth
+	// as long. Medium writes are bounded by their memory.
+	stager, weight := s.smallWrites, 8*commandBytes+bytes
+	if bytes > smallBytes {
+		stager, weight = s.mediumWrites, 8*commandBytes
+	}
+	turn, err := s.staging.Acquire(context.Background(), writes[0].request.sender.FlowKey(), int64(min(weight, smallLimits.QueueWeight/2)))
+	if err != nil {
+		refuse(writes)
+		return
+	}
+	defer turn.Release()
+	s.pacer.begin()
+	defer s.pacer.end()
+	p := &parcel{writes: writes, done: make(chan struct{})}
+	p.unanswered.Store(int32(len(writes)))
+	if !stager.Add(p, bytes+commandBytes) {
+		refuse(writes)
+		return
+	}
+	// The chunks must be released even if the client has gone, so this waits for them.
+	s.rt.Wait(context.Background(), p.done, task.Forever)
+}
+
+func refuse(writes []*write) {
+	for _, w := range writes {
+		w.reply = commitReply{Err: ErrOverloaded}
+	}
+}
+
+func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*parcel] {
+	lanes := make([]*chunks.Lane, limits.Workers)
+	for i := range lanes {
+		lanes[i] = s.chunks.NewLane(catalog.SlabKind_SLAB_KIND_STAGING, 0)
+	}
+	return task.NewBatcher(s.rt, limits, func(worker int, parcels []*parcel) {
+		batch, payloads := make([]stagedWrite, 0, len(parcels)), make([][]byte, 0, len(parcels))
+		for _, p := range parcels {
+			for _, w := range p.writes {
+				batch, payloads = append(batch, stagedWrite{write: w, parcel: p}), append(payloads, w.body.small)
+			}
+		}
+		began := s.rt.Elapsed()
+		s.rightOfWay.noteWrites(began, len(batch))
+		written, err := lanes[worker].Write(context.Background(), payloads)
+		if limits.Pace != nil {
+			s.pacer.writeTime.Note(min(s.rt.Elapsed()-began, longestPace))
+		}
+		for i, w := range batch {
+			if err != nil {
+				w.finish(commitReply{Err: err})
+			} else {
+				w.body.written, batch[i].shard = written[i:i+1:i+1], s.shardOf(w.route.target)
+			}
+		}
+		if err == nil {
+			s.commitTogether(batch)
+		}
+	})
+}
+
+// commitTogether keeps a batch whole. Were each request woken to commit for
+// itself, the first would leave alone, and the shards would get many small entries.
+func (s *Service) commitTogether(batch []stagedWrite) {
+	slices.SortStableFunc(batch, func(a, b stagedWrite) int { return cmp.Compare(a.shard, b.shard) })
+	commands := make([]*catalog.Command, len(batch))
+	for i, w := range batch {
+		commands[i] = w.command(s.session.Holder())
+	}
+	var entries []meta.ShardCommands
+	var writes [][]stagedWrite
+	for len(batch) > 0 {
+		count := nextCommit(batch)
+		entries, writes = append(entries, meta.ShardCommands{Shard: batch[0].shard, Commands: commands[:count]}), append(writes, batch[:count])
+		batch, commands = batch[count:], commands[count:]
+	}
+	s.meta.SubmitAll(context.Background(), entries, func(entry int, reply commitReply) {
+		for i, w := range writes[entry] {
+			w.finish(shareOf(reply, i))
+		}
+	})
+}
+
+// nextCommit returns how many of the first shard's writes to commit together. It splits no parcel, and
+// otherwise stops at the size of the largest, so that no entry keeps its shard for long and
+// an overloaded one can take some of the writes and shed the others.
+func nextCommit(writes []stagedWrite) int {
+	sameShard := func(i int) bool { return i < len(writes) && writes[i].shard == writes[0].shard }
+	count := 1
+	for count < MaxBatchAppends && sameShard(count) {
+		count++
+	}
+	for sameShard(count) && writes[count].parcel == writes[count-1].parcel {
+		count--
+	}
+	return count
+}
+
+// shareOf returns the part of a reply that is about one of its commands.
+func shareOf(reply commitReply, command int) commitReply {
+	if reply.Err == nil {
+		reply.Each = reply.Each[command : command+1]
+	}
+	return reply
+}

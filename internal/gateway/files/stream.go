@@ -1,0 +1,128 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/codec"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// streamLanes is how many chunks of a long body are on their way at once.
+	streamLanes = 3
+	// maxBodyBytes, 2 TiB, keeps the chunks of one commit within one message.
+	maxBodyBytes int64 = chunks.MaxLength << 18
+)
+
+var errLongBody = fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, maxBodyBytes)
+
+// streamLane is a lane, with the chunk that it is writing.
+type streamLane struct {
+	*chunks.Lane
+	writing *task.Future[[]chunks.Written]
+}
+
+// write stores a chunk as it is, so that the client waits for no compression, and
+// notes whether a repack should come back for that.
+func (l *streamLane) write(ctx context.Context, data []byte) ([]chunks.Written, error) {
+	written, err := l.Write(ctx, [][]byte{data})
+	if err == nil {
+		written[0].Chunk.Compressible = codec.Promising(data)
+	}
+	return written, err
+}
+
+// collect waits for the lane's chunk, and adds it to a body.
+func (l *streamLane) collect(b *body) error {
+	if l.writing == nil {
+		return nil
+	}
+	written, err := l.writing.Result()
+	l.writing, b.written = nil, append(b.written, written...)
+	return err
+}
+
+// stream writes a long body into slabs of its own, in bounded memory.
+func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, b *body) (err error) {
+	if request.Length > maxBodyBytes {
+		return errLongBody
+	}
+	chunkLength, lanes := int64(chunks.MaxLength), make([]streamLane, streamLanes)
+	if request.Length >= 0 && request.Length <= 2*chunkLength {
+		chunkLength, lanes = min(chunkLength, request.Length), lanes[:1]
+	}
+	in, err := s.newIntake(ctx, from, chunkLength)
+	if err != nil {
+		return err
+	}
+	defer in.onDisk.remove()
+	for i := range lanes {
+		lanes[i].Lane = s.chunks.NewUploadLane(s.shardOf(&catalog.Target{Name: request.Name}))
+		defer lanes[i].Close()
+	}
+	turn, hash := 0, xxhash.New()
+	defer func() {
+		for i := range lanes {
+			err = cmp.Or(err, lanes[(turn+i)%len(lanes)].collect(b))
+		}
+		b.hash = hash.Sum64()
+	}()
+
+	for total := int64(0); ; turn++ {
+		lane := &lanes[turn%len(lanes)]
+		if err := cmp.Or(lane.collect(b), request.sender.Check(ctx)); err != nil {
+			return err
+		}
+		chunk, err := in.next(ctx)
+		switch {
+		case errors.Is(err, errBodyEnded) && total < request.Length:
+			return brokenBody(io.ErrUnexpectedEOF)
+		case errors.Is(err, errBodyEnded):
+			return nil
+		case err != nil:
+			return err
+		}
+		total += int64(len(chunk.data))
+		if err := checkLength(request, total); err != nil {
+			chunk.release()
+			return err
+		}
+		_, _ = hash.Write(chunk.data) // It cannot fail.
+		lane.writing = task.Start(s.rt, func() ([]chunks.Written, error) {
+			defer chunk.release()
+			return lane.write(ctx, chunk.data)
+		})
+	}
+}
+
+func checkLength(request *Request, total int64) error {
+	switch {
+	case request.Verb == catalog.Verb_VERB_APPEND && total > MaxAppendBytes:
+		return errLongAppend
+	case total > maxBodyBytes:
+		return errLongBody
+	}
+	return nil
+}
+
+// fill reads until the buffer is full or the reader ends. Unlike io.ReadFull it
+// does not mistake a reader that broke off for one that ended.
+func fill(buffer []byte, from io.Reader) ([]byte, error) {
+	for filled := 0; filled < len(buffer); {
+		count, err := from.Read(buffer[filled:])
+		if filled += count; err == io.EOF {
+			return buffer[:filled], nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return buffer, nil
+}

@@ -1,0 +1,164 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/metadata/meta"
+)
+
+const (
+	// shortLayout is how many extents a read asks for at first. Nobody knows beforehand
+	// how long a layout is, so this bounds what any read can cost before it has had its turn.
+	shortLayout = 512
+	// extentBytes is about what a layout takes in memory for each extent beyond the first few.
+	extentBytes, fewExtents = 192, 16
+)
+
+// version is the layout of a range at one moment, with its slabs kept alive.
+type version struct {
+	// first is the first page of the layout; the others wait in rest.
+	first *catalog.Answer
+	rest  *spool
+	cover *lease.Read
+	// memory is for the layout, and for whatever its reader adds.
+	memory flow.Claim
+}
+
+func (v *version) close() {
+	v.cover.End()
+	v.rest.close()
+	v.memory.Release()
+}
+
+// pages returns a function that returns one page after another, and then nil.
+func (v *version) pages() func() (*catalog.Answer, error) {
+	next := -2
+	return func() (*catalog.Answer, error) {
+		if next++; next < 0 {
+			return v.first, nil
+		}
+		return v.rest.page(next)
+	}
+}
+
+// asker puts a look to a shard.
+type asker func(ctx context.Context, shard uint32, look *catalog.Look) (*catalog.Answer, error)
+
+func (s *Service) ask(ctx context.Context, shard uint32, look *catalog.Look) (*catalog.Answer, error) {
+	turn, err := s.lookups[shard].Acquire(ctx, shareholder(ctx), 1)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.Release()
+	return s.meta.Ask(ctx, shard, look.Query())
+}
+
+// confinement returns the bucket that a name's file must belong to, or "" if the
+// request's key is for all buckets.
+func confinement(ctx context.Context, name string) string {
+	if keyring.From(ctx).Scoped() {
+		return entry.BucketOf(name)
+	}
+	return ""
+}
+
+// find follows a look to its file, and fetches all of the layout that it asks for.
+func (s *Service) find(ctx context.Context, look *catalog.Look, ask asker) (*version, error) {
+	r, confinedTo, limit := s.newRoute(look.Target), confinement(ctx, look.Target.Name), min(look.Limit, shortLayout)
+	for {
+		look = &catalog.Look{Target: r.target, Reader: s.session.Holder(), Limit: limit, From: look.From, To: look.To, Detail: look.Detail}
+		look.ConfinedTo = confinedTo
+		shard := s.shardOf(r.target)
+		v := &version{cover: s.session.BeginRead(shard), memory: s.readMemory.Claim(shareholder(ctx))}
+		var err error
+		if v.first, err = ask(ctx, shard, look); err == nil && v.first.More {
+			err = s.fetchPages(ctx, shard, look, v)
+		} else if err == nil {
+			v.cover.Needs(entry.Slabs(v.first.Extents))
+			err = v.memory.Grow(ctx, layoutBytes(len(v.first.Extents)))
+		}
+		if err == nil && v.first.Outcome() == catalog.Outcome_OUTCOME_DONE {
+			return v, nil
+		}
+		v.close()
+		switch {
+		case err == nil:
+			err = s.detour(ctx, &r, v.first.Result)
+		case errors.Is(err, meta.ErrScanLost) && s.rt.Elapsed() < r.deadline:
+			err = nil
+		}
+		if errors.Is(err, meta.ErrOverloaded) {
+			return nil, ErrOverloaded
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// fetchPages takes a long layout from the shard at once, so that a slow client
+// keeps no view open there, and a change of leader cannot break its read.
+func (s *Service) fetchPages(ctx context.Context, shard uint32, look *catalog.Look, v *version) error {
+	v.first, look.Limit = nil, catalog.MaxPage
+	turn, err := s.scans.Acquire(ctx, shareholder(ctx), 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	var slabs []uint64
+	err = s.meta.Scan(ctx, shard, look, func(page *catalog.Answer) error {
+		slabs = append(slabs, entry.Slabs(page.Extents)...)
+		slices.Sort(slabs)
+		slabs = slices.Compact(slabs)
+		switch {
+		case v.first != nil && look.Detail:
+			return v.rest.add(page)
+		case v.first != nil:
+			return v.rest.addInShortPages(page.Extents)
+		}
+		if v.first = page; !page.More {
+			return v.memory.Grow(ctx, layoutBytes(len(page.Extents)))
+		}
+		if v.rest, err = s.newSpool(ctx); err != nil {
+			return err
+		}
+		if !look.Detail && len(page.Extents) > shortLayout {
+			if err := v.rest.addInShortPages(page.Extents[shortLayout:]); err != nil {
+				return err
+			}
+			v.first = &catalog.Answer{ // The page itself must stay whole, as the scan goes on from its end.
+				Result: page.Result, Entry: page.Entry, Origin: page.Origin, From: page.From, To: page.To,
+				Extents: slices.Clone(page.Extents[:shortLayout]),
+			}
+		}
+		return v.memory.Grow(ctx, 2*layoutBytes(len(v.first.Extents))) // The first page stays while a later one is read.
+	})
+	v.cover.Needs(slabs)
+	return err
+}
+
+func layoutBytes(extents int) int64 { return int64(max(extents-fewExtents, 0)) * extentBytes }
+
+// Stat describes a file's current version.
+func (s *Service) Stat(ctx context.Context, name string) (*catalog.Info, error) {
+	if err := s.checkName(ctx, name); err != nil {
+		return nil, err
+	}
+	return s.stat(ctx, name)
+}
+
+func (s *Service) stat(ctx context.Context, name string) (*catalog.Info, error) {
+	v, err := s.find(ctx, &catalog.Look{Target: &catalog.Target{Name: name}}, s.ask)
+	if err != nil {
+		return nil, err
+	}
+	v.close()
+	return v.first.Result.Info, nil
+}

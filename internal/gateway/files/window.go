@@ -1,0 +1,100 @@
+package files
+
+import (
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// window is a part of a read on its way to the client.
+type window struct {
+	*task.Future[[]byte]
+	buffer   *[]byte
+	borrowed bool
+}
+
+// reserve finds memory for the next window, and returns its length or zero.
+func (r *Reader) reserve() int64 {
+	switch {
+	case r.Range.To-r.offset > ownWindowBytes && !r.slow && r.borrowed.TryGrow(windowBytes):
+		return windowBytes
+	case !r.ownInUse:
+		r.ownInUse = true
+		return ownWindowBytes
+	}
+	return 0
+}
+
+// release gives the memory of a window back that the client has taken.
+func (r *Reader) release(w window) {
+	r.service.buffers.Put(w.buffer)
+	if w.borrowed {
+		r.borrowed.Shrink(windowBytes)
+	} else {
+		r.ownInUse = false
+	}
+}
+
+func (r *Reader) fetchAhead() error {
+	for len(r.windows) < windowsAhead && r.offset < r.Range.To {
+		s, first := r.service, r.offset == r.Range.From
+		length := r.reserve()
+		if length == 0 {
+			break
+		}
+		buffer := s.buffers.Get(int(min(length, r.Range.To-r.offset)))
+		data, parts, err := r.nextWindow(*buffer)
+		if err != nil {
+			return err
+		}
+		book := s.rightOfWay.book
+		if first {
+			book = s.rightOfWay.bookFirst
+		}
+		wait := book(s.rt.Elapsed(), len(data))
+		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(s.rt, func() ([]byte, error) {
+			if wait > 0 && !task.Sleep(r.ctx, s.rt, wait) {
+				return nil, r.ctx.Err()
+			}
+			turn, err := s.fetches.Acquire(r.ctx, shareholder(r.ctx), fetchWeight(len(parts), len(data)))
+			if err != nil {
+				return nil, err
+			}
+			defer turn.Release()
+			return data, s.chunks.Read(r.ctx, parts)
+		})})
+	}
+	return nil
+}
+
+// nextWindow returns the start of a buffer with its holes cleared, and the parts that fill the rest.
+func (r *Reader) nextWindow(data []byte) (_ []byte, parts []chunks.Part, err error) {
+	from, to := r.offset, r.offset+int64(len(data))
+	for r.offset < to && len(parts) < catalog.MaxPage {
+		if len(r.extents) == 0 {
+			page, err := r.nextPage()
+			if err != nil {
+				return nil, nil, err
+			}
+			r.extents = page.GetExtents()
+		}
+		if len(r.extents) == 0 || r.extents[0].Offset >= to {
+			clear(data[r.offset-from:])
+			r.offset = to
+			break
+		}
+		if to < min(r.extents[0].End(), r.Range.To) {
+			if border := r.extents[0].BlockStart(to); border > from && border < to {
+				to = border
+				continue
+			}
+		}
+		x := r.extents[0].Clip(r.offset, to)
+		clear(data[r.offset-from : x.Offset-from])
+		parts = append(parts, chunks.Part{Extent: x, Into: data[x.Offset-from : x.End()-from]})
+		if r.offset = x.End(); r.offset == r.extents[0].End() {
+			r.extents = r.extents[1:]
+		}
+	}
+	return data[:r.offset-from], parts, nil
+}

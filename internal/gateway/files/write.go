@@ -1,0 +1,136 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/meta"
+)
+
+// write is a request on its way to being committed.
+type write struct {
+	request *Request
+	// key and the fingerprints are those of its receipt.
+	key               []byte
+	fingerprint       uint64
+	otherFingerprints []uint64
+	body              body
+	label             *entry.Label
+	route             route
+	// reply is to the last attempt that was made along with other writes.
+	reply commitReply
+	// uncertain is set once a command that could make the change got no answer.
+	uncertain bool
+	// attempt numbers the attempts of a write that others must not overtake.
+	attempt uint64
+}
+
+func (w *write) command(writer uint64) *catalog.Command {
+	r := w.request
+	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
+		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.fingerprint, Conditions: r.Conditions,
+		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
+		Attempt: w.attempt, Confined: r.sender.Scoped(), Label: w.label, MayBeMissing: r.MayBeMissing, Fields: r.Fields, Decoded: r.Decoded,
+		OtherFingerprints: w.otherFingerprints,
+	}}}
+}
+
+// take returns the result of a command that could have made the change.
+func (w *write) take(reply commitReply) (*catalog.Result, error) {
+	w.uncertain = w.uncertain || reply.Uncertain
+	return reply.One()
+}
+
+// explain keeps an error from promising that nothing changed, unless that is known.
+func (w *write) explain(err error) error {
+	switch {
+	case err != nil && w.uncertain:
+		return fmt.Errorf("%w: %s", ErrUncertain, err.Error())
+	case errors.Is(err, meta.ErrOverloaded):
+		return ErrOverloaded
+	}
+	return err
+}
+
+func (s *Service) attempt(ctx context.Context, w *write) (*catalog.Result, error) {
+	shard, weight := s.shardOf(w.route.target), changeWeight(w.request.Verb)
+	staged := len(w.body.small) > 0 && w.body.written == nil
+	if !staged || weight > 1 {
+		turn, err := s.changes[shard].Acquire(ctx, w.request.sender.FlowKey(), weight)
+		if err != nil {
+			return nil, err
+		}
+		defer turn.Release()
+	}
+	if staged {
+		s.stageAndCommit(w)
+		return w.take(w.reply)
+	}
+	return w.take(s.meta.Commit(ctx, shard, w.command(s.session.Holder())))
+}
+
+func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
+	for {
+		result, err := s.attempt(ctx, w)
+		if err == nil && result.Transaction != nil {
+			result, err = s.transact(ctx, w, result.Transaction)
+		}
+		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_FORMERS {
+			var replayed []*catalog.Result
+			if replayed, err = s.checkFormers(ctx, &w.route, result.Binding, w); err == nil && replayed[0] == nil {
+				continue
+			}
+			result = replayed[0]
+		}
+		if err != nil {
+			return nil, err
+		}
+		if result.Outcome == catalog.Outcome_OUTCOME_DONE {
+			// The change has been made. If its edit cannot be finished now, the file's next user or a sweep does that.
+			_ = s.meta.FinishEdit(ctx, result.Editing, w.route.deadline)
+			return result.Info, nil
+		}
+		if err := s.detour(ctx, &w.route, result); err != nil {
+			return nil, err
+		}
+		if result.Outcome == catalog.Outcome_OUTCOME_FENCED {
+			if w.body.small == nil {
+				return nil, errors.New("the gateway lost its lease, or the file's shard was down, while the body was arriving")
+			}
+			w.body.releaseChunks()
+		}
+	}
+}
+
+// checkFormers asks the shards that a name has lately led to whether one of them has
+// made these changes already. They can no longer make them, so a no is final. It
+// returns each write's first answer or nil, and routes the latter back to the name.
+func (s *Service) checkFormers(ctx context.Context, r *route, binding *catalog.Binding, writes ...*write) ([]*catalog.Result, error) {
+	replayed, commands := make([]*catalog.Result, len(writes)), make([]*catalog.Command, len(writes))
+	if s.rt.Elapsed() > r.deadline {
+		return replayed, fmt.Errorf("%w: the name keeps being given to other files", meta.ErrUnavailable)
+	}
+	for i, w := range writes {
+		commands[i] = &catalog.Command{Kind: &catalog.Command_Replay{Replay: &catalog.Replay{Key: w.key, Fingerprint: w.fingerprint}}}
+	}
+	for _, former := range binding.Formers {
+		results, err := s.meta.DoAll(ctx, former.Shard, commands)
+		if err != nil {
+			return replayed, err
+		}
+		for i, result := range results {
+			if replayed[i] == nil && result.Outcome != catalog.Outcome_OUTCOME_NOT_FOUND {
+				replayed[i] = result
+			}
+		}
+		if !slices.Contains(replayed, nil) {
+			break
+		}
+	}
+	r.target = s.endorse(&catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision})
+	return replayed, nil
+}

@@ -1,0 +1,33 @@
+package httpapi
+
+import (
+	"net/http"
+	"strings"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/gateway/problem"
+)
+
+// authenticate finds the request's key, and has all that follows done for it.
+func (x *exchange) authenticate() (err error) {
+	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return problem.New(http.StatusUnauthorized, "unauthorized", "send Authorization: Bearer TOKEN, with a token from cluster.json or quarry key create")
+	}
+	if x.caller, err = x.Keys.ByToken(x.ctx, token); err != nil {
+		return err
+	}
+	x.ctx = keyring.With(x.ctx, x.caller)
+	return nil
+}
+
+// allowAppend judges an append with these headers. Whoever gives a new file its
+// expiry destroys all that others will append to it, so that takes the right to write.
+func (f fields) allowAppend(caller *keyring.Key, name string) error {
+	needed := keyring.Append
+	if expiry, _ := f.expiry(); expiry != nil {
+		needed = keyring.Write
+	}
+	return caller.Allow(needed, entry.BucketOf(name))
+}

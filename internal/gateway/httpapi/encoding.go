@@ -1,0 +1,91 @@
+package httpapi
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+)
+
+const (
+	defaultType = "application/octet-stream"
+	// curlsType is what curl says of any body, unless it is told otherwise.
+	curlsType = "application/x-www-form-urlencoded"
+)
+
+// describingHeaders are kept with a file. They are sorted, as a label's fields are.
+var describingHeaders = []struct{ header, field string }{
+	{"Cache-Control", "cache-control"}, {"Content-Disposition", "content-disposition"},
+	{"Content-Encoding", entry.EncodingField}, {"Content-Type", "content-type"},
+}
+
+// encoding returns the body's Content-Encoding in lower case, or "" if it is plain.
+func (f fields) encoding() string {
+	encoding, _ := f.header("Content-Encoding")
+	if encoding = strings.ToLower(encoding); encoding == "identity" {
+		return ""
+	}
+	return encoding
+}
+
+// description returns the headers that a put, or an append that creates a file, leaves with it.
+func (f fields) description(verb catalog.Verb) (kept []*entry.Field, err error) {
+	bytes := 0
+	for _, d := range describingHeaders {
+		value, _ := f.header(d.header)
+		switch {
+		case value == "",
+			d.header == "Content-Type" && (value == defaultType || value == curlsType),
+			d.field == entry.EncodingField && (verb != catalog.Verb_VERB_PUT || f.encoding() == ""):
+			continue
+		case !utf8.ValidString(value) || strings.ContainsFunc(value, func(c rune) bool { return c != '\t' && unicode.IsControl(c) }):
+			return nil, invalid("%s must be text in UTF-8", d.header)
+		}
+		kept, bytes = append(kept, &entry.Field{Name: d.field, Value: value}), bytes+len(d.field)+len(value)
+	}
+	if bytes > entry.MaxFieldBytes {
+		return nil, invalid("the headers that are kept with a file have at most %d bytes together", entry.MaxFieldBytes)
+	}
+	return kept, nil
+}
+
+// showDescription is the reverse of description.
+func (x *exchange) showDescription(label *entry.Label) {
+	header := x.w.Header()
+	header.Set("Content-Type", defaultType)
+	for _, d := range describingHeaders {
+		if value := label.Field(d.field); value != "" {
+			header.Set(d.header, value)
+		}
+	}
+	forbidScript(header)
+}
+
+// forbidScript keeps a browser from running a stored page or image on the gateway's
+// origin, where the console holds the admin token.
+func forbidScript(header http.Header) {
+	header.Set("Content-Security-Policy", "sandbox")
+	header.Set("X-Content-Type-Options", "nosniff")
+}
+
+// withPlainBody calls use with the request's body, decoded if it has an encoding. The
+// length is -1 if unknown.
+func (x *exchange) withPlainBody(use func(body io.Reader, length int64) error) error {
+	if x.encoding() == "" {
+		return use(x.r.Body, x.r.ContentLength)
+	}
+	decoded, err := x.Files.Decode(x.ctx, x.encoding(), x.r.Body)
+	if err != nil {
+		return err
+	}
+	defer decoded.Close()
+	return use(decoded, -1)
+}
+
+var errEncodedOverwrite = fmt.Errorf("%w: PATCH takes the bytes as they are to be stored", files.ErrUnsupportedEncoding)

@@ -1,0 +1,70 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/maintenance/members"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/maintenance/repack"
+)
+
+func invalid(format string, arguments ...any) error {
+	return problem.New(http.StatusBadRequest, "bad_request", format, arguments...)
+}
+
+var knownErrors = []problem.Known{
+	problem.Is(files.ErrInvalid, http.StatusBadRequest, "bad_request"),
+	problem.Is(files.ErrExpiryInPast, http.StatusBadRequest, "expiry_in_past"),
+	problem.Is(keyring.ErrInvalid, http.StatusBadRequest, "bad_request"),
+	problem.Is(keyring.ErrUnknown, http.StatusUnauthorized, "unauthorized"),
+	problem.Is(keyring.ErrForbidden, http.StatusForbidden, "forbidden"),
+	problem.Is(keyring.ErrNoSuchKey, http.StatusNotFound, "not_found"),
+	problem.Is(files.ErrNotFound, http.StatusNotFound, "not_found"),
+	problem.Is(files.ErrNoSuchBucket, http.StatusNotFound, "no_such_bucket"),
+	problem.Is(files.ErrExists, http.StatusConflict, "exists"),
+	problem.Is(files.ErrKeyReused, http.StatusConflict, "idempotency_conflict"),
+	problem.Is(files.ErrEncodedFile, http.StatusConflict, "encoding_conflict"),
+	problem.Is(repack.ErrInputsChanged, http.StatusConflict, "inputs_changed"),
+	problem.Is(members.ErrNoSuchNode, http.StatusNotFound, "not_found"),
+	problem.Is(members.ErrRefused, http.StatusConflict, "refused"),
+	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "precondition_failed"),
+	problem.Is(files.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"),
+	problem.Is(files.ErrUnsupportedEncoding, http.StatusUnsupportedMediaType, "unsupported_encoding"),
+	problem.Is(files.ErrOverloaded, http.StatusTooManyRequests, "overloaded"),
+	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "no_space"),
+}
+
+func problemOf(err error) *problem.Problem { return problem.Of(err, knownErrors, "unavailable") }
+
+// fail answers with an error if it still can, and returns the error's status.
+func (x *exchange) fail(err error) int {
+	if errors.Is(err, errNotModified) {
+		x.w.WriteHeader(http.StatusNotModified)
+		return http.StatusNotModified
+	}
+	p := problemOf(err)
+	if x.answering {
+		if httpserver.Connection(x.r).Err() == nil {
+			x.Logger.Warn("an answer was broken off", "name", x.name, "cause", err)
+		}
+		return p.Status
+	}
+	x.w.Header().Set("Quarry-Error", p.Code) // The answer to HEAD has no body.
+	switch p.Status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		x.w.Header().Set("Retry-After", "1")
+	case http.StatusUnsupportedMediaType:
+		if x.r.Method == http.MethodPost {
+			x.w.Header().Set("Accept-Encoding", files.Encodings)
+		}
+	case http.StatusUnauthorized:
+		x.w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	x.answering = x.answerJSON(p.Status, p) != nil
+	return p.Status
+}

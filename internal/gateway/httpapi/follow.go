@@ -1,0 +1,44 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+)
+
+func (x *exchange) follow() error {
+	from, err := x.number("from", 0)
+	if err != nil {
+		return err
+	}
+	ctx, out := x.ctx, flushing{x.w}
+	end, err := x.Files.Follow(ctx, x.name, min(from, entry.MaxSize), func(info *catalog.Info) error {
+		if err := x.admitRead(info); err != nil {
+			return err
+		}
+		x.w.Header().Set("Content-Type", defaultType)
+		forbidScript(x.w.Header())
+		x.w.Header().Set("Trailer", "Quarry-Follow-End")
+		x.answering = true
+		_, err := out.Write(nil)
+		return err
+	}, out)
+	if x.answering && httpserver.Stopping(ctx) {
+		err, end = nil, cmp.Or(end, "shutdown")
+	}
+	if err == nil {
+		x.w.Header().Set("Quarry-Follow-End", string(end))
+	}
+	return err
+}
+
+// flushing sends each write at once.
+type flushing struct{ w http.ResponseWriter }
+
+func (f flushing) Write(data []byte) (int, error) {
+	count, err := f.w.Write(data)
+	return count, cmp.Or(err, http.NewResponseController(f.w).Flush())
+}

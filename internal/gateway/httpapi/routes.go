@@ -1,0 +1,143 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/gateway/problem"
+)
+
+// route is one thing that can be asked of a path, by a method and perhaps a parameter.
+type route struct {
+	name              string
+	method, parameter string
+	// options are the other parameters that it takes.
+	options []string
+	allow   func(caller *keyring.Key, name string) error
+	serve   func(*exchange) error
+}
+
+// routes has those of each path. A path that ends in a slash is followed by a name.
+var routes = map[string][]route{
+	"/v1/files/": {
+		{"append", "POST", "append", nil, needs(keyring.Append), (*exchange).append},
+		{"put", "PUT", "", nil, needs(keyring.Write), (*exchange).put},
+		{"overwrite", "PATCH", "offset", nil, needs(keyring.Write), (*exchange).overwrite},
+		{"truncate", "POST", "truncate", nil, needs(keyring.Write), (*exchange).truncate},
+		{"delete", "DELETE", "", nil, needs(keyring.Write), (*exchange).delete},
+		{"expiry", "POST", "expiry", nil, needs(keyring.Write), (*exchange).setExpiry},
+		{"tier", "POST", "tier", nil, needs(keyring.Write), (*exchange).setTier},
+		{"link", "POST", "link", nil, needs(keyring.Write), (*exchange).link},
+		{"rename", "POST", "rename", nil, needs(keyring.Write), (*exchange).rename},
+		{"repack", "POST", "repack", nil, needs(keyring.Write), whileAwaited((*exchange).repack)},
+		{"get", "GET", "", nil, needs(keyring.Read), (*exchange).get},
+		{"head", "HEAD", "", nil, needs(keyring.Read), (*exchange).head},
+		{"follow", "GET", "follow", []string{"from"}, needs(keyring.Read), whileAwaited((*exchange).follow)},
+		{"layout", "GET", "layout", nil, needs(keyring.Read), (*exchange).layout},
+		{"list", "GET", "list", []string{"prefix", "after", "limit"}, needs(keyring.Read), (*exchange).list},
+	},
+	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},
+	"/v1/buckets/": {
+		{"create_bucket", "PUT", "", nil, runsTheBucket, (*exchange).putBucket},
+		{"get_bucket", "GET", "", nil, runsTheBucket, (*exchange).getBucket},
+		{"head_bucket", "HEAD", "", nil, usesTheBucket, (*exchange).headBucket},
+	},
+	"/v1/status":        {{"status", "GET", "", nil, runsTheCluster, (*exchange).status}},
+	"/v1/fsck":          {{"fsck", "POST", "", nil, runsTheCluster, whileAwaited((*exchange).fsck)}},
+	"/v1/recover":       {{"recover", "POST", "accept-loss", nil, runsTheCluster, (*exchange).acceptLoss}},
+	"/v1/repack/pause":  {{"pause", "POST", "", nil, runsTheCluster, (*exchange).pauseRepacking}},
+	"/v1/repack/resume": {{"resume", "POST", "", nil, runsTheCluster, (*exchange).resumeRepacking}},
+	"/v1/keys": {
+		{"create_key", "POST", "", nil, runsTheCluster, (*exchange).createKey},
+		{"list_keys", "GET", "", nil, runsTheCluster, (*exchange).listKeys},
+	},
+	"/v1/keys/":     {{"revoke_key", "DELETE", "", nil, runsTheCluster, (*exchange).revokeKey}},
+	"/v1/rotations": {{"sync_rotations", "POST", "sync", nil, runsTheCluster, (*exchange).syncRotations}},
+	"/v1/rotations/": {
+		{"begin_rotation", "POST", "begin", nil, runsTheCluster, (*exchange).beginRotation},
+		{"finish_rotation", "POST", "finish", nil, runsTheCluster, (*exchange).finishRotation},
+	},
+	"/v1/records": {{"records", "GET", "", nil, isTheAuthority, (*exchange).records}},
+	"/v1/nodes":   {{"list_nodes", "GET", "", nil, runsTheCluster, (*exchange).listNodes}},
+	"/v1/nodes/": {
+		{"change_node", "POST", "drain", nil, runsTheCluster, (*exchange).drainNode},
+		{"change_node", "POST", "undrain", nil, runsTheCluster, (*exchange).undrainNode},
+		{"remove_node", "DELETE", "", nil, runsTheCluster, (*exchange).removeNode},
+	},
+	"/v1/replicas": {{"set_replicas", "PUT", "count", nil, runsTheCluster, (*exchange).setReplicas}},
+}
+
+// whileAwaited marks the few routes that end when their client hangs up. They may
+// take hours without a byte to send, and change no file's content.
+func whileAwaited(serve func(*exchange) error) func(*exchange) error {
+	return func(x *exchange) error {
+		x.ctx = httpserver.UntilHangUp(x.ctx, x.r)
+		return serve(x)
+	}
+}
+
+func needs(right keyring.Right) func(*keyring.Key, string) error {
+	return func(caller *keyring.Key, name string) error { return caller.Allow(right, entry.BucketOf(name)) }
+}
+
+func appendsSomewhere(caller *keyring.Key, _ string) error {
+	return caller.AllowSomewhere(keyring.Append)
+}
+
+func usesTheBucket(caller *keyring.Key, name string) error {
+	if caller.Allow(keyring.Read, name) == nil {
+		return nil
+	}
+	return caller.Allow(keyring.Append, name)
+}
+
+func runsTheBucket(caller *keyring.Key, name string) error { return caller.Allow(keyring.Admin, name) }
+func isTheAuthority(caller *keyring.Key, _ string) error   { return caller.AllowAuthority() }
+func runsTheCluster(caller *keyring.Key, _ string) error   { return caller.AllowCluster() }
+
+// findRoute ignores no parameter: a misspelt ?append must not become something else,
+// nor a ?dry-run the real thing.
+func (x *exchange) findRoute() (*route, error) {
+	var offered []route
+	offered, x.name = routesOf(x.r.URL.Path)
+	for i := range offered {
+		if r := &offered[i]; r.method == x.r.Method && x.asksFor(r) {
+			return r, nil
+		}
+	}
+	var methods []string
+	for _, r := range offered {
+		methods = append(methods, r.method)
+	}
+	switch {
+	case offered == nil:
+		return nil, problem.New(http.StatusNotFound, "not_found", "there is no %s", x.r.URL.Path)
+	case slices.Contains(methods, x.r.Method):
+		return nil, invalid("%s ?%s has a parameter too many or too few", x.r.Method, x.r.URL.RawQuery)
+	}
+	slices.Sort(methods)
+	allowed := strings.Join(slices.Compact(methods), ", ")
+	x.w.Header().Set("Allow", allowed)
+	return nil, problem.New(http.StatusMethodNotAllowed, "bad_request", "this takes %s, not %s", allowed, x.r.Method)
+}
+
+func routesOf(path string) (offered []route, name string) {
+	_, name, _ = strings.Cut(strings.TrimPrefix(path, "/v1/"), "/")
+	if offered = routes[path[:len(path)-len(name)]]; offered != nil {
+		return offered, name
+	}
+	return routes[path], ""
+}
+
+func (x *exchange) asksFor(r *route) bool {
+	for parameter, values := range x.query {
+		if len(values) > 1 || parameter == "" || parameter != r.parameter && !slices.Contains(r.options, parameter) {
+			return false
+		}
+	}
+	return r.parameter == "" || x.query.Has(r.parameter)
+}

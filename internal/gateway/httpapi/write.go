@@ -1,0 +1,150 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/gateway/problem"
+)
+
+// change completes a request from what all writes share, and carries it out.
+func (x *exchange) change(request *files.Request) (err error) {
+	if _, given := x.header("If-Unmodified-Since"); given {
+		return problem.New(http.StatusNotImplemented, "not_implemented", "a time cannot tell versions apart: use If-Match")
+	}
+	request.Name = x.name
+	request.IdempotencyKey, _ = x.header(keyHeader)
+	if request.Conditions, err = x.conditions(); err != nil {
+		return err
+	}
+	if c := request.Conditions; c != nil && request.Destination != "" {
+		request.DestinationConditions, c.NoneMatch = &catalog.Conditions{NoneMatch: c.NoneMatch}, nil
+	}
+	info, err := x.Files.Change(x.ctx, request)
+	if err != nil {
+		return err
+	}
+	switch request.Verb {
+	case catalog.Verb_VERB_DELETE:
+		x.w.WriteHeader(http.StatusNoContent)
+		return nil
+	case catalog.Verb_VERB_APPEND:
+		x.w.Header()["Quarry-Offset"] = []string{strconv.FormatInt(info.Offset, 10)}
+	}
+	x.showVersion(info)
+	return nil
+}
+
+func (x *exchange) withBody(verb catalog.Verb) *files.Request {
+	return &files.Request{Verb: verb, Body: x.r.Body, Length: x.r.ContentLength}
+}
+
+// create carries out a request that may make a new file.
+func (x *exchange) create(request *files.Request) (err error) {
+	if request.Expiry, err = x.expiry(); err != nil {
+		return err
+	}
+	if request.Fields, err = x.description(request.Verb); err != nil {
+		return err
+	}
+	return x.change(request)
+}
+
+func (x *exchange) append() error {
+	if err := x.allowAppend(x.caller, x.name); err != nil {
+		return err
+	}
+	return x.withPlainBody(func(body io.Reader, length int64) error {
+		return x.create(&files.Request{Verb: catalog.Verb_VERB_APPEND, Body: body, Length: length, Decoded: x.encoding() != ""})
+	})
+}
+
+func (x *exchange) put() error {
+	if _, partial := x.header("Content-Range"); partial {
+		return invalid("PUT replaces a whole file; PATCH ?offset=N overwrites a range")
+	}
+	httpserver.AwaitTurn(x.r)
+	return x.create(x.withBody(catalog.Verb_VERB_PUT))
+}
+
+func (x *exchange) overwrite() (err error) {
+	if x.encoding() != "" {
+		return errEncodedOverwrite
+	}
+	request := x.withBody(catalog.Verb_VERB_OVERWRITE)
+	if request.Offset, err = x.number("offset", 0); err != nil {
+		return err
+	}
+	return x.change(request)
+}
+
+func (x *exchange) truncate() error {
+	size, err := x.number("truncate", 0)
+	if err != nil {
+		return err
+	}
+	return x.change(&files.Request{Verb: catalog.Verb_VERB_TRUNCATE, Offset: size})
+}
+
+func (x *exchange) delete() error { return x.change(&files.Request{Verb: catalog.Verb_VERB_DELETE}) }
+
+func (x *exchange) setExpiry() error {
+	expiry, err := x.expiry()
+	if err != nil {
+		return err
+	}
+	if expiry == nil {
+		return invalid("?expiry needs Quarry-TTL or Quarry-Expires-At")
+	}
+	return x.change(&files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Expiry: expiry})
+}
+
+func (x *exchange) setTier() error {
+	tier := slices.Index(tierNames, x.query.Get("tier"))
+	if tier < 0 {
+		return invalid("tier is %s", strings.Join(tierNames, " or "))
+	}
+	return x.change(&files.Request{Verb: catalog.Verb_VERB_SET_TIER, Tier: entry.Tier(tier)})
+}
+
+func (x *exchange) link() error {
+	return x.giveName(catalog.Verb_VERB_LINK, x.query.Get("link"))
+}
+
+func (x *exchange) rename() error {
+	return x.giveName(catalog.Verb_VERB_RENAME, x.query.Get("rename"))
+}
+
+func (x *exchange) giveName(verb catalog.Verb, destination string) error {
+	if err := x.caller.Allow(keyring.Write, entry.BucketOf(destination)); err != nil {
+		return err
+	}
+	return x.change(&files.Request{Verb: verb, Destination: destination})
+}
+
+func (x *exchange) repack() error {
+	conditions, err := x.conditions()
+	if err != nil {
+		return err
+	}
+	info, err := x.Files.Stat(x.ctx, x.name)
+	if err != nil {
+		return err
+	}
+	if !conditions.Met(info) {
+		return files.ErrConditionFailed
+	}
+	if err := x.Repacker.File(x.ctx, info); err != nil {
+		return err
+	}
+	x.showVersion(info)
+	return nil
+}

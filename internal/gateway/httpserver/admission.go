@@ -1,0 +1,210 @@
+package httpserver
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// connBytes is about the memory of a connection and an ordinary request on it. No
+	// connection counts for less, so one limit bounds both memory and file descriptors.
+	connBytes = 32 << 10
+	// headFactor is how much memory a byte of a request's head can take once it is parsed.
+	headFactor = 20
+	// operatorRequests is how many requests the operator can make of a server that is full.
+	operatorRequests = 32
+	// longHeadBytes is what a session reads at a time. Nearly every head is shorter.
+	longHeadBytes = 4 << 10
+	// longHeadTurns is how many long heads are parsed at once.
+	longHeadTurns = 1
+)
+
+// Admission bounds the connections and the requests of all of a process's HTTP ports.
+//
+// A connection is safe only while it carries an admitted request. At any other time it may
+// be closed to make room for a new one: while it shakes hands, sends its head, is idle, or
+// is served without a key. Requests can take only seven eighths of the room, so there is
+// always a connection to close, and the operator can always connect.
+//
+// Long heads are parsed in turns. They need no key and cost a hundred times as much as
+// short ones, so a flood of them would otherwise keep the server from accepting anyone.
+type Admission struct {
+	lobby     *flow.Lobby
+	requests  *flow.Limit
+	longHeads *flow.Limit
+}
+
+// NewAdmission returns room for a number of ordinary connections.
+func NewAdmission(rt task.Runtime, connections int) *Admission {
+	capacity, operatorRoom := int64(connections)*connBytes, int64(min(operatorRequests, connections/16))*connBytes
+	return &Admission{
+		lobby:     flow.NewLobby(capacity),
+		requests:  flow.NewLimit(rt, flow.Config{Capacity: capacity / 8 * 7, OperatorRoom: operatorRoom}),
+		longHeads: flow.NewSemaphore(rt, longHeadTurns),
+	}
+}
+
+// Requests is the limit on the memory of the requests in progress, for metrics.
+func (a *Admission) Requests() *flow.Limit { return a.requests }
+
+// Caller is whoever sent a request.
+type Caller interface {
+	// Revocation returns an error once the caller has lost its rights. It must not block.
+	Revocation() error
+}
+
+// Admit lets a request in under a key, until its handler returns, or fails with
+// flow.ErrOverloaded. Soon after the caller is revoked, the request's body and answer
+// fail with the caller's error, even if the client stands still.
+func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
+	s := sessionOf(r)
+	if s == nil {
+		return nil
+	}
+	c := s.conn
+	if c.request, err = c.admission.requests.Acquire(context.Background(), key, c.weight); err != nil {
+		return err
+	}
+	if !c.seat.Pin(key) {
+		c.request.Release()
+		return flow.ErrOverloaded
+	}
+	c.setCaller(caller)
+	return nil
+}
+
+// Reserve charges a request for memory that it will hold while its client takes the
+// answer, or fails with flow.ErrOverloaded.
+func Reserve(r *http.Request, bytes int64) error {
+	s := sessionOf(r)
+	if s == nil {
+		return nil
+	}
+	c := s.conn
+	if c.request.Held() > 0 {
+		if err := c.request.Grow(context.Background(), bytes); err != nil {
+			return err
+		}
+	}
+	c.weigh(c.weight + bytes)
+	return nil
+}
+
+// weigh sets what the connection counts for.
+func (c *conn) weigh(bytes int64) {
+	if bytes = max(bytes, connBytes); bytes != c.weight {
+		c.weight = bytes
+		c.seat.Resize(bytes)
+	}
+}
+
+// beforeRead charges for a head that is not yet complete, and reports whether that may be
+// a long one. Where in the stream it began cannot be seen from here, so all that the
+// connection has received may be part of it. A head that comes in one piece is not charged.
+func (c *conn) beforeRead() (longHead bool) {
+	c.endTurn()
+	if !c.readingHead {
+		return false
+	}
+	c.weigh(headFactor * min(c.received, maxHeaderBytes))
+	return c.received >= longHeadBytes
+}
+
+// awaitTurn waits until more of a long head, which has just been read, may be parsed. The
+// turn ends at the next read or write, so no client can keep it by standing still.
+func (c *conn) awaitTurn() error {
+	turn, err := c.admission.longHeads.Acquire(c.open, c.address, 1)
+	if err != nil {
+		return net.ErrClosed
+	}
+	c.turn.Store(&turn)
+	return nil
+}
+
+// endTurn may be called from any goroutine.
+func (c *conn) endTurn() {
+	if turn := c.turn.Load(); turn != nil && c.turn.CompareAndSwap(turn, nil) {
+		turn.Release()
+	}
+}
+
+// beginHead and endHead enclose the reading of a head, or a TLS handshake.
+func (c *conn) beginHead() {
+	c.readingHead = true
+	c.allowForRead(headTime)
+}
+
+func (c *conn) endHead() {
+	c.readingHead = false
+	c.endTurn()
+}
+
+// beginRequest charges for a head that has been parsed, and notes how to send its answer.
+func (c *conn) beginRequest(r *http.Request) {
+	const separatorBytes = 2
+	c.answerOptional.Store(r.Method != http.MethodGet && r.Method != http.MethodHead)
+	c.holding.wanted.Store(mayBePipelined(r))
+	bytes := len(r.RequestURI)
+	for _, header := range [...]http.Header{r.Header, r.Trailer} {
+		for name, values := range header {
+			bytes += len(name)
+			for _, value := range values {
+				bytes += len(value) + separatorBytes
+			}
+		}
+	}
+	c.weigh(headFactor * int64(bytes))
+}
+
+// endRequest follows the handler. The connection may be closed to make room even while the end of its answer is sent.
+func (c *conn) endRequest() {
+	if c.request.Held() > 0 {
+		c.seat.Unpin()
+		c.request.Release()
+	}
+}
+
+// becomeIdle follows the last byte of an answer.
+func (c *conn) becomeIdle() {
+	c.setCaller(nil)
+	c.weigh(connBytes)
+}
+
+func (c *conn) setCaller(caller Caller) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.caller = caller
+}
+
+func (c *conn) revocation() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.caller == nil {
+		return nil
+	}
+	return c.caller.Revocation()
+}
+
+// Close may be called from any goroutine.
+func (c *conn) Close() error {
+	c.seat.Leave()
+	c.endTurn()
+	c.markClosed()
+	return c.socket.Close()
+}
+
+// eviction is how the lobby closes a connection. It also ends the wait for a turn, since
+// the memory of a connection that has lost its seat is no longer counted.
+type eviction struct {
+	socket     net.Conn
+	markClosed context.CancelFunc
+}
+
+func (e eviction) Close() error {
+	e.markClosed()
+	return e.socket.Close()
+}

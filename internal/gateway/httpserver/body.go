@@ -1,0 +1,63 @@
+package httpserver
+
+import (
+	"errors"
+	"io"
+	"net/http"
+)
+
+// mostDiscardedBytes is how much of a body that its handler has left is read to keep the connection.
+const mostDiscardedBytes = 256 << 10
+
+var errBodyLeft = errors.New("the rest of the body was given up")
+
+// body is a request's body. It fails when its sender stands still.
+type body struct {
+	session *session
+	from    io.Reader
+	// unread is negative if the length is unknown.
+	unread int64
+	// uninvited is set while the client may be waiting for 100 Continue.
+	uninvited bool
+	// err is io.EOF after the last byte. After any other, the next request's place is unknown.
+	err error
+}
+
+// begin takes the place of a request's body.
+func (b *body) begin(s *session, r *http.Request) {
+	if r.ContentLength == 0 {
+		*b = body{err: io.EOF}
+		return
+	}
+	*b = body{session: s, from: r.Body, unread: r.ContentLength, uninvited: r.ProtoMinor > 0 && expectsContinue(r)}
+	r.Body = b
+}
+
+func (b *body) Read(buffer []byte) (count int, _ error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	if b.uninvited {
+		b.session.answer.WriteHeader(http.StatusContinue)
+	}
+	b.session.conn.allowForRead(b.session.conn.writerStall)
+	count, b.err = b.from.Read(buffer)
+	b.unread -= int64(count)
+	return count, b.err
+}
+
+// Close does nothing, as the session deals with what is left.
+func (*body) Close() error { return nil }
+
+func (b *body) ended() bool { return b.err == io.EOF } //nolint:errorlint // Only that very error is an end.
+
+// discard reads what is left, unless that is much, and reports whether the body has ended.
+func (b *body) discard() bool {
+	if b.err == nil && b.unread < mostDiscardedBytes {
+		_, _ = io.CopyN(io.Discard, b, mostDiscardedBytes+1) // An error stays in b.
+	}
+	if b.err == nil {
+		b.err = errBodyLeft
+	}
+	return b.ended()
+}

@@ -1,0 +1,183 @@
+// Package httpserver is the doors' HTTP server. It lets a client be as slow as it likes, but not
+// stand still for ever. Requests are parsed by net/http, and served by its kind of handler.
+// Only the loop around them is not net/http's, whose contexts, goroutines and copies of
+// headers were a sixth of what an append cost a gateway.
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/tcp"
+)
+
+const (
+	// readerStall is how long a client may take no byte of an answer.
+	readerStall = 5 * time.Minute
+	// writerStall is how long it may send no byte of a body.
+	writerStall = 2 * time.Minute
+	// check is how often a blocked read or write looks at the time, and at its caller's rights.
+	check = 5 * time.Second
+	// forever outlasts any connection.
+	forever = 100 * 365 * 24 * time.Hour
+)
+
+// Listen returns a listener of patient connections.
+func (a *Admission) Listen(address string) (net.Listener, error) {
+	inner, err := net.Listen("tcp", address)
+	return listener{inner, a, check, writerStall}, err
+}
+
+type listener struct {
+	net.Listener
+	admission          *Admission
+	check, writerStall time.Duration
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if accepted, err = tcp.New(accepted); err != nil {
+		return nil, err
+	}
+	// Should this fail, so does the first read.
+	_ = accepted.SetDeadline(time.Now().Add(l.check))
+	address := flow.AddressKey(accepted.RemoteAddr().String())
+	open, markClosed := context.WithCancel(context.Background())
+	seat := l.admission.lobby.Enter(address, connBytes, eviction{accepted, markClosed})
+	holding := &holdingSocket{socket: accepted.(socket)}
+	return &conn{
+		socket: holding, holding: holding, check: l.check, writerStall: l.writerStall,
+		admission: l.admission, address: address, seat: seat, weight: connBytes, open: open, markClosed: markClosed,
+	}, nil
+}
+
+// socket is a TCP connection without ReadFrom and WriteTo, which would go around a conn's rules.
+type socket interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
+// conn keeps its deadlines only to within a check. They move several times a
+// request, which would be costly with real timers. The socket's own deadlines just ring now and then.
+type conn struct {
+	socket
+	// holding is the socket again, with its own type.
+	holding            *holdingSocket
+	check, writerStall time.Duration
+	// answerOptional is set while a write is answered. If its client has closed the socket,
+	// the answer is dropped without an error. Otherwise the session would give the connection
+	// up, and with it the pipelined writes that have arrived behind this one.
+	answerOptional atomic.Bool
+
+	admission *Admission
+	address   flow.Key
+	seat      *flow.Seat
+	// open ends when the connection is closed.
+	open       context.Context
+	markClosed context.CancelFunc
+	// turn is set while a part of a long head is parsed.
+	turn atomic.Pointer[flow.Claim]
+	// These belong to the goroutine that reads the connection.
+	readingHead bool
+	received    int64
+	weight      int64
+	request     flow.Claim
+
+	mu     sync.Mutex
+	readBy time.Time
+	caller Caller
+	// cutOff is set once a read has failed because its caller was revoked.
+	cutOff error
+}
+
+func (c *conn) SetReadDeadline(deadline time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.readBy = deadline; c.readOverdue() {
+		return c.socket.SetReadDeadline(deadline)
+	}
+	return nil
+}
+
+// allowForRead moves the deadline. That fails only on a closed connection, as the read then does.
+func (c *conn) allowForRead(wait time.Duration) { _ = c.SetReadDeadline(time.Now().Add(wait)) }
+
+func (c *conn) readOverdue() bool { return !c.readBy.IsZero() && time.Until(c.readBy) <= 0 }
+
+// readOn sets the socket's deadline anew, unless the one that was asked for has passed
+// or the caller is revoked. Then the socket's stays in the past, and so each later read
+// comes here too.
+func (c *conn) readOn(timeout error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.readOverdue() {
+		return timeout
+	}
+	if c.cutOff == nil && c.caller != nil {
+		c.cutOff = c.caller.Revocation()
+	}
+	if c.cutOff != nil {
+		return c.cutOff
+	}
+	return c.socket.SetReadDeadline(time.Now().Add(c.check))
+}
+
+func (c *conn) Read(buffer []byte) (int, error) {
+	longHead := c.beforeRead()
+	for {
+		count, err := c.socket.Read(buffer)
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.received += int64(count)
+			if longHead && err == nil {
+				if err := c.awaitTurn(); err != nil {
+					return 0, err
+				}
+			}
+			return count, err
+		}
+		if err := c.readOn(err); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// SetWriteDeadline does nothing, as Write has its own rule.
+func (*conn) SetWriteDeadline(time.Time) error { return nil }
+
+// Write times the client's stalls, not the write: one window of a file may take
+// a slow reader an hour.
+func (c *conn) Write(data []byte) (written int, err error) {
+	c.endTurn()
+	for stalled, waited := -c.check, false; stalled < readerStall; stalled, waited = stalled+c.check, true {
+		var count int
+		count, err = c.socket.Write(data[written:])
+		if written += count; !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+		// The first deadline may have passed long ago, and a revoked caller is still to get its refusal.
+		if revoked := c.revocation(); revoked != nil && waited {
+			return written, revoked
+		}
+		if count > 0 {
+			stalled = -c.check
+		}
+		if err := c.socket.SetWriteDeadline(time.Now().Add(c.check)); err != nil {
+			return written, err
+		}
+	}
+	if c.answerOptional.Load() && (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)) {
+		return len(data), nil
+	}
+	return written, err
+}

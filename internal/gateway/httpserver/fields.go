@@ -1,0 +1,74 @@
+package httpserver
+
+import (
+	"bufio"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+func writeStatus(out *bufio.Writer, r *http.Request, status int) {
+	version := "HTTP/1.1 "
+	if r.ProtoMinor == 0 {
+		version = "HTTP/1.0 "
+	}
+	line := strconv.AppendInt(append(out.AvailableBuffer(), version...), int64(status), 10)
+	_, _ = out.Write(append(append(append(line, ' '), http.StatusText(status)...), "\r\n"...))
+}
+
+// writeFields writes headers in the order of their names.
+func writeFields(out *bufio.Writer, header http.Header) {
+	type field struct {
+		name   string
+		values []string
+	}
+	fields := make([]field, 0, 16)
+	for name, values := range header {
+		if httpguts.ValidHeaderFieldName(name) {
+			fields = append(fields, field{name, values})
+		}
+	}
+	slices.SortFunc(fields, func(a, b field) int { return strings.Compare(a.name, b.name) })
+	for _, f := range fields {
+		for _, value := range f.values {
+			writeField(out, f.name, value)
+		}
+	}
+}
+
+// writeField turns line breaks into spaces, so that no value can add a header or an answer.
+func writeField(out *bufio.Writer, name, value string) {
+	line := append(append(append(out.AvailableBuffer(), name...), ": "...), value...)
+	for i := len(name); i < len(line); i++ {
+		if line[i] == '\r' || line[i] == '\n' {
+			line[i] = ' '
+		}
+	}
+	_, _ = out.Write(append(line, "\r\n"...))
+}
+
+// formattedSecond is a second in Unix time, and as HTTP writes it.
+type formattedSecond struct {
+	second int64
+	text   string
+}
+
+// latestSecond saves formatting the present twice for each append.
+var latestSecond atomic.Pointer[formattedSecond]
+
+// FormatTime returns a time in http.TimeFormat.
+func FormatTime(t time.Time) string {
+	if latest := latestSecond.Load(); latest != nil && latest.second == t.Unix() {
+		return latest.text
+	}
+	formatted := &formattedSecond{t.Unix(), t.UTC().Format(http.TimeFormat)}
+	if formatted.second == time.Now().Unix() {
+		latestSecond.Store(formatted)
+	}
+	return formatted.text
+}

@@ -1,0 +1,110 @@
+package httpserver
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+const (
+	// A head may have maxHeaderBytes, and gets 431 at the latest after one read more.
+	maxHeaderBytes = 32 << 10
+	// headTime is how long a client may take for a head, or for a TLS handshake.
+	headTime = time.Minute
+)
+
+// refusal is the answer to a head that no handler gets to see.
+type refusal struct {
+	status int
+	reason string
+}
+
+func (r refusal) Error() string { return r.reason }
+
+// errNoRequest ends a connection without an answer.
+var errNoRequest = errors.New("the client has left, or sends no request")
+
+// readHead waits for the next request. net/http parses it, and decides where its body ends.
+func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
+	s.limit.N = int64(maxHeaderBytes + longHeadBytes - s.in.Buffered())
+	s.conn.allowForRead(idleTime)
+	if !s.awaitRequest() {
+		return nil, errNoRequest
+	}
+	s.conn.beginHead()
+	r, err := http.ReadRequest(s.in)
+	if s.conn.endHead(); err != nil {
+		return nil, s.explain(err)
+	}
+	s.limit.N, s.afterPost = math.MaxInt64, r.Method == http.MethodPost
+	*r = *r.WithContext(s.ctx) // Written so, it allocates no second request.
+	r.RemoteAddr, r.TLS = s.remoteAddress, s.security
+	return r, checkHead(r)
+}
+
+// awaitRequest waits for the first bytes of a request. It skips the empty lines that some old clients send after a POST.
+func (s *session) awaitRequest() bool {
+	next, err := s.in.Peek(len("\r\n\r\n"))
+	if s.afterPost {
+		_, _ = s.in.Discard(len(next) - len(bytes.TrimLeft(next, "\r\n"))) // They are in the buffer.
+	}
+	return err == nil
+}
+
+// explain says what to answer to a head that could not be parsed.
+func (s *session) explain(err error) error {
+	switch {
+	case s.limit.N <= 0:
+		return refusal{http.StatusRequestHeaderFieldsTooLarge, "the head is too long"}
+	case errors.Is(err, io.EOF), errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, net.ErrClosed):
+		return errNoRequest
+	case fmt.Sprintf("%T", err) == "*http.unsupportedTEError": // net/http does not export it.
+		return refusal{http.StatusNotImplemented, "the only transfer encoding is chunked"}
+	}
+	return refusal{http.StatusBadRequest, "the head is malformed"}
+}
+
+// checkHead makes the checks that net/http's parser leaves to a server.
+func checkHead(r *http.Request) error {
+	switch {
+	case r.ProtoMajor != 1:
+		return refusal{http.StatusHTTPVersionNotSupported, "only HTTP/1 is served"}
+	case r.Host == "" && r.ProtoMinor > 0, r.URL.Host == "" && !httpguts.ValidHostHeader(r.Host):
+		return refusal{http.StatusBadRequest, "the Host header is missing or malformed"}
+	}
+	for name := range r.Header {
+		// The parser lets "Content-Length : 5" through as an unknown header, which a proxy may have heeded.
+		if !httpguts.ValidHeaderFieldName(name) {
+			return refusal{http.StatusBadRequest, "a header's name is malformed"}
+		}
+	}
+	if expected := r.Header["Expect"]; expected != nil && expected[0] != "" && !expectsContinue(r) {
+		return refusal{http.StatusExpectationFailed, "only 100-continue can be expected"}
+	}
+	return nil
+}
+
+func expectsContinue(r *http.Request) bool {
+	return httpguts.HeaderValuesContainsToken(r.Header["Expect"], "100-continue")
+}
+
+// refuse is the last thing on a connection, since nobody knows where the next request would begin.
+func (s *session) refuse(err error) {
+	r, ok := errors.AsType[refusal](err)
+	if !ok {
+		return
+	}
+	status := fmt.Sprint(r.status, " ", http.StatusText(r.status))
+	_, err = io.WriteString(s.stream, "HTTP/1.1 "+status+"\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n"+status+": "+r.reason)
+	if err == nil && r.status == http.StatusRequestHeaderFieldsTooLarge {
+		s.linger()
+	}
+}

@@ -1,0 +1,106 @@
+package httpserver
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// stopGrace is how long a server that stops waits for its requests. Halfway, it ends those that would run on.
+const stopGrace = 2 * time.Second
+
+var errStopping = errors.New("the gateway is stopping")
+
+// Stopping reports whether a context from UntilHangUp has ended because its server is stopping.
+func Stopping(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errStopping) }
+
+// Serve serves HTTP on a listener from Listen, which may be wrapped in TLS, until ctx ends.
+// Requests then get a moment to finish.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	s := &server{
+		handler: handler, logger: logger, sessions: map[*session]struct{}{},
+		arrivals:    arrivals{byAddress: map[flow.Key]*list.List{}},
+		heldAnswers: flow.NewLimit(task.System(), flow.Config{Capacity: allHeldBytes}),
+	}
+	s.running, s.endRequests = context.WithCancelCause(context.Background())
+	defer s.stop()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for {
+		stream, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.start(stream)
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // As a rule the process is out of file descriptors, which passes.
+			logger.Warn("a connection could not be accepted", "cause", err)
+			task.Sleep(ctx, task.System(), 100*time.Millisecond)
+		}
+	}
+}
+
+// server is what the sessions of one port share.
+type server struct {
+	handler     http.Handler
+	logger      *slog.Logger
+	arrivals    arrivals
+	heldAnswers *flow.Limit
+
+	// stopping is set once no further request is begun, and running ends when those in progress are to give up.
+	stopping    atomic.Bool
+	running     context.Context
+	endRequests context.CancelCauseFunc
+
+	unfinished sync.WaitGroup
+	mu         sync.Mutex
+	sessions   map[*session]struct{}
+}
+
+// start must be called in the order in which connections were accepted.
+func (s *server) start(stream net.Conn) {
+	started := newSession(s, stream)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sessions[started] = struct{}{}
+	s.unfinished.Go(func() {
+		started.run()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.sessions, started)
+	})
+}
+
+func (s *server) stop() {
+	s.stopping.Store(true)
+	s.closeSessions(func(each *session) bool { return !each.busy.Load() })
+	finished := make(chan struct{})
+	go func() {
+		s.unfinished.Wait()
+		close(finished)
+	}()
+	task.System().Wait(context.Background(), finished, stopGrace/2)
+	s.endRequests(errStopping)
+	task.System().Wait(context.Background(), finished, stopGrace/2)
+	s.closeSessions(func(*session) bool { return true })
+}
+
+func (s *server) closeSessions(chosen func(*session) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for each := range s.sessions {
+		if chosen(each) {
+			_ = each.conn.Close() // It is gone either way.
+		}
+	}
+}

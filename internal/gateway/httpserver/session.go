@@ -1,0 +1,144 @@
+package httpserver
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// lingerTime is how long a client that is still sending has to read its answer. Closing
+// the socket on unread bytes resets the connection, which may destroy that answer.
+const lingerTime = 500 * time.Millisecond
+
+// session serves the requests of one connection, one after the other, on one goroutine.
+// A handler may use its request and its answer only on that goroutine, and until it returns.
+type session struct {
+	server *server
+	// stream is conn, or TLS on top of it.
+	stream net.Conn
+	conn   *conn
+	// in reads the stream through limit, which bounds a head.
+	in        *bufio.Reader
+	limit     io.LimitedReader
+	afterPost bool
+
+	// These are given to each request. The context never ends, and leads back to the session.
+	ctx           context.Context
+	remoteAddress string
+	security      *tls.ConnectionState
+	arrival       *arrival
+
+	// busy is set from the end of a head to the end of its answer.
+	busy   atomic.Bool
+	body   body
+	answer answer
+	watch  hangUpWatch
+}
+
+type sessionKey struct{}
+
+// sessionOf returns nil for a request that another server has received.
+func sessionOf(r *http.Request) *session {
+	s, _ := r.Context().Value(sessionKey{}).(*session)
+	return s
+}
+
+func newSession(server *server, stream net.Conn) *session {
+	below := stream
+	if secured, ok := stream.(*tls.Conn); ok {
+		below = secured.NetConn()
+	}
+	s := &session{server: server, stream: stream, conn: below.(*conn), limit: io.LimitedReader{R: stream}, remoteAddress: stream.RemoteAddr().String()}
+	s.ctx = context.WithValue(context.Background(), sessionKey{}, s)
+	s.arrival = server.arrivals.add(s.conn.address)
+	s.conn.holding.memory = server.heldAnswers.Claim(s.conn.address)
+	return s
+}
+
+func (s *session) run() {
+	defer s.stream.Close()
+	defer s.arrival.leave()
+	defer func() {
+		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // It is not an error that was returned.
+			s.server.logger.Error("a handler panicked", "client", s.remoteAddress, "cause", cause, "stack", string(debug.Stack()))
+		}
+		s.answer.abandon()
+	}()
+	if !s.shakeHands() {
+		return
+	}
+	s.in = bufio.NewReaderSize(&s.limit, longHeadBytes)
+	for idleTime := headTime; s.serveNext(idleTime); idleTime = readerStall {
+		s.conn.becomeIdle()
+	}
+}
+
+// serveNext serves one request, and reports whether another may follow.
+func (s *session) serveNext(idleTime time.Duration) bool {
+	r, err := s.readHead(idleTime)
+	// Either this sees that the server stops, or the server sees that this is busy.
+	if s.busy.Store(true); s.server.stopping.Load() {
+		return false
+	}
+	if err != nil {
+		s.refuse(err)
+		return false
+	}
+	s.body.begin(s, r)
+	s.answer = answer{session: s, request: r}
+	s.handle(r)
+	reusable := s.answer.finish()
+	if !s.body.discard() {
+		s.linger()
+		return false
+	}
+	s.body, s.answer = body{}, answer{} // An idle connection is not charged for its last request.
+	s.busy.Store(false)
+	return reusable && !s.server.stopping.Load()
+}
+
+func (s *session) handle(r *http.Request) {
+	s.conn.beginRequest(r)
+	defer s.conn.endRequest()
+	s.arrival.begin(r)
+	defer s.arrival.leave()
+	defer s.watch.end()
+	if r.Method != http.MethodOptions || r.RequestURI != "*" { // That one asks for nothing but a 200.
+		s.server.handler.ServeHTTP(&s.answer, r)
+	}
+}
+
+// shakeHands does nothing without TLS.
+func (s *session) shakeHands() bool {
+	secured, ok := s.stream.(*tls.Conn)
+	if !ok {
+		return true
+	}
+	s.conn.beginHead()
+	err := secured.Handshake()
+	if s.conn.endHead(); err == nil {
+		s.security = new(secured.ConnectionState())
+		return true
+	}
+	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
+		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
+	}
+	s.server.logger.Warn("a TLS handshake failed", "client", s.remoteAddress, "cause", err)
+	return false
+}
+
+// linger tells the client that nothing more will come, and gives it a moment to notice.
+func (s *session) linger() {
+	if s.stream.(interface{ CloseWrite() error }).CloseWrite() == nil {
+		task.Sleep(s.conn.open, task.System(), lingerTime)
+	}
+}

@@ -1,0 +1,74 @@
+package s3api
+
+import (
+	"errors"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+func (x *exchange) append() error {
+	offset, err := files.ParseNumber("x-amz-write-offset-bytes", x.header("X-Amz-Write-Offset-Bytes"))
+	if err != nil {
+		return err
+	}
+	request := x.request(catalog.Verb_VERB_APPEND)
+	request.Conditions = x.conditions("")
+	request.Conditions.Size = &offset
+	label, err := x.labelOfAppend(request, offset)
+	if err != nil {
+		return err
+	}
+	b, err := x.openBody("")
+	if err != nil {
+		return err
+	}
+	b.attach(request, func() *entry.Label { return label })
+	info, err := x.Files.Change(x.ctx, request)
+	if unmet, ok := errors.AsType[*files.UnmetError](err); ok {
+		return x.explainAppend(unmet.Found)
+	} else if err != nil {
+		return b.explain(err)
+	}
+	x.showWritten(info)
+	x.showChecksum(b.label(nil))
+	return nil
+}
+
+// labelOfAppend lets the append at offset 0 give an object attributes. Later ones may only repeat them.
+func (x *exchange) labelOfAppend(request *files.Request, offset int64) (*entry.Label, error) {
+	fields, tier, err := x.attributes()
+	if err != nil || fields == nil && !x.has("X-Amz-Storage-Class") {
+		return nil, err
+	}
+	if err := x.caller.Allow(keyring.Write, x.bucket); err != nil {
+		return nil, err
+	}
+	if offset == 0 {
+		request.Tier = tier
+		return &entry.Label{Fields: fields}, nil
+	}
+	info, err := x.Files.Stat(x.ctx, x.name())
+	if err != nil {
+		return nil, err
+	}
+	isNew := func(f *entry.Field) bool { return !slices.ContainsFunc(info.Label.GetFields(), f.EqualVT) }
+	if slices.ContainsFunc(fields, isNew) || x.has("X-Amz-Storage-Class") && tier != info.Tier {
+		return nil, invalidRequest("an append cannot change an object's headers, metadata or storage class")
+	}
+	return nil, nil
+}
+
+// explainAppend tells apart what S3 has different codes for, by the object that refused an append.
+func (x *exchange) explainAppend(found *catalog.Info) error {
+	switch {
+	case found == nil:
+		return files.ErrNotFound
+	case !x.conditions("").Met(found):
+		return files.ErrConditionFailed
+	}
+	return badRequest("InvalidWriteOffset", "the offset is not the object's size")
+}

@@ -1,0 +1,142 @@
+package s3api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/gateway/problem"
+)
+
+const (
+	// clockSkew is how far a client's clock may be off, and so how long a request can be replayed.
+	clockSkew = 15 * time.Minute
+	// longestPresigned is how long a presigned URL can last.
+	longestPresigned = 7 * 24 * time.Hour
+)
+
+// authenticate finds out who sent the request. Afterwards a presigned one looks like any other.
+func (x *exchange) authenticate() (err error) {
+	switch presigned := x.query.Has("X-Amz-Algorithm") || x.query.Has("X-Amz-Credential"); {
+	case presigned && x.has("Authorization"):
+		return invalidArgument("sign either the URL or the headers, not both")
+	case presigned:
+		x.signature, err = x.signatureInQuery()
+	case x.has("Authorization"):
+		x.signature, err = x.signatureInHeaders()
+	case x.query.Has("AWSAccessKeyId"):
+		return errOldSignature
+	case x.r.Method == http.MethodOptions || strings.HasPrefix(x.header("Content-Type"), "multipart/form-data"):
+		return notImplemented("CORS, or uploads from a browser's form")
+	default:
+		return accessDenied("the request is not signed")
+	}
+	if err != nil {
+		return err
+	}
+	if x.caller, err = x.Keys.ByAccessKey(x.ctx, x.signature.accessKey); err != nil {
+		return err
+	}
+	if err := x.signature.verify(x.r, x.query, x.caller.Secret()); err != nil {
+		return err
+	}
+	x.ctx = keyring.With(x.ctx, x.caller)
+	if err := x.checkAllSigned(); err != nil {
+		return err
+	}
+	x.lowerHeaders()
+	return nil
+}
+
+var errOldSignature = notImplemented("any signature but %s", signatureAlgorithm)
+
+func (x *exchange) signatureInHeaders() (*signature, error) {
+	const code = "AuthorizationHeaderMalformed"
+	list, ok := strings.CutPrefix(x.header("Authorization"), signatureAlgorithm+" ")
+	if !ok && strings.HasPrefix(list, "AWS") {
+		return nil, errOldSignature
+	} else if !ok {
+		return nil, invalidArgument("Authorization must begin with %s", signatureAlgorithm)
+	}
+	parts := map[string]string{}
+	for part := range strings.SplitSeq(list, ",") {
+		name, value, _ := strings.Cut(strings.TrimSpace(part), "=")
+		parts[name] = value
+	}
+	signed, err := time.Parse(stampLayout, x.header("X-Amz-Date"))
+	if !x.has("X-Amz-Date") {
+		signed, err = http.ParseTime(x.header("Date"))
+	}
+	switch {
+	case err != nil:
+		return nil, accessDenied("the request needs a well-formed x-amz-date")
+	case time.Since(signed).Abs() > clockSkew:
+		return nil, problem.New(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than %v from the gateway's", clockSkew)
+	case !x.has("X-Amz-Content-Sha256"):
+		return nil, invalidRequest("the request needs x-amz-content-sha256")
+	}
+	s := &signature{stamp: signed.Format(stampLayout), payload: x.header("X-Amz-Content-Sha256"), last: parts["Signature"]}
+	return s, s.complete(code, parts["Credential"], parts["SignedHeaders"])
+}
+
+func (x *exchange) signatureInQuery() (*signature, error) {
+	const code = "AuthorizationQueryParametersError"
+	s := &signature{stamp: x.query.Get("X-Amz-Date"), payload: cmp.Or(x.query.Get("X-Amz-Content-Sha256"), unsignedPayload), last: x.query.Get("X-Amz-Signature")}
+	x.query.Del("X-Amz-Signature")
+	signed, dateErr := time.Parse(stampLayout, s.stamp)
+	seconds, lifeErr := strconv.ParseUint(x.query.Get("X-Amz-Expires"), 10, 32)
+	switch life := time.Duration(seconds) * time.Second; {
+	case x.query.Get("X-Amz-Algorithm") != signatureAlgorithm || dateErr != nil || lifeErr != nil || life > longestPresigned:
+		return nil, badRequest(code, "a presigned URL needs X-Amz-Algorithm=%s, X-Amz-Date, and X-Amz-Expires of up to a week", signatureAlgorithm)
+	case time.Since(signed) > life || time.Until(signed) > clockSkew:
+		return nil, accessDenied("the URL has expired, or is not valid yet")
+	}
+	if slices.Contains(strings.Split(x.query.Get("X-Amz-SignedHeaders"), ";"), "x-amz-content-sha256") {
+		s.payload = x.header("X-Amz-Content-Sha256")
+	}
+	return s, s.complete(code, x.query.Get("X-Amz-Credential"), x.query.Get("X-Amz-SignedHeaders"))
+}
+
+// complete takes any region: a cluster is in just one, whatever its clients call it.
+func (s *signature) complete(code, credential, headers string) error {
+	s.accessKey, s.scope, _ = strings.Cut(credential, "/")
+	s.headers = strings.Split(headers, ";")
+	scope := strings.Split(s.scope, "/")
+	switch {
+	case len(scope) != 4 || scope[0] != s.stamp[:len("20060102")] || scope[2] != "s3" && scope[2] != "s3express" || scope[3] != "aws4_request":
+		return badRequest(code, "the credential must be KEY/DAY/REGION/s3/aws4_request, with the request's day")
+	case s.last == "" || !slices.Contains(s.headers, "host"):
+		return badRequest(code, "a signature is needed, and must cover the host")
+	}
+	return nil
+}
+
+// checkAllSigned keeps whoever holds a presigned put from making it a copy of something else.
+func (x *exchange) checkAllSigned() error {
+	for name := range x.r.Header {
+		name = strings.ToLower(name)
+		if strings.HasPrefix(name, "x-amz-") && name != "x-amz-content-sha256" && !slices.Contains(x.signature.headers, name) {
+			return accessDenied("the header %s is not signed", name)
+		}
+	}
+	return nil
+}
+
+// lowerHeaders moves back the headers that a signer has hoisted into the query.
+func (x *exchange) lowerHeaders() {
+	for parameter, values := range x.query {
+		switch name := strings.ToLower(parameter); name {
+		case "x-amz-algorithm", "x-amz-credential", "x-amz-expires", "x-amz-signedheaders":
+			delete(x.query, parameter)
+		default:
+			if strings.HasPrefix(name, "x-amz-") {
+				x.r.Header[http.CanonicalHeaderKey(name)] = values
+				delete(x.query, parameter)
+			}
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package s3api
+
+import (
+	"net/http"
+	"strings"
+
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// call names a change to the path's bucket. Putting and deleting its lifecycle both set
+// its rules, so the method tells their ids apart.
+func (x *exchange) call() files.Call {
+	call := files.Call{Bucket: x.bucket}
+	if id := x.idempotencyKey(); id != "" {
+		call.IdempotencyKey = x.r.Method + " " + id
+	}
+	return call
+}
+
+func (x *exchange) createBucket() error {
+	var configuration struct {
+		// LocationConstraint may be anything, as a signature's region may.
+		LocationConstraint string
+		Unknown            unknown `xml:",any"`
+	}
+	if err := x.readDocument(&configuration); err != nil {
+		return err
+	}
+	if err := configuration.Unknown.refuse(); err != nil {
+		return err
+	}
+	x.w.Header().Set("Location", "/"+x.bucket)
+	return x.Files.CreateBucket(x.ctx, x.call())
+}
+
+func (x *exchange) deleteBucket() error {
+	if err := x.Files.DeleteBucket(x.ctx, x.call()); err != nil {
+		return err
+	}
+	x.answer(http.StatusNoContent)
+	return nil
+}
+
+// headBucket has the bucket be in whatever region the client has signed for.
+func (x *exchange) headBucket() error {
+	x.w.Header().Set("X-Amz-Bucket-Region", strings.Split(x.signature.scope, "/")[1])
+	return x.Files.FindBucket(x.ctx, x.bucket)
+}
+
+// emptySetting answers for a setting that no bucket has, but that clients ask about unbidden.
+func emptySetting(root string) func(*exchange) error {
+	return func(x *exchange) error {
+		if err := x.headBucket(); err != nil {
+			return err
+		}
+		return x.answerDocument(root, struct{}{})
+	}
+}
+
+func (x *exchange) listBuckets() error {
+	limit, err := x.number("max-buckets", roster.MaxBuckets)
+	if err != nil || limit < 1 || limit > roster.MaxBuckets {
+		return invalidArgument("max-buckets is from 1 to %d", roster.MaxBuckets)
+	}
+	names, err := x.Files.Buckets(x.ctx)
+	if err != nil {
+		return err
+	}
+	type bucket struct{ Name, CreationDate string }
+	var result struct {
+		Owner                     *owner
+		Buckets                   struct{ Bucket []bucket }
+		Prefix, ContinuationToken string `xml:",omitempty"`
+	}
+	result.Owner, result.Prefix = theOwner(), x.query.Get("prefix")
+	listed := &result.Buckets.Bucket
+	for _, name := range names {
+		if !x.caller.Covers(name) || !strings.HasPrefix(name, result.Prefix) || name <= x.query.Get("continuation-token") {
+			continue
+		}
+		if len(*listed) == int(limit) {
+			result.ContinuationToken = (*listed)[limit-1].Name
+			break
+		}
+		*listed = append(*listed, bucket{name, timestamp(0)}) // Clients need a date, and Quarry keeps none.
+	}
+	return x.answerDocument("ListAllMyBucketsResult", result)
+}

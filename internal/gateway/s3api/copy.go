@@ -1,0 +1,123 @@
+package s3api
+
+import (
+	"cmp"
+	"io"
+	"net/url"
+	"strings"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+// source is one version of an object, as a stream. It must be closed.
+type source struct {
+	*io.PipeReader
+	name   string
+	info   *catalog.Info
+	length int64
+}
+
+// openSource starts to read what x-amz-copy-source names, if the caller may.
+func (x *exchange) openSource(part files.Range) (*source, error) {
+	escaped, version, _ := strings.Cut(x.header("X-Amz-Copy-Source"), "?versionId=")
+	name, err := url.PathUnescape(escaped)
+	name = strings.TrimPrefix(name, "/")
+	bucket, key, _ := strings.Cut(name, "/")
+	switch {
+	case err != nil || bucket == "" || key == "":
+		return nil, invalidArgument("x-amz-copy-source is bucket/key, URL-encoded")
+	case version != "":
+		return nil, notImplemented("versions")
+	case x.r.ContentLength != 0:
+		return nil, invalidRequest("a copy has no body")
+	}
+	if err := x.caller.Allow(keyring.Read, bucket); err != nil {
+		return nil, err
+	}
+	reader, err := x.Files.Open(x.ctx, name, part)
+	if err != nil {
+		return nil, err
+	}
+	if unchanged, err := x.judgeRead("x-amz-copy-source-", reader.Info); unchanged || err != nil {
+		reader.Close()
+		return nil, files.ErrConditionFailed
+	}
+	from, to := io.Pipe()
+	s := &source{from, name, reader.Info, reader.Range.To - reader.Range.From}
+	go func() {
+		defer reader.Close()
+		_, err := reader.WriteTo(to)
+		to.CloseWithError(err)
+	}()
+	return s, nil
+}
+
+type copyResult struct {
+	ETag, LastModified string
+	Checksums          []element
+	ChecksumType       string `xml:",omitempty"`
+}
+
+func (x *exchange) copy() error {
+	fields, tier, err := x.attributes()
+	named, namedErr := x.namedAlgorithm("X-Amz-Checksum-Algorithm")
+	directive := cmp.Or(x.header("X-Amz-Metadata-Directive"), "COPY")
+	if err := cmp.Or(err, namedErr); err != nil {
+		return err
+	} else if directive != "COPY" && directive != "REPLACE" {
+		return invalidArgument("x-amz-metadata-directive is COPY or REPLACE")
+	}
+	from, err := x.openSource(files.Whole)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	switch ontoItself, err := x.isDestination(from); {
+	case err != nil:
+		return err
+	case ontoItself && directive == "REPLACE":
+		return x.copyOntoItself(from, &entry.Label{Fields: fields}, tier, named)
+	case from.name == x.name() && named == "" && !x.has("X-Amz-Storage-Class"):
+		return invalidRequest("a copy of an object onto itself must change its metadata or storage class")
+	case ontoItself:
+		return x.copyOntoItself(from, nil, tier, named)
+	case directive == "COPY":
+		fields = from.info.Label.GetFields()
+	}
+	inherited, _ := checksumOf(from.info.Label)
+	b := newBody(from, from.length, cmp.Or(named, inherited))
+	info, err := x.store(b, fields, tier, x.conditions(""))
+	if err != nil {
+		return err
+	}
+	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ModifiedAt), checksumElements(b.label(nil)), fullObject})
+}
+
+func (x *exchange) copyPart() error {
+	part, partial := files.ParseRange(x.header("X-Amz-Copy-Source-Range"))
+	if x.has("X-Amz-Copy-Source-Range") && (!partial || part.From >= part.To || part.To == entry.MaxSize) {
+		return invalidArgument("x-amz-copy-source-range is bytes=FIRST-LAST")
+	}
+	number, a, err := x.beginPart()
+	if err != nil {
+		return err
+	}
+	from, err := x.openSource(part)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	if partial && part.To > from.info.Size {
+		return invalidArgument("the source has only %d bytes", from.info.Size)
+	}
+	b := newBody(from, from.length, a)
+	info, err := x.storePart(b, number, noteSource(from))
+	if err != nil {
+		return err
+	}
+	label := b.label(nil)
+	return x.answerDocument("CopyPartResult", copyResult{ETag: quoted(label.Tag), LastModified: timestamp(info.ModifiedAt), Checksums: checksumElements(label)})
+}

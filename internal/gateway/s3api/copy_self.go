@@ -1,0 +1,86 @@
+package s3api
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/problem"
+)
+
+// To copy an object onto itself is S3's only way to change its metadata or storage class.
+// The client does not mean to make a new object, so the expiry must stay as it is.
+
+// isDestination reports whether the request's path leads to the source's file, under any name.
+func (x *exchange) isDestination(from *source) (bool, error) {
+	if from.name == x.name() {
+		return true, nil
+	}
+	info, err := x.Files.Stat(x.ctx, x.name())
+	if errors.Is(err, files.ErrNotFound) {
+		return false, nil
+	}
+	return info.GetFile() == from.info.File, err
+}
+
+// copyOntoItself writes no byte. With a nil label the object keeps its metadata, and
+// without an algorithm its checksum.
+func (x *exchange) copyOntoItself(from *source, label *entry.Label, tier entry.Tier, a algorithm) error {
+	if !x.conditions("").Met(from.info) {
+		return files.ErrConditionFailed
+	}
+	request := x.request(catalog.Verb_VERB_RELABEL)
+	request.Tier, request.Conditions = tier, &catalog.Conditions{File: &from.info.File}
+	if a != "" || x.hasConditions() { // Then it rests on the content that was found.
+		request.Conditions.Match = []string{from.info.ETag()}
+	}
+	summed := from.info.Label
+	if a != "" {
+		b := newBody(from, from.length, a)
+		if _, err := io.Copy(io.Discard, b); err != nil {
+			return err
+		}
+		summed = b.label(nil)
+		label = &entry.Label{Fields: cmp.Or(label, from.info.Label).GetFields(), Sums: summed.Sums}
+	}
+	request.Label = label
+	info, err := x.Files.Change(x.ctx, request)
+	if errors.Is(err, files.ErrConditionFailed) {
+		return problem.New(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
+	} else if err != nil {
+		return err
+	}
+	result := copyResult{ETag: info.ETag(), LastModified: timestamp(info.ModifiedAt)}
+	if _, sum := checksumOf(summed); info.ETag() == from.info.ETag() {
+		result.Checksums, result.ChecksumType = checksumElements(summed), checksumType(sum)
+	}
+	return x.answerDocument("CopyObjectResult", result)
+}
+
+func (x *exchange) hasConditions() bool {
+	return slices.ContainsFunc(strings.Fields(matchHeaders+sourceHeaders), x.has)
+}
+
+// Clients copy a large object in parts. Each such part notes its source's file in this field.
+const sourceField = "copied from"
+
+func noteSource(from *source) []*entry.Field {
+	return []*entry.Field{{Name: sourceField, Value: strconv.FormatUint(from.info.File, 10)}}
+}
+
+// commonSource returns the file that all of some parts were copied from, or zero.
+func commonSource(parts []*catalog.Part) uint64 {
+	source := parts[0].Label.Field(sourceField)
+	if slices.ContainsFunc(parts, func(p *catalog.Part) bool { return p.Label.Field(sourceField) != source }) {
+		return 0
+	}
+	file, _ := strconv.ParseUint(source, 10, 64) // Zero if they were uploaded.
+	return file
+}

@@ -1,0 +1,87 @@
+package s3api
+
+import (
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/problem"
+)
+
+const (
+	maxDeletions      = 1000
+	parallelDeletions = 64
+)
+
+// remove succeeds on a name that is free, unless an ETag was expected of it.
+func (x *exchange) remove(key string, conditions *catalog.Conditions) error {
+	request := x.request(catalog.Verb_VERB_DELETE)
+	request.Name, request.Conditions, request.MayBeMissing = x.bucket+"/"+key, conditions, conditions.Match == nil
+	_, err := x.Files.Change(x.ctx, request)
+	return err
+}
+
+func (x *exchange) delete() error {
+	conditions := x.conditions("")
+	if x.has("X-Amz-If-Match-Size") {
+		size, err := files.ParseNumber("x-amz-if-match-size", x.header("X-Amz-If-Match-Size"))
+		if err != nil {
+			return err
+		}
+		conditions.Size = &size
+	}
+	if err := x.remove(x.key, conditions); err != nil {
+		return err
+	}
+	x.answer(http.StatusNoContent)
+	return nil
+}
+
+func (x *exchange) deleteMany() error {
+	var request struct {
+		Quiet  bool
+		Object []struct {
+			Key     string
+			ETag    []string
+			Size    *int64
+			Unknown unknown `xml:",any"`
+		}
+	}
+	if err := x.readDocument(&request); err != nil {
+		return err
+	}
+	if len(request.Object) == 0 || len(request.Object) > maxDeletions {
+		return malformedXML("a request deletes 1 to %d objects", maxDeletions)
+	}
+	if err := x.Files.FindBucket(x.ctx, x.bucket); err != nil {
+		return err
+	}
+	errs := make([]error, len(request.Object))
+	var deletions errgroup.Group
+	deletions.SetLimit(parallelDeletions)
+	for i, object := range request.Object {
+		deletions.Go(func() error {
+			if errs[i] = object.Unknown.refuse(); errs[i] == nil {
+				errs[i] = x.remove(object.Key, &catalog.Conditions{Match: files.ParseTags(object.ETag), Size: object.Size})
+			}
+			return nil
+		})
+	}
+	_ = deletions.Wait() // Each has its own error.
+
+	type outcome struct {
+		Key string
+		*problem.Problem
+	}
+	var result struct{ Deleted, Error []outcome }
+	for i, object := range request.Object {
+		if errs[i] != nil {
+			result.Error = append(result.Error, outcome{object.Key, problemOf(errs[i])})
+		} else if !request.Quiet {
+			result.Deleted = append(result.Deleted, outcome{Key: object.Key})
+		}
+	}
+	return x.answerDocument("DeleteResult", result)
+}

@@ -1,0 +1,62 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"net/http"
+
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/gateway/problem"
+)
+
+func badRequest(code, format string, arguments ...any) error {
+	return problem.New(http.StatusBadRequest, code, format, arguments...)
+}
+
+func invalidArgument(format string, arguments ...any) error {
+	return badRequest("InvalidArgument", format, arguments...)
+}
+
+func invalidRequest(format string, arguments ...any) error {
+	return badRequest("InvalidRequest", format, arguments...)
+}
+
+func malformedXML(format string, arguments ...any) error {
+	return badRequest("MalformedXML", format, arguments...)
+}
+
+func accessDenied(format string, arguments ...any) error {
+	return problem.New(http.StatusForbidden, "AccessDenied", format, arguments...)
+}
+
+func notImplemented(format string, arguments ...any) error {
+	return problem.New(http.StatusNotImplemented, "NotImplemented", "Quarry does not support "+format, arguments...)
+}
+
+var knownErrors = []problem.Known{
+	problem.Is(files.ErrLongKey, http.StatusBadRequest, "KeyTooLongError"),
+	problem.Is(files.ErrBucketName, http.StatusBadRequest, "InvalidBucketName"),
+	problem.Is(files.ErrInvalid, http.StatusBadRequest, "InvalidArgument"),
+	problem.Is(files.ErrTooLarge, http.StatusBadRequest, "EntityTooLarge"),
+	problem.Is(files.ErrNoSuchPart, http.StatusBadRequest, "InvalidPart"),
+	problem.Is(files.ErrKeyReused, http.StatusBadRequest, "IdempotencyParameterMismatch"),
+	problem.Is(keyring.ErrUnknown, http.StatusForbidden, "InvalidAccessKeyId"),
+	problem.Is(keyring.ErrForbidden, http.StatusForbidden, "AccessDenied"),
+	problem.Is(files.ErrNotFound, http.StatusNotFound, "NoSuchKey"),
+	problem.Is(files.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"),
+	problem.Is(files.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"),
+	problem.Is(files.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"),
+	problem.Is(files.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"),
+	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"),
+	problem.Is(files.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"),
+	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"),
+}
+
+func problemOf(err error) *problem.Problem { return problem.Of(err, knownErrors, "ServiceUnavailable") }
+
+func (x *exchange) fail(p *problem.Problem) {
+	x.w.Header().Set("Content-Type", "application/xml")
+	x.answer(p.Status)
+	_ = encode(x.w, xml.Name{Local: "Error"}, p) // The client has gone.
+}

@@ -1,0 +1,159 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/base64"
+	"strings"
+
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+)
+
+// maxPage bounds the objects, uploads or parts in one answer.
+const maxPage = 1000
+
+// page is what all listings of a bucket have in common.
+type page struct {
+	Prefix         string
+	Delimiter      string `xml:",omitempty"`
+	EncodingType   string `xml:",omitempty"`
+	IsTruncated    bool
+	CommonPrefixes []struct{ Prefix string }
+
+	limit int
+	// files leaves out the groups. last is the last of either, if there are more.
+	files []files.Listed
+	last  files.Listed
+}
+
+// encode lets a key through that XML cannot carry, if the client has asked for that.
+func (p *page) encode(key string) string {
+	if p.EncodingType == "" {
+		return key
+	}
+	return strings.ReplaceAll(escape(key), "%2F", "/")
+}
+
+// foreignToXML reports whether the encoder would put another character in this one's place.
+func foreignToXML(c rune) bool {
+	return c < ' ' && c != '\t' && c != '\n' && c != '\r' || c == 0xFFFE || c == 0xFFFF
+}
+
+func (x *exchange) browse(limitParameter, after string, browse func(files.Listing) ([]files.Listed, bool, error)) (*page, error) {
+	limit, err := x.number(limitParameter, maxPage)
+	if err != nil {
+		return nil, err
+	}
+	p := &page{EncodingType: x.query.Get("encoding-type"), limit: int(min(limit, maxPage))}
+	if p.EncodingType != "" && p.EncodingType != "url" {
+		return nil, invalidArgument("the only encoding-type is url")
+	}
+	l := files.Listing{Bucket: x.bucket, Prefix: x.query.Get("prefix"), Delimiter: x.query.Get("delimiter"), After: after, Limit: p.limit}
+	if p.Prefix, p.Delimiter = p.encode(l.Prefix), p.encode(l.Delimiter); limit == 0 {
+		return p, x.Files.FindBucket(x.ctx, x.bucket)
+	}
+	listed, more, err := browse(l)
+	err = cmp.Or(err, httpserver.Reserve(x.r, files.ListedBytes(listed)))
+	for _, item := range listed {
+		if p.EncodingType == "" && strings.ContainsFunc(item.Key, foreignToXML) {
+			return nil, invalidArgument("XML cannot carry the key %q: ask for encoding-type=url", item.Key)
+		}
+		if item.Info == nil {
+			p.CommonPrefixes = append(p.CommonPrefixes, struct{ Prefix string }{p.encode(item.Key)})
+		} else {
+			p.files = append(p.files, item)
+		}
+	}
+	if p.IsTruncated = more; more {
+		p.last = listed[len(listed)-1]
+	}
+	return p, err
+}
+
+type listedObject struct {
+	Key, LastModified, ETag, StorageClass string
+	ChecksumAlgorithm, ChecksumType       string `xml:",omitempty"`
+	Size                                  int64
+	Owner                                 *owner
+}
+
+type objectPage struct {
+	*page
+	Name     string
+	MaxKeys  int
+	Contents []listedObject
+}
+
+func (x *exchange) listObjects(after string, shown *owner) (objectPage, error) {
+	p, err := x.browse("max-keys", after, func(l files.Listing) ([]files.Listed, bool, error) { return x.Files.Browse(x.ctx, l) })
+	if err != nil {
+		return objectPage{}, err
+	}
+	objects := objectPage{page: p, Name: x.bucket, MaxKeys: p.limit}
+	for _, f := range p.files {
+		a, checksum := checksumOf(f.Info.Label)
+		objects.Contents = append(objects.Contents, listedObject{
+			p.encode(f.Key), timestamp(f.Info.ModifiedAt), f.Info.ETag(), storageClasses[f.Info.Tier], string(a), checksumType(checksum), f.Size, shown,
+		})
+	}
+	return objects, nil
+}
+
+func (x *exchange) listByMarker() error {
+	marker := x.query.Get("marker")
+	p, err := x.listObjects(marker, theOwner())
+	if err != nil {
+		return err
+	}
+	return x.answerDocument("ListBucketResult", struct {
+		objectPage
+		Marker     string
+		NextMarker string `xml:",omitempty"`
+	}{p, p.encode(marker), p.encode(p.last.Key)})
+}
+
+func (x *exchange) listByToken() error {
+	token, startAfter := x.query.Get("continuation-token"), x.query.Get("start-after")
+	after, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil || x.query.Get("list-type") != "2" {
+		return invalidArgument("list-type is 2, and a continuation-token comes from the page before")
+	}
+	var shown *owner
+	if x.query.Get("fetch-owner") == "true" {
+		shown = theOwner()
+	}
+	p, err := x.listObjects(cmp.Or(string(after), startAfter), shown)
+	if err != nil {
+		return err
+	}
+	return x.answerDocument("ListBucketResult", struct {
+		objectPage
+		KeyCount                                             int
+		StartAfter, ContinuationToken, NextContinuationToken string `xml:",omitempty"`
+	}{p, len(p.Contents) + len(p.CommonPrefixes), p.encode(startAfter), token, base64.RawURLEncoding.EncodeToString([]byte(p.last.Key))})
+}
+
+func (x *exchange) listUploads() error {
+	type upload struct {
+		Key, UploadId, Initiated, StorageClass string
+		Initiator, Owner                       *owner
+	}
+	marker, idMarker := x.query.Get("key-marker"), x.query.Get("upload-id-marker")
+	p, err := x.browse("max-uploads", marker, func(l files.Listing) ([]files.Listed, bool, error) {
+		return x.Files.BrowseUploads(x.ctx, l, idMarker)
+	})
+	if err != nil {
+		return err
+	}
+	var uploads []upload
+	for _, f := range p.files {
+		began := timestamp(files.UploadBegan(f.Upload).UnixNano())
+		uploads = append(uploads, upload{p.encode(f.Key), f.Upload, began, storageClasses[f.Info.Tier], theOwner(), theOwner()})
+	}
+	return x.answerDocument("ListMultipartUploadsResult", struct {
+		*page
+		Bucket, KeyMarker, UploadIdMarker, NextKeyMarker, NextUploadIdMarker string
+		MaxUploads                                                           int
+		Upload                                                               []upload
+	}{p, x.bucket, p.encode(marker), idMarker, p.encode(p.last.Key), p.last.Upload, p.limit, uploads})
+}

@@ -1,0 +1,167 @@
+package s3api
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// An upload's label has the fields of the object to come, after these two if it is to have a checksum.
+const (
+	algorithmField = "x-amz-checksum-algorithm"
+	typeField      = "x-amz-checksum-type"
+)
+
+// plan is what an upload was begun with.
+type plan struct {
+	algorithm    algorithm
+	checksumType string
+	fields       []*entry.Field
+}
+
+func planOf(upload *catalog.Info) plan {
+	fields := upload.Label.GetFields()
+	if len(fields) >= 2 && fields[0].Name == algorithmField {
+		return plan{algorithm(fields[0].Value), fields[1].Value, fields[2:]}
+	}
+	return plan{fields: fields}
+}
+
+func (p plan) label() *entry.Label {
+	if p.algorithm == "" {
+		return &entry.Label{Fields: p.fields}
+	}
+	checksum := []*entry.Field{{Name: algorithmField, Value: string(p.algorithm)}, {Name: typeField, Value: p.checksumType}}
+	return &entry.Label{Fields: append(checksum, p.fields...)}
+}
+
+func (x *exchange) planChecksum() (p plan, err error) {
+	if p.algorithm, err = x.namedAlgorithm(algorithmField); err != nil || p.algorithm == "" && !x.has(typeField) {
+		return p, err
+	}
+	usual := composite
+	if p.algorithm == "CRC64NVME" {
+		usual = fullObject
+	}
+	p.checksumType = cmp.Or(strings.ToUpper(x.header(typeField)), usual)
+	if p.algorithm == "" || p.checksumType != usual && (p.checksumType != fullObject || algorithms[p.algorithm].polynomial == 0) {
+		return p, invalidRequest("%s needs an algorithm, and is %s for a CRC or %s for any but CRC64NVME", typeField, fullObject, composite)
+	}
+	return p, nil
+}
+
+func (x *exchange) beginUpload() error {
+	p, err := x.planChecksum()
+	if err != nil {
+		return err
+	}
+	var tier entry.Tier
+	if p.fields, tier, err = x.attributes(); err != nil {
+		return err
+	}
+	id, err := x.Files.BeginUpload(x.ctx, x.name(), x.idempotencyKey(), p.label(), tier)
+	if err != nil {
+		return err
+	}
+	if p.algorithm != "" {
+		x.w.Header().Set(algorithmField, string(p.algorithm))
+		x.w.Header().Set(typeField, p.checksumType)
+	}
+	return x.answerDocument("InitiateMultipartUploadResult", struct{ Bucket, Key, UploadId string }{x.bucket, x.key, id})
+}
+
+func (x *exchange) uploadID() string { return x.query.Get("uploadId") }
+
+func (x *exchange) partNumber() (int64, error) {
+	number, err := x.number("partNumber", 0)
+	if err != nil || number < 1 || number > catalog.MaxParts {
+		return 0, invalidArgument("partNumber is from 1 to %d", catalog.MaxParts)
+	}
+	return number, nil
+}
+
+// beginPart returns a part's number, and the checksum that its upload needs of it.
+func (x *exchange) beginPart() (int64, algorithm, error) {
+	number, err := x.partNumber()
+	if err != nil {
+		return 0, "", err
+	}
+	upload, err := x.Files.FindUpload(x.ctx, x.name(), x.uploadID(), 0, 0)
+	if err != nil {
+		return 0, "", err
+	}
+	return number, planOf(upload.Info).algorithm, nil
+}
+
+func (x *exchange) storePart(b *body, number int64, fields []*entry.Field) (*catalog.Info, error) {
+	request := x.request(catalog.Verb_VERB_PUT_PART)
+	b.attach(request, func() *entry.Label { return b.label(fields) })
+	info, err := x.Files.PutPart(x.ctx, *request, x.uploadID(), number)
+	return info, b.explain(err)
+}
+
+func (x *exchange) putPart() error {
+	number, a, err := x.beginPart()
+	if err != nil {
+		return err
+	}
+	b, err := x.openBody(a)
+	if err != nil {
+		return err
+	}
+	if _, err := x.storePart(b, number, nil); err != nil {
+		return err
+	}
+	label := b.label(nil)
+	x.w.Header()["ETag"] = []string{quoted(label.Tag)}
+	x.showChecksum(label)
+	return nil
+}
+
+func quoted(tag string) string { return `"` + tag + `"` }
+
+func (x *exchange) abortUpload() error {
+	if err := x.Files.AbortUpload(x.ctx, *x.request(catalog.Verb_VERB_DELETE), x.uploadID()); err != nil {
+		return err
+	}
+	x.answer(http.StatusNoContent)
+	return nil
+}
+
+func (x *exchange) listParts() error {
+	after, err := x.number("part-number-marker", 0)
+	limit, limitErr := x.number("max-parts", maxPage)
+	if err := cmp.Or(err, limitErr); err != nil {
+		return err
+	}
+	limit = min(limit, maxPage)
+	upload, err := x.Files.FindUpload(x.ctx, x.name(), x.uploadID(), after, int(limit)+1)
+	if err != nil {
+		return err
+	}
+	type part struct {
+		PartNumber, Size   int64
+		ETag, LastModified string
+		Checksums          []element
+	}
+	var parts []part
+	var last int64
+	for _, p := range upload.Parts[:min(len(upload.Parts), int(limit))] {
+		parts, last = append(parts, part{p.Number, p.Length, quoted(p.Label.Tag), timestamp(p.WrittenAt), checksumElements(p.Label)}), p.Number
+	}
+	p := planOf(upload.Info)
+	return x.answerDocument("ListPartsResult", struct {
+		Bucket, Key, UploadId, StorageClass              string
+		ChecksumAlgorithm, ChecksumType                  string `xml:",omitempty"`
+		Initiator, Owner                                 *owner
+		PartNumberMarker, NextPartNumberMarker, MaxParts int64
+		IsTruncated                                      bool
+		Part                                             []part
+	}{
+		x.bucket, x.key, x.uploadID(), storageClasses[upload.Info.Tier], string(p.algorithm), p.checksumType,
+		theOwner(), theOwner(), after, last, limit, len(upload.Parts) > len(parts) && limit > 0, parts,
+	})
+}

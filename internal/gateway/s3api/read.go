@@ -1,0 +1,134 @@
+package s3api
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/problem"
+)
+
+// selection is the bytes of one version that a read asks for.
+type selection struct {
+	files.Range
+	partial bool
+	// parts is how many the object has, if one of them was asked for.
+	parts int64
+}
+
+// get also serves HEAD. Which bytes are meant can depend on the version, through
+// If-Range or partNumber, so it guesses them and opens again if the guess was wrong.
+func (x *exchange) get() error {
+	const mostGuesses = 4
+	guess, _ := files.ParseRange(x.header("Range"))
+	if x.query.Has("partNumber") {
+		if _, err := x.partNumber(); err != nil {
+			return err
+		}
+		guess = files.Range{}
+	}
+	if x.r.Method == http.MethodHead {
+		info, err := x.Files.Stat(x.ctx, x.name())
+		if err != nil {
+			return err
+		}
+		_, err = x.beginRead(info)
+		return err
+	}
+	for range mostGuesses {
+		reader, err := x.Files.Open(x.ctx, x.name(), guess)
+		if err != nil {
+			return err
+		}
+		wanted, err := x.selectBytes(reader.Info)
+		if err != nil || wanted.Within(reader.Info.Size) == reader.Range {
+			return x.send(reader)
+		}
+		reader.Close()
+		guess = wanted.Range
+	}
+	return errors.New("the object keeps being replaced")
+}
+
+func (x *exchange) send(reader *files.Reader) error {
+	defer reader.Close()
+	hasBody, err := x.beginRead(reader.Info)
+	if hasBody {
+		_, err = reader.WriteTo(x.w)
+	}
+	return err
+}
+
+func (x *exchange) selectBytes(info *catalog.Info) (s selection, err error) {
+	if !x.query.Has("partNumber") {
+		// A date in If-Range is too coarse to tell versions apart, and so never fits.
+		if x.has("If-Range") && x.header("If-Range") != info.ETag() {
+			return selection{Range: files.Whole}, nil
+		}
+		s.Range, s.partial = files.ParseRange(x.header("Range"))
+		s.partial = s.partial && (s.From >= 0 || info.Size > 0) // The last bytes of nothing are all of it.
+		return s, nil
+	}
+	number, err := x.partNumber()
+	if err != nil {
+		return s, err
+	}
+	s.From, s.To, s.parts = info.Label.FindPart(number)
+	switch {
+	case x.has("Range"):
+		return s, invalidRequest("ask for a Range or a partNumber, not both")
+	case number > max(s.parts, 1):
+		return s, problem.New(http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "the object has %d parts", max(s.parts, 1))
+	case s.parts == 0:
+		s.Range = files.Whole
+	}
+	s.partial = s.From < min(s.To, info.Size)
+	return s, nil
+}
+
+// beginRead sends the head of the answer, and reports whether the bytes are to follow.
+func (x *exchange) beginRead(info *catalog.Info) (bool, error) {
+	unchanged, err := x.judgeRead("", info)
+	if err != nil {
+		return false, err
+	}
+	s, err := x.selectBytes(info)
+	if err != nil {
+		return false, err
+	}
+	header, status, served := x.w.Header(), http.StatusOK, s.Within(info.Size)
+	x.showVersion(info)
+	header.Set("Last-Modified", modified(info.ModifiedAt).Format(http.TimeFormat))
+	switch {
+	case unchanged:
+		x.answer(http.StatusNotModified)
+		return false, nil
+	case s.partial && served.From == served.To:
+		header.Set("Content-Range", served.ContentRange(info.Size))
+		return false, problem.New(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "the object has %d bytes", info.Size)
+	case s.partial:
+		header.Set("Content-Range", served.ContentRange(info.Size))
+		status = http.StatusPartialContent
+	}
+	if s.parts > 0 {
+		header.Set("X-Amz-Mp-Parts-Count", strconv.FormatInt(s.parts, 10))
+	}
+	if x.header("X-Amz-Checksum-Mode") == "ENABLED" && served.To-served.From == info.Size {
+		x.showObjectChecksum(info.Label)
+	}
+	x.showAttributes(info)
+	header.Set("Accept-Ranges", "bytes")
+	header.Set("Content-Length", strconv.FormatInt(served.To-served.From, 10))
+	x.answer(status)
+	return true, nil
+}
+
+// getTagging is asked by clients before they copy an object. None has tags.
+func (x *exchange) getTagging() error {
+	if _, err := x.Files.Stat(x.ctx, x.name()); err != nil {
+		return err
+	}
+	return x.answerDocument("Tagging", struct{ TagSet struct{} }{})
+}

@@ -1,0 +1,61 @@
+package s3api
+
+import (
+	"strconv"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+)
+
+// idempotencyKey is the invocation id, which the AWS SDKs give all attempts at one
+// call alike, so that one whose answer was lost is not applied twice.
+func (x *exchange) idempotencyKey() string { return x.header("Amz-Sdk-Invocation-Id") }
+
+// request begins a change to the path's object.
+func (x *exchange) request(verb catalog.Verb) *files.Request {
+	return &files.Request{Verb: verb, Name: x.name(), IdempotencyKey: x.idempotencyKey()}
+}
+
+// attach makes a body the request's, and has it verified and labelled before it is committed.
+func (b *body) attach(request *files.Request, label func() *entry.Label) {
+	request.Body, request.Length = b, b.length
+	request.Verify = func() (*entry.Label, error) {
+		if err := b.verify(); err != nil {
+			return nil, err
+		}
+		return label(), nil
+	}
+}
+
+func (x *exchange) put() error {
+	fields, tier, err := x.attributes()
+	if err != nil {
+		return err
+	}
+	b, err := x.openBody("")
+	if err != nil {
+		return err
+	}
+	info, err := x.store(b, fields, tier, x.conditions(""))
+	if err != nil {
+		return err
+	}
+	x.showWritten(info)
+	x.showObjectChecksum(b.label(nil))
+	return nil
+}
+
+// store replaces the path's object.
+func (x *exchange) store(b *body, fields []*entry.Field, tier entry.Tier, conditions *catalog.Conditions) (*catalog.Info, error) {
+	request := x.request(catalog.Verb_VERB_PUT)
+	request.Tier, request.Conditions = tier, conditions
+	b.attach(request, func() *entry.Label { return b.label(fields) })
+	info, err := x.Files.Change(x.ctx, request)
+	return info, explainCondition(conditions, b.explain(err))
+}
+
+func (x *exchange) showWritten(info *catalog.Info) {
+	x.showVersion(info)
+	x.w.Header().Set("X-Amz-Object-Size", strconv.FormatInt(info.Size, 10))
+}

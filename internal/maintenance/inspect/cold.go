@@ -1,0 +1,46 @@
+package inspect
+
+import (
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// ColdStatus is the state of the cold tier.
+type ColdStatus struct {
+	// Redundancy is what cold data is given now. Reason says why, if that is not the widest.
+	Redundancy string `json:"redundancy"`
+	Reason     string `json:"reason,omitempty"`
+	// StripedBytes is the live data in stripes, and SavedBytes how much more three copies of it would take.
+	StripedBytes int64 `json:"striped_bytes"`
+	SavedBytes   int64 `json:"saved_bytes"`
+	// WaitingFiles are cold, but kept in copies until there are stores enough.
+	WaitingFiles int64 `json:"waiting_files"`
+}
+
+func newColdStatus(nodes *roster.Roster) ColdStatus {
+	code := placement.ColdCode(nodes)
+	status := ColdStatus{Redundancy: code.Label()}
+	if code == entry.WidestCode {
+		return status
+	}
+	next, stores := code+1, slices.DeleteFunc(nodes.WithRole(config.Store), func(n *roster.Node) bool { return !placement.TakesSlabs(n) })
+	status.Reason = fmt.Sprintf("%s stripes need %d stores that are up and have room, and there are %d.", next.Label(), next.Width(), len(stores))
+	if len(stores) >= next.Width() {
+		status.Reason = fmt.Sprintf("%s stripes need %d stores with at most %d in any rack, and the racks are too few for that.",
+			next.Label(), next.Width(), next.Spare())
+	}
+	return status
+}
+
+func (s *ColdStatus) add(shard *catalog.Summary) {
+	s.WaitingFiles += shard.UnstripedFiles
+	s.StripedBytes += shard.StripedBytes
+	// All striped codes have the same share of parity.
+	s.SavedBytes = placement.Copies*s.StripedBytes - entry.WidestCode.Share(s.StripedBytes)*int64(entry.WidestCode.Width())
+}

@@ -1,0 +1,136 @@
+package inspect
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const inventoryPage = 4096
+
+// Fsck is how the metadata and the stores differ. Bytes count every copy.
+type Fsck struct {
+	Files                 int64 `json:"files"`
+	MissingChunks         int64 `json:"missing_chunks"`
+	ShortLivedChunks      int64 `json:"short_lived_chunks"`
+	UnderReplicatedChunks int64 `json:"under_replicated_chunks"`
+	OrphanChunks          int64 `json:"orphan_chunks"`
+	OrphanBytes           int64 `json:"orphan_bytes"`
+	OldestOrphanSeconds   int64 `json:"oldest_orphan_seconds"`
+	DeadBytes             int64 `json:"dead_bytes"`
+	PinnedBytes           int64 `json:"pinned_bytes"`
+}
+
+// check is one run of fsck. It keeps a number for each slab in use, and nothing
+// for each file.
+type check struct {
+	Inspector
+	mu     sync.Mutex
+	result Fsck
+	// extents counts the live extents in each slab whose record has not been met yet.
+	extents map[uint64]int64
+}
+
+// Fsck walks all extents, all slab records and all stores, while the cluster runs.
+func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
+	c := &check{Inspector: in, extents: map[uint64]int64{}}
+	if _, err := in.Meta.RefreshRoster(ctx); err != nil {
+		return Fsck{}, err
+	}
+	if err := in.Meta.EachShard(func(shard uint32) error { return c.audit(ctx, shard) }); err != nil {
+		return Fsck{}, err
+	}
+	if err := in.Meta.EachShard(func(shard uint32) error {
+		return in.EachPage(ctx, shard, func(slabs []*catalog.Slab) error { return c.compare(ctx, slabs) })
+	}); err != nil {
+		return Fsck{}, err
+	}
+	stores := in.Meta.Roster().WithRole(config.Store)
+	errs := make([]error, len(stores))
+	task.Each(in.Runtime, len(stores), 16, func(i int) {
+		if stores[i].Serving() {
+			errs[i] = c.findStrays(ctx, stores[i].Target())
+		}
+	})
+	err := errors.Join(append(errs, c.findUnrecorded(ctx))...)
+	return c.result, err
+}
+
+func (c *check) audit(ctx context.Context, shard uint32) error {
+	for cursor := (&catalog.Audit{}); ; {
+		answer, err := c.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Audit{Audit: cursor}})
+		if err != nil {
+			return err
+		}
+		c.mu.Lock()
+		for _, use := range answer.Uses {
+			c.extents[use.Slab] += use.Extents
+			c.result.ShortLivedChunks += use.ShortLived
+		}
+		if cursor.File == 0 {
+			c.result.Files += answer.Summary.Files
+		}
+		c.mu.Unlock()
+		if cursor = answer.NextAudit; !answer.More {
+			return nil
+		}
+	}
+}
+
+// compare checks a page of slabs. Those that seem to lack copies are looked at a
+// second time, as they may just have been moved or deleted.
+func (c *check) compare(ctx context.Context, slabs []*catalog.Slab) error {
+	var doubtful []uint64
+	if err := c.tally(ctx, slabs, func(slab *catalog.Slab, _ int) { doubtful = append(doubtful, slab.Id) }); err != nil {
+		return err
+	}
+	records, err := c.Meta.Slabs(ctx, doubtful)
+	if err != nil {
+		return err
+	}
+	var again []*catalog.Slab
+	for _, id := range doubtful {
+		if record := records.Found[id]; record != nil {
+			again = append(again, record)
+		}
+	}
+	return c.tally(ctx, again, func(slab *catalog.Slab, copies int) {
+		id := slab.Id
+		if copies < slab.Code.Needed() {
+			c.result.MissingChunks += max(c.extents[id], 1)
+		} else {
+			c.result.UnderReplicatedChunks += max(c.extents[id], 1)
+		}
+		delete(c.extents, id)
+	})
+}
+
+// tally counts the slabs that have all their copies, and hands the others to lacking.
+func (c *check) tally(ctx context.Context, slabs []*catalog.Slab, lacking func(slab *catalog.Slab, copies int)) error {
+	holdings, err := c.Holdings(ctx, slabs)
+	if err != nil {
+		return err
+	}
+	copies := c.Copies(ctx, slabs)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, slab := range slabs {
+		held := holdings[slab.Id]
+		present := slices.DeleteFunc(copies[i], func(info *store.CopyInfo) bool {
+			return !info.GetPresent() || held.LiveBytes > 0 && info.SizeBytes < held.End
+		})
+		if held.LiveBytes > 0 && len(present) < len(slab.Copies) {
+			lacking(slab, len(present))
+			continue
+		}
+		delete(c.extents, slab.Id)
+		c.countWaste(slab, held, present)
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package inspect
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+// A slab is lost if its record is gone while a file still needs it, which takes faults
+// beyond those that are promised for. No survey sees that, as surveys walk the records.
+// Whoever wants the slab does, and says so in its report.
+
+// Harmless remembers the reported slabs that no file needed, as nodes go on reporting
+// them. It forgets each minute: a writer may yet commit to a slab whose record is gone.
+type Harmless struct {
+	mu    sync.Mutex
+	since time.Duration
+	slabs map[uint64]bool
+}
+
+func (h *Harmless) leaveOut(ids []uint64, now time.Duration) []uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.slabs == nil || now-h.since > time.Minute {
+		h.since, h.slabs = now, map[uint64]bool{}
+	}
+	return slices.DeleteFunc(ids, func(id uint64) bool { return h.slabs[id] })
+}
+
+func (h *Harmless) add(ids, but []uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, id := range ids {
+		h.slabs[id] = !slices.Contains(but, id)
+	}
+}
+
+// countLost checks the slabs that nodes have found gone. Most were only wanted too late.
+func (in Inspector) countLost(ctx context.Context, reports []*Report) int {
+	var gone []uint64
+	for _, report := range reports {
+		gone = append(gone, report.GetGoneSlabs()...)
+	}
+	slices.Sort(gone)
+	gone = in.Harmless.leaveOut(slices.Compact(gone), in.Runtime.Elapsed())
+	ctx, cancel := in.Runtime.WithTimeout(ctx, statusTimeout/4)
+	defer cancel()
+	var needed []uint64
+	for ids := range slices.Chunk(gone, inventoryPage) {
+		found, err := in.stillNeeded(ctx, ids)
+		if needed = append(needed, found...); err != nil {
+			break // A silent shard is a problem of its own.
+		}
+		in.Harmless.add(ids, found)
+	}
+	records, err := in.Meta.Slabs(ctx, needed)
+	if err != nil {
+		return 0
+	}
+	return len(slices.DeleteFunc(needed, func(id uint64) bool {
+		return records.Found[id] != nil && records.Found[id].State != catalog.SlabState_SLAB_STATE_CONDEMNED
+	}))
+}
+
+// stillNeeded returns the slabs in which some shard has live bytes. With an error it
+// returns those of the shards that answered.
+func (in Inspector) stillNeeded(ctx context.Context, ids []uint64) ([]uint64, error) {
+	slabs := make([]*catalog.Slab, len(ids))
+	for i, id := range ids {
+		slabs[i] = &catalog.Slab{Id: id}
+	}
+	holdings, err := in.Holdings(ctx, slabs)
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return holdings[id].LiveBytes == 0 }), err
+}
+
+// findUnrecorded counts extents that are still live in a slab without a record.
+func (c *check) findUnrecorded(ctx context.Context) error {
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(c.extents)), inventoryPage) {
+		lost, err := c.stillNeeded(ctx, ids)
+		if err != nil {
+			return err
+		}
+		for _, id := range lost {
+			c.result.MissingChunks += c.extents[id]
+			c.NoteGone(id)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package inspect
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+// Objections returns, for each group that does not start for its folders' sake, the report with the gravest objection.
+// If one group is outdated, so are those that only wait for it. The reports are those of the roster's nodes.
+func Objections(known *roster.Roster, reports []*Report) map[uint32]*GroupReport {
+	objections, leaders, held := map[uint32]*GroupReport{}, Leaders(reports), map[uint32]bool{}
+	answered := map[uint64]bool{}
+	for i, report := range reports {
+		answered[known.Nodes[i].Id] = report != nil
+		for _, group := range report.GetGroups() {
+			held[group.Group] = held[group.Group] || len(group.Voters) > 0
+			if leaders[group.Group] == nil && group.Objection > objections[group.Group].GetObjection() {
+				objections[group.Group] = group
+			}
+		}
+	}
+	// On empty folders nobody campaigns, and so no store is asked.
+	for i, members := range known.Groups {
+		if group := uint32(i); !held[group] && !slices.ContainsFunc(members.Holders(), func(id uint64) bool { return !answered[id] }) {
+			objections[group] = &GroupReport{Group: group, Objection: timeline.Objection_OBJECTION_OTHER_FOUNDING}
+		}
+	}
+	outdated := func(report *GroupReport) bool { return report.Objection == timeline.Objection_OBJECTION_OUTDATED }
+	if slices.ContainsFunc(slices.Collect(maps.Values(objections)), outdated) {
+		for group, report := range objections {
+			if report.Objection == timeline.Objection_OBJECTION_OTHER_GROUP {
+				objections[group] = &GroupReport{Group: group, Objection: timeline.Objection_OBJECTION_OUTDATED}
+			}
+		}
+	}
+	return objections
+}
+
+func (o observation) objectionProblems() (problems []Problem) {
+	const stopped = "They answer no request, and nothing is deleted or overwritten."
+	objections := Objections(o.roster, o.reports)
+	counts, stores := map[timeline.Objection]int{}, map[timeline.Objection]string{}
+	for _, group := range slices.Sorted(maps.Keys(objections)) {
+		report := objections[group]
+		counts[report.Objection]++
+		stores[report.Objection] = cmp.Or(stores[report.Objection], report.ObjectingStore)
+	}
+	add := func(kind timeline.Objection, what, advice string) {
+		if counts[kind] > 0 {
+			problems = append(problems, Problem{fmt.Sprintf("Metadata groups do not start (%d of %d): %s.", counts[kind], len(o.roster.Groups), what), stopped, advice})
+		}
+	}
+	foreign, outdated := timeline.Objection_OBJECTION_OTHER_FOUNDING, timeline.Objection_OBJECTION_OUTDATED
+	add(foreign, "the meta nodes' folders are empty, new or of another founding, and know nothing of the data on "+cmp.Or(stores[foreign], "the stores"),
+		"Stop all meta nodes, check that their disks are mounted, and start them on their own folders. If only that store has the wrong folder, stop it. "+
+			"To begin a new cluster and give up all data, empty the stores' folders.")
+	add(outdated, "the meta nodes' folders are an old copy, which is behind the stores ("+stores[outdated]+" has seen later changes)",
+		`Stop all meta nodes, then start them on their newest folders, and nothing is lost. If it is only that store which has a wrong folder, stop it. `+
+			`Only if the newest folders are gone for good, see "quarry recover".`)
+	add(timeline.Objection_OBJECTION_OTHER_GROUP, "in another group, all replicas that answer are behind the stores, so their own folders may be an old copy too",
+		`Start the meta nodes that are down. Only if they are gone for good, see "quarry recover".`)
+	add(timeline.Objection_OBJECTION_TOO_FEW_STORES, "no majority of the stores answers, so they cannot tell whether the meta nodes' folders are current",
+		`Start the stores. Only if they are gone for good, see "quarry recover".`)
+	return problems
+}

@@ -1,0 +1,132 @@
+package inspect
+
+import (
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// Problem is something that keeps a cluster from being healthy.
+type Problem struct {
+	What   string `json:"what"`
+	Doing  string `json:"doing"`
+	Advice string `json:"advice"`
+}
+
+const justWait = "Nothing, unless this lasts: then read the meta nodes' logs."
+
+// problems lists the worst first.
+func (o observation) problems() []Problem {
+	mismatches := o.mismatches()
+	problems := append([]Problem{}, mismatchProblems(mismatches)...)
+	problems = append(problems, o.objectionProblems()...)
+	problems = append(problems, o.shardProblems()...)
+	problems = append(problems, o.clockProblems()...)
+	problems = append(problems, o.slabProblems()...)
+	leaders := Leaders(o.reports)
+	for i, node := range o.roster.Nodes {
+		report := o.reports[i]
+		behind := 0
+		for _, leader := range leaders {
+			if slices.Contains(leader.Voters, node.Id) && !slices.Contains(leader.CaughtUp, node.Id) {
+				behind++
+			}
+		}
+		switch {
+		case report == nil && mismatches[node.Name] != "": // It is not down, and must not be replaced.
+		case report == nil:
+			problems = append(problems, down(node))
+		case node.Disk == roster.Disk_DISK_FAILED:
+			problems = append(problems, Problem{node.Name + "'s disk failed a write and is out of service.",
+				"Its slabs are being copied to other stores.", "Replace the disk, and start the store on an empty directory."})
+		case diskOf(node, report) == roster.Disk_DISK_FOREIGN:
+			problems = append(problems, Problem{node.Name + "'s folder belongs to newer metadata than the cluster runs on, or to another founding's.",
+				"It serves nothing, and leaves its folder untouched. The metadata groups stop while it answers.",
+				"If the meta nodes run on the wrong folders, stop all nodes, put the right ones back, and start again. If not, start the store on an empty directory."})
+		case node.Disk == roster.Disk_DISK_FULL:
+			problems = append(problems, Problem{node.Name + " is full.",
+				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", "Delete files, or add stores."})
+		// Without a root group no node can report, and that problem has been named already.
+		case leaders[roster.RootGroup] != nil && (node.Down || node.Boot != report.Boot):
+			problems = append(problems, Problem{node.Name + " has not yet reported to the root group.",
+				"It tries every second.", "If this lasts, check that it can reach the meta nodes."})
+		case behind > 0:
+			problems = append(problems, Problem{fmt.Sprintf("%s is behind in %d groups.", node.Name, behind),
+				"It is catching up, and counts for less in a quorum until it has.", "Stop no other meta node meanwhile."})
+		}
+	}
+	return problems
+}
+
+func down(node *roster.Node) Problem {
+	doing := map[config.Role]string{
+		config.Meta:     "The other replicas carry on without it, if there are enough.",
+		config.Store:    "Writes go to the other stores. After a minute its slabs are copied to them.",
+		config.Gateway:  "Its leases will lapse, and what it left unfinished will be reclaimed.",
+		config.Repacker: "Other repackers, if there are any, take over its files.",
+	}
+	advice := `Start it again; an empty directory will do if its disk is lost. If it is gone for good, run "quarry node replace ` + node.Name + `".`
+	if node.Role == string(config.Meta) {
+		advice += " Restart no other meta node meanwhile."
+	}
+	return Problem{node.Name + " does not answer.", doing[config.Role(node.Role)], advice}
+}
+
+func (o observation) clockProblems() []Problem {
+	timeless := 0
+	for _, leader := range Leaders(o.reports) {
+		if leader.Timeless {
+			timeless++
+		}
+	}
+	if timeless == 0 {
+		return nil
+	}
+	return []Problem{{
+		fmt.Sprintf("Metadata groups cannot tell the time (%d of %d): their nodes' clocks disagree, and the node that could settle it is missing.", timeless, len(o.roster.Groups)),
+		"They refuse writes, and reads of files that may have expired, rather than let a file expire early.",
+		"Set the meta nodes' clocks, or bring back the one that is down.",
+	}}
+}
+
+func (o observation) slabProblems() (problems []Problem) {
+	var endangered, unreadable, unsurveyed int64
+	epoch, current := o.roster.StoresEpoch(), map[uint32]*GroupReport{}
+	for _, report := range o.reports {
+		for _, group := range report.GetGroups() {
+			if group.SurveyedEpoch == epoch {
+				current[group.Group] = group
+			}
+		}
+	}
+	for group, leader := range Leaders(o.reports) {
+		survey := leader
+		if survey.SurveyedEpoch != epoch && current[group] != nil {
+			survey = current[group] // The last leader's.
+		}
+		endangered, unreadable = endangered+survey.EndangeredSlabs, unreadable+survey.UnreadableSlabs
+		if group != roster.RootGroup && survey.SurveyedEpoch != epoch {
+			unsurveyed++
+		}
+	}
+	if o.lostSlabs > 0 {
+		problems = append(problems, Problem{fmt.Sprintf("At least %d slabs are gone, though files need them: the metadata has forgotten writes.", o.lostSlabs),
+			"Reads that need them fail. It cannot be mended.",
+			`Was more than one meta disk rolled back? "quarry fsck" counts the loss. Replace or delete the files that cannot be read.`})
+	}
+	if unreadable > 0 {
+		problems = append(problems, Problem{fmt.Sprintf("%d slabs have no copy within reach, or too few fragments.", unreadable),
+			"Reads that need them fail.", "Bring back the stores that are down, with their disks."})
+	}
+	if endangered > 0 {
+		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", endangered),
+			"They are being copied, the most endangered first; those of a store that is down, after a minute.", "Keep at least three stores up, with free space; for stripes, as many as they are wide."})
+	}
+	if unsurveyed > 0 {
+		problems = append(problems, Problem{fmt.Sprintf("%d shards have not checked their slabs since a store or a leader changed.", unsurveyed),
+			"They are comparing their records with the stores.", justWait})
+	}
+	return problems
+}

@@ -1,0 +1,139 @@
+// Package members changes who is in the cluster, and who holds what. The operator's
+// commands and the steward's plans only ever change the roster; the leaders of the
+// groups then bring replicas and slabs into line with it, whoever leads by then.
+package members
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// The errors of an Operator that mean that nothing has changed.
+var (
+	ErrNoSuchNode = roster.ErrNoSuchNode
+	ErrRefused    = roster.ErrRefused
+)
+
+var errOvertaken = errors.New("the roster changed meanwhile: try again")
+
+// Operator carries out an operator's commands. Each may be repeated.
+type Operator struct{ inspect.Inspector }
+
+// Drain has a node's replicas or copies moved to the others. It returns once that has begun.
+func (o Operator) Drain(ctx context.Context, name string) error {
+	current, err := o.Meta.RefreshRoster(ctx)
+	if err != nil {
+		return err
+	}
+	if err := current.CheckDrain(name); err != nil || current.Node(name).Draining() {
+		return err
+	}
+	drain := &roster.Command{Kind: &roster.Command_Drain{Drain: name}}
+	if current.Node(name).Role == string(config.Store) {
+		if err := o.checkRoom(ctx, current.Apply(drain)); err != nil {
+			return err
+		}
+	}
+	if current, err = o.change(ctx, drain); err != nil {
+		return err
+	}
+	if err := current.CheckDrain(name); err != nil || current.Node(name).Draining() {
+		return err
+	}
+	return errOvertaken
+}
+
+// checkRoom refuses a roster in which the draining stores' bytes do not fit elsewhere.
+func (o Operator) checkRoom(ctx context.Context, planned *roster.Roster) error {
+	var needed, free int64
+	if away := func(store string) bool { return !planned.Node(store).Serving() }; !placement.LastingCode(planned, away).Striped() {
+		needed = o.Status(ctx).Cold.SavedBytes // The stripes will be rewritten as copies.
+	}
+	stores := slices.DeleteFunc(planned.WithRole(config.Store), func(n *roster.Node) bool { return !n.Serving() })
+	for i, report := range o.Reports(ctx, stores) {
+		if stores[i].Draining() {
+			needed += report.GetStoredBytes()
+		} else if stores[i].TakesCopies() {
+			free += report.GetFreeBytes()
+		}
+	}
+	if needed > free {
+		return fmt.Errorf("%w: %d bytes would have to move, and the other stores have room for %d: add a store first", ErrRefused, needed, free)
+	}
+	return nil
+}
+
+// Undrain takes a draining node back into service.
+func (o Operator) Undrain(ctx context.Context, name string) error {
+	current, err := o.Meta.RefreshRoster(ctx)
+	if err == nil && current.Node(name).Draining() {
+		current, err = o.change(ctx, &roster.Command{Kind: &roster.Command_Undrain{Undrain: name}})
+	}
+	if err == nil && current.Node(name) == nil {
+		return fmt.Errorf("%w: %s", ErrNoSuchNode, name)
+	}
+	return err
+}
+
+// Remove takes a drained node out of the cluster for good. It refuses one that may still
+// hold something, and a store that has become needed since its drain began.
+func (o Operator) Remove(ctx context.Context, name string) error {
+	current, err := o.Meta.RefreshRoster(ctx)
+	if err != nil || current.WasRemoved(name) {
+		return err
+	}
+	node := current.Node(name)
+	if node == nil {
+		return fmt.Errorf("%w: %s", ErrNoSuchNode, name)
+	}
+	if member := describe(current, node, o.leaders(ctx, current)); member.State != Drained {
+		return fmt.Errorf("%w: %s is %s, and only a drained node can be removed", ErrRefused, name, member.State)
+	}
+	if able := len(current.Able(config.Store)); node.Role == string(config.Store) && node.Serving() && able < config.MinStores {
+		return fmt.Errorf("%w: only %d other stores are up and in service, and a write needs %d: add one, or undrain %s",
+			ErrRefused, able, config.MinStores, name)
+	}
+	remove := &roster.Remove{Name: name, DrainedAt: node.DrainedAt}
+	current, err = o.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}})
+	if err == nil && !current.WasRemoved(name) {
+		return errOvertaken
+	}
+	return err
+}
+
+// SetReplicas has every group grow or shrink to so many replicas. It returns once that has begun.
+func (o Operator) SetReplicas(ctx context.Context, count int) error {
+	current, err := o.Meta.RefreshRoster(ctx)
+	if err != nil {
+		return err
+	}
+	if err := current.CheckReplicas(count); err != nil {
+		return err
+	}
+	current, err = o.change(ctx, &roster.Command{Kind: &roster.Command_Replicas{Replicas: int32(count)}})
+	if err == nil && current.WantedReplicas() != count {
+		return errOvertaken
+	}
+	return err
+}
+
+// change commits a command under a receipt, so that an attempt at it which arrives late undoes no later one.
+func (o Operator) change(ctx context.Context, command *roster.Command) (*roster.Roster, error) {
+	command.Receipt = keyring.NewReceipt(ctx, o.Runtime, "change the members", "", nil)
+	current, _, err := o.Meta.ChangeRosterOnce(ctx, command)
+	return current, err
+}
+
+func (o Operator) leaders(ctx context.Context, current *roster.Roster) map[uint32]*inspect.GroupReport {
+	return inspect.Leaders(o.Reports(ctx, slices.DeleteFunc(current.WithRole(config.Meta), isDown)))
+}
+
+func isDown(n *roster.Node) bool { return n.Down }

@@ -1,0 +1,35 @@
+package members
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+// AcceptLoss has the metadata groups that the stores keep from starting go on from what
+// they have. The groups that run are told too, because their writers may be using slabs
+// whose records the others have lost. If no group is kept from starting, it does nothing.
+func (o Operator) AcceptLoss(ctx context.Context) error {
+	known := o.Meta.Roster()
+	reports := o.Reports(ctx, known.Nodes)
+	objections := inspect.Objections(known, reports)
+	if len(objections) == 0 {
+		return nil
+	}
+	for _, report := range objections {
+		if !report.Founded || report.Objection == timeline.Objection_OBJECTION_OTHER_FOUNDING {
+			return fmt.Errorf("%w: the meta nodes' folders know nothing of the stores' data, so going on would delete all of it", ErrRefused)
+		}
+	}
+	errs := make([]error, len(reports))
+	task.Each(o.Runtime, len(reports), len(reports), func(i int) {
+		if len(reports[i].GetGroups()) > 0 {
+			errs[i] = o.Meta.AcceptLoss(ctx, known.Nodes[i])
+		}
+	})
+	return errors.Join(errs...)
+}

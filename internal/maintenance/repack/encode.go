@@ -1,0 +1,49 @@
+package repack
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/codec"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// encodesAtOnce bounds the cores that one round takes.
+const encodesAtOnce = 4
+
+// output is one new chunk of a swap, before it has a place.
+type output struct {
+	swap          *swap
+	plain, stored []byte
+	blocks        *entry.Compression
+}
+
+// encode cuts the swaps' bytes into chunks, and compresses those where it pays.
+func (r *Repacker) encode(swaps []*swap) {
+	var outputs []*output
+	for _, s := range swaps {
+		// Equal parts, so that a long range leaves no small piece.
+		count := (len(s.data) + chunks.MaxLength - 1) / chunks.MaxLength
+		for plain := range slices.Chunk(s.data, (len(s.data)+count-1)/count) {
+			s.outputs = append(s.outputs, &output{swap: s, plain: plain})
+		}
+		outputs = append(outputs, s.outputs...)
+	}
+	task.Each(r.rt, len(outputs), encodesAtOnce, func(i int) {
+		o := outputs[i]
+		if o.stored, o.blocks = codec.Encode(o.plain, o.swap.tier); o.blocks == nil {
+			return
+		}
+		if err := codec.Verify(o.plain, o.stored, o.blocks); err != nil {
+			r.logger.Error("a chunk did not survive compression, and is stored as it is", "file", o.swap.request.File, "cause", err)
+			o.stored, o.blocks = o.plain, nil
+		}
+	})
+}
+
+// landed adds the chunk that an output has become to its swap.
+func (o *output) landed(w chunks.Written) {
+	w.Chunk.Compression, w.Chunk.Cold = o.blocks, o.swap.tier == entry.Tier_TIER_COLD
+	o.swap.written = append(o.swap.written, w)
+}

@@ -1,0 +1,135 @@
+package repack
+
+import (
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/storage/placement"
+)
+
+// job is one window of one file, from its plan to its review.
+type job struct {
+	entry *entry.Entry
+	code  entry.Code
+	plan  Plan
+	swaps []*swap
+	// extents is how many the window had.
+	extents int
+	// postponed is set for a file that is about to expire.
+	postponed bool
+}
+
+// swap is one range on its way to being rewritten.
+type swap struct {
+	extents Range
+	code    entry.Code
+	request *catalog.Swap
+	tier    entry.Tier
+	effort  Effort
+	// remaining is how long the file has to live.
+	remaining int64
+	// data lies in buffer, which is lent for one round.
+	data    []byte
+	buffer  *[]byte
+	outputs []*output
+	written []chunks.Written
+	// result is nil until a shard has refused or made the swap. It stays nil if
+	// nobody knows which; nothing is cleaned up either way.
+	result   *catalog.Result
+	proposed bool
+	// starved is set if even the reserves had no room for it.
+	starved bool
+}
+
+func (s *swap) failed() bool {
+	return s.result == nil || s.result.Outcome != catalog.Outcome_OUTCOME_DONE
+}
+
+func (s *swap) refused() bool { return s.result.GetOutcome() == catalog.Outcome_OUTCOME_INPUTS_CHANGED }
+
+func (j *job) swapped() bool {
+	return slices.ContainsFunc(j.swaps, func(s *swap) bool { return !s.failed() })
+}
+
+func (j *job) starved() bool {
+	return slices.ContainsFunc(j.swaps, func(s *swap) bool { return s.starved })
+}
+
+// load reads and plans a window for each look whose file still exists.
+func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, looks []*catalog.Look, effort Effort) ([]*job, error) {
+	queries := make([]*catalog.Query, len(looks))
+	for i, look := range looks {
+		look.Reader, look.Limit, look.Detail = r.session.Holder(), catalog.MaxPage, true
+		queries[i] = look.Query()
+	}
+	answers, err := r.meta.AskAll(ctx, shard, queries)
+	leaseless := func(a *catalog.Answer) bool { return a.Outcome() == catalog.Outcome_OUTCOME_NO_LEASE }
+	if slices.ContainsFunc(answers, leaseless) {
+		if err = r.session.Refresh(ctx, shard); err == nil {
+			answers, err = r.meta.AskAll(ctx, shard, queries)
+		}
+	}
+	var jobs []*job
+	var slabs []uint64
+	for _, answer := range answers {
+		if answer.Outcome() == catalog.Outcome_OUTCOME_DONE {
+			jobs = append(jobs, r.newJob(answer, effort))
+			slabs = append(slabs, entry.Slabs(answer.Extents)...)
+		}
+	}
+	cover.Needs(slabs)
+	return jobs, err
+}
+
+func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
+	e := answer.Entry
+	j, remaining := &job{entry: e, extents: len(answer.Extents)}, e.ExpiresAt()-answer.Now
+	if j.postponed = effort != Thorough && remaining < int64(aboutToExpire) && !outlivesItsExpiries(e); j.postponed {
+		return j
+	}
+	if e.Tier == entry.Tier_TIER_COLD {
+		j.code = placement.ColdCode(r.meta.Roster())
+	}
+	window := Window{Entry: e, Code: j.code, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}, Now: answer.Now}
+	for _, hold := range answer.Holds {
+		window.Sparse[hold.Slab] = hold.Sparse
+	}
+	j.plan = NewPlan(window, effort)
+	for _, extents := range j.plan.Ranges {
+		j.swaps = append(j.swaps, &swap{extents: extents, code: j.code, tier: e.Tier, effort: effort, remaining: remaining, request: &catalog.Swap{
+			File: e.Id, From: extents.From(), To: extents.To(), Digest: entry.DigestOf(e, extents.To(), extents),
+			Writer: r.session.Holder(), Until: e.Horizon, Requested: effort == Thorough, RewriteVersion: e.RewriteVersion,
+		}})
+	}
+	return j
+}
+
+// outlivesItsExpiries tells a file whose end is always near from one that is about to end.
+func outlivesItsExpiries(e *entry.Entry) bool {
+	return e.Expiry.Slides() || e.Progress.PostponedUntil != 0 && e.ExpiresAt() > e.Progress.PostponedUntil
+}
+
+func (j *job) review() *catalog.Review {
+	e := j.entry
+	review := &catalog.Review{
+		File: e.Id, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion,
+		Cursor: j.plan.Cursor, Tail: j.plan.Tail, Incomplete: j.plan.Incomplete, Code: j.code,
+	}
+	if j.postponed {
+		review.PostponeUntil = e.ExpiresAt()
+	}
+	for _, s := range j.swaps {
+		review.Failed = review.Failed || s.failed()
+		if !s.proposed && s.refused() {
+			review.Refusals = append(review.Refusals, s.result.ChangedInput)
+		}
+	}
+	if review.Failed && review.Cursor != 0 {
+		review.Cursor = max(review.Cursor, j.swaps[len(j.swaps)-1].request.To)
+	}
+	return review
+}

@@ -1,0 +1,214 @@
+package repack
+
+import (
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+const (
+	// planBytes bounds what one window's swaps copy. Each recent refusal halves it,
+	// down to leastPlanBytes, and quarters the extents that are looked at.
+	planBytes      = 32 << 20
+	leastPlanBytes = 2 * catalog.LargePiece
+	leastExtents   = 4
+
+	// largeHole is a hole that is left open. A smaller one is filled with zeros.
+	largeHole = 1 << 20
+	// tailPieces is how many small pieces may gather at a file's end.
+	tailPieces = 20
+
+	hotSpotAge   = time.Second
+	mostHotSpots = 8
+)
+
+// Window is a bounded run of a file's extents, at one moment.
+type Window struct {
+	Entry   *entry.Entry
+	From    int64
+	Extents []*entry.Extent
+	// More is set if extents follow.
+	More bool
+	// Sparse holds the slabs that are being emptied.
+	Sparse map[uint64]bool
+	// Code is what new chunks will be in.
+	Code entry.Code
+	// Now is the shard's time.
+	Now int64
+}
+
+// Range is consecutive extents, to be rewritten by one swap.
+type Range []*entry.Extent
+
+// From is where the range begins in the file.
+func (r Range) From() int64 { return r[0].Offset }
+
+// To is where the range ends in the file.
+func (r Range) To() int64 { return r[len(r)-1].End() }
+
+// Length counts the holes too.
+func (r Range) Length() int64 { return r.To() - r.From() }
+
+// Plan is what to do about a window.
+type Plan struct {
+	Ranges []Range
+	// Cursor is where the next window begins, or zero if this one reached the end.
+	Cursor int64
+	// Tail is where the small pieces at the file's end will begin.
+	Tail int64
+	// Incomplete is set if something was left for another pass.
+	Incomplete bool
+}
+
+// Effort says how far a plan goes with the small pieces at a file's end.
+type Effort int
+
+const (
+	// Tiered lets them gather, and merges like with like: more appends may come.
+	Tiered Effort = iota
+	// Thorough makes them one.
+	Thorough
+	// Freeing is Tiered in a full cluster: it leaves for later whatever makes no room.
+	Freeing
+)
+
+// NewPlan decides which ranges to rewrite. Once a file has had its plans, no
+// piece is staged, in a sparse slab or in the wrong tier, no two small pieces are neighbours except
+// at the end, and there are at most tailPieces of those.
+func NewPlan(w Window, effort Effort) Plan {
+	var refusals uint32
+	if effort != Thorough {
+		refusals = w.Entry.GetProgress().GetRefusals()
+	}
+	budget := max(int64(planBytes)>>refusals, leastPlanBytes)
+	if most := max(catalog.MaxPage>>(2*refusals), leastExtents); len(w.Extents) > most {
+		w.Extents, w.More = w.Extents[:most], true
+	}
+	plan, planned := Plan{Tail: w.From}, int64(0)
+	hot := w.hotSpots(effort)
+	for rest := w.Extents; len(rest) > 0; {
+		if slices.Contains(hot, rest[0]) {
+			rest, plan.Incomplete = rest[1:], true
+			continue
+		}
+		run := nextRun(rest, budget, hot)
+		rest = rest[len(run):]
+		last, grows := len(rest) == 0, run.Length() < catalog.LargePiece
+		plan.Tail = run.To()
+		if last && grows {
+			plan.Tail = run.From()
+		}
+		switch {
+		case last && grows && !w.More && effort != Thorough:
+			plan.Ranges = append(plan.Ranges, w.mergeTail(run)...)
+		case len(run) > 1 || w.mustMove(run[0]):
+			plan.Ranges = append(plan.Ranges, run)
+			planned += run.Length()
+		}
+		if last && w.More || !last && planned >= budget {
+			// A small piece is met again, to be merged with what follows it.
+			plan.Cursor = max(plan.Tail, 1)
+			break
+		}
+	}
+	if keeps := func(r Range) bool { return !w.frees(r) }; effort == Freeing && slices.ContainsFunc(plan.Ranges, keeps) {
+		plan.Ranges, plan.Incomplete = slices.DeleteFunc(plan.Ranges, keeps), true
+	}
+	return plan
+}
+
+// hotSpots returns the extents that were overwritten a moment ago, such as a log's
+// header. They would refuse every swap of the pieces beside them. Where there are
+// many, no place is safer than another, and narrowing has to do.
+func (w Window) hotSpots(effort Effort) (hot []*entry.Extent) {
+	for i := 1; i < len(w.Extents); i++ {
+		if x := w.Extents[i-1]; x.Chunk.Staged && x.WrittenAt > w.Extents[i].WrittenAt && w.Now-x.WrittenAt < int64(hotSpotAge) {
+			hot = append(hot, x)
+		}
+	}
+	if effort == Thorough || len(hot) > mostHotSpots {
+		return nil
+	}
+	return hot
+}
+
+func large(x *entry.Extent) bool { return x.Length >= catalog.LargePiece }
+
+// mustMove leaves a cold file's stripes alone that are wider than new ones could be.
+func (w Window) mustMove(x *entry.Extent) bool {
+	thawed := x.Chunk.Code.Striped() && w.Entry.GetTier() == entry.Tier_TIER_HOT
+	return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] || x.Chunk.Code < w.Code || thawed || w.wouldShrink(x)
+}
+
+// frees reports whether rewriting a range helps to empty a slab, and takes no more room than it had.
+func (w Window) frees(r Range) bool {
+	doomed := func(x *entry.Extent) bool { return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] }
+	grows := func(x *entry.Extent) bool { return x.Chunk.Code.Striped() && !w.Code.Striped() }
+	return slices.ContainsFunc(r, doomed) && !slices.ContainsFunc(r, grows)
+}
+
+// wouldShrink is true of an upload that looked compressible, and once of each piece
+// of a cold file but the large ones that did not compress. So the small pieces that
+// a slow log has gathered become one when it goes cold.
+func (w Window) wouldShrink(x *entry.Extent) bool {
+	cooled := w.Entry.GetTier() == entry.Tier_TIER_COLD && !x.Chunk.Cold
+	return x.Chunk.Compressible || cooled && (!large(x) || x.Chunk.Compression != nil)
+}
+
+// nextRun returns one large extent, or small ones up to the next large extent, the
+// next large hole, the next hot spot, or the limit.
+func nextRun(extents []*entry.Extent, limit int64, hot []*entry.Extent) Range {
+	run := Range(extents[:1])
+	for !large(run[0]) && len(run) < len(extents) && run.Length() < limit {
+		if next := extents[len(run)]; large(next) || next.Offset-run.To() >= largeHole || slices.Contains(hot, next) {
+			break
+		}
+		run = extents[:len(run)+1]
+	}
+	return run
+}
+
+// mergeTail makes one piece of each group of extents that must move. If that
+// leaves too many pieces, it also merges the newest.
+func (w Window) mergeTail(run Range) (ranges []Range) {
+	var starts []int
+	for i, x := range run {
+		if i == 0 || !w.mustMove(x) || !w.mustMove(run[i-1]) {
+			starts = append(starts, i)
+		}
+	}
+	starts = append(starts, len(run))
+	pieces := make([]Range, len(starts)-1)
+	for i := range pieces {
+		pieces[i] = run[starts[i]:starts[i+1]]
+	}
+	merged := len(pieces)
+	if len(pieces) > tailPieces {
+		merged = firstToMerge(pieces)
+	}
+	for _, piece := range pieces[:merged] {
+		if w.mustMove(piece[0]) {
+			ranges = append(ranges, piece)
+		}
+	}
+	if merged < len(pieces) {
+		ranges = append(ranges, run[starts[merged]:])
+	}
+	return ranges
+}
+
+// firstToMerge returns the oldest piece that is small beside all that follows it.
+// Merging from there multiplies its size, so a byte is rewritten only a few times
+// on its way to a large piece.
+func firstToMerge(pieces []Range) int {
+	const growth = 4
+	end := pieces[len(pieces)-1].To()
+	for i, piece := range pieces[:tailPieces-1] {
+		if growth*piece.Length() <= end-piece.To() {
+			return i
+		}
+	}
+	return 0
+}

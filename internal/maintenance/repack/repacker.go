@@ -1,0 +1,54 @@
+// Package repack rewrites a file's small pieces into large ones while users keep
+// writing. It copies off to the side, and then asks the file's shard to swap the
+// copy in if the digest of all that it consumed still holds. No user waits for it,
+// and whatever it leaves behind when it fails is garbage that others collect.
+package repack
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// roundsAtOnce bounds memory: a round holds about planBytes.
+	roundsAtOnce = 8
+	// A file that will be gone this soon is not worth repacking.
+	aboutToExpire = 30 * time.Second
+)
+
+// ErrInputsChanged means that a user changed something that a repack had consumed.
+var ErrInputsChanged = errors.New("the file changed during the repack")
+
+// Repacker repacks files.
+type Repacker struct {
+	rt      task.Runtime
+	meta    *meta.Client
+	session *lease.Session
+	chunks  *chunks.Client
+	logger  *slog.Logger
+	rounds  *flow.Limit
+	// reserves is held by the one shard that is being served in a full cluster.
+	reserves *flow.Limit
+	// requested shares the repacks that users ask for between their keys.
+	requested *flow.Limit
+	throttle  *throttle
+	lanes     lanes
+	buffers   rpc.BufferPool
+}
+
+// New returns a Repacker that writes under the session's leases.
+func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, logger *slog.Logger) *Repacker {
+	return &Repacker{
+		rt: rt, meta: metadata, session: session, chunks: data, logger: logger,
+		rounds: flow.NewSemaphore(rt, roundsAtOnce), reserves: flow.NewSemaphore(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
+		requested: flow.NewSemaphore(rt, requestedAtOnce),
+	}
+}

@@ -1,0 +1,79 @@
+package repack
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/placement"
+)
+
+// requestedAtOnce bounds the repacks that users have asked for and that are under way.
+const requestedAtOnce = 8
+
+// File repacks all that a file holds now, whether or not repacking is paused.
+func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
+	const mostSetbacks = 16
+	turn, err := r.requested.Acquire(ctx, keyring.From(ctx).FlowKey(), 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	shard, setbacks := entry.ShardOf(info.File), 0
+	var planned *entry.Entry // The file as it was when this window was last planned.
+	for from := int64(0); ; {
+		j, err := r.window(ctx, shard, &catalog.Look{Target: byID(info.File), From: from, To: info.Size}, planned)
+		// If a store has gone meanwhile, the next plan has a narrower code.
+		if err != nil && (j == nil || setbacks == mostSetbacks || j.code <= placement.ColdCode(r.meta.Roster())) {
+			return err
+		}
+		switch failed, refused := slices.IndexFunc(j.swaps, (*swap).failed), slices.IndexFunc(j.swaps, (*swap).refused); {
+		case failed < 0 && j.plan.Cursor == 0:
+			return nil
+		case failed < 0:
+			from, planned = j.plan.Cursor, nil
+		case refused >= 0:
+			// This review has no round, and only counts the refusals.
+			review := &catalog.Review{File: info.File, Refusals: j.review().Refusals}
+			_, _ = r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_Review{Review: review}})
+			return fmt.Errorf("%w: its %v", ErrInputsChanged, entry.Input(j.swaps[refused].result.ChangedInput))
+		case setbacks == mostSetbacks:
+			return fmt.Errorf("%w: the swap ended with %v", meta.ErrUnavailable, j.swaps[failed].result.GetOutcome())
+		default:
+			// Another repack came first, the lease had lapsed, or the code was too wide.
+			setbacks, planned = setbacks+1, j.entry
+		}
+	}
+}
+
+// window repacks one window. A second plan of it would take in what a user has changed
+// since the first, so that must refuse the repack here.
+func (r *Repacker) window(ctx context.Context, shard uint32, look *catalog.Look, planned *entry.Entry) (*job, error) {
+	cover := r.session.BeginRead(shard)
+	defer cover.End()
+	jobs, err := r.load(ctx, shard, cover, []*catalog.Look{look}, Thorough)
+	if err != nil {
+		return nil, err
+	}
+	if len(jobs) == 0 {
+		return nil, fmt.Errorf("%w: it is gone, or is being rewritten", ErrInputsChanged)
+	}
+	if planned != nil {
+		if input, changed := changedBetween(planned, jobs[0].entry); changed {
+			return nil, fmt.Errorf("%w: its %v", ErrInputsChanged, input)
+		}
+	}
+	return jobs[0], r.carryOut(ctx, shard, jobs)
+}
+
+// changedBetween overlooks appends and repacks.
+func changedBetween(before, after *entry.Entry) (entry.Input, bool) {
+	if before.RewriteVersion != after.RewriteVersion {
+		return entry.InputExtents, true
+	}
+	return entry.DigestOf(before, 0, nil).Changed(entry.DigestOf(after, 0, nil))
+}

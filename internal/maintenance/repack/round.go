@@ -1,0 +1,121 @@
+package repack
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/base/flow"
+)
+
+// These bound one commit, and with it how long users' commits wait behind it.
+const (
+	roundSwaps   = 128
+	roundExtents = catalog.MaxPage
+)
+
+// carryOut makes the jobs' swaps, in rounds that share their reads, their writes
+// and their commit.
+func (r *Repacker) carryOut(ctx context.Context, shard uint32, jobs []*job) (err error) {
+	var swaps []*swap
+	for _, j := range jobs {
+		swaps = append(swaps, j.swaps...)
+	}
+	for turn := r.rounds.Claim(flow.NoKey); len(swaps) > 0 && turn.Grow(ctx, 1) == nil; {
+		count, bytes, extents := 0, int64(0), 0
+		for ; count < min(len(swaps), roundSwaps) && bytes < planBytes/2 && extents < roundExtents; count++ {
+			bytes, extents = bytes+swaps[count].extents.Length(), extents+len(swaps[count].extents)
+		}
+		err = errors.Join(err, r.round(ctx, shard, slices.Clone(swaps[:count])))
+		turn.Release()
+		swaps = swaps[count:]
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (r *Repacker) round(ctx context.Context, shard uint32, swaps []*swap) error {
+	all := slices.Clone(swaps)
+	defer func() {
+		for _, s := range all {
+			for _, w := range s.written {
+				w.Release()
+			}
+			r.buffers.Put(s.buffer)
+			s.data, s.buffer, s.outputs, s.written = nil, nil, nil, nil
+		}
+	}()
+	swaps, readErr := r.read(ctx, swaps)
+	swaps, err := r.check(ctx, shard, swaps)
+	if err != nil {
+		return errors.Join(readErr, err)
+	}
+	r.encode(swaps)
+	writeErr := r.write(ctx, shard, swaps)
+	// Stripes need more stores than copies do, and their failure must not hold those up.
+	swaps = slices.DeleteFunc(swaps, func(s *swap) bool { return len(s.written) < len(s.outputs) })
+	return errors.Join(readErr, writeErr, r.propose(ctx, shard, swaps))
+}
+
+// read fetches the swaps' bytes, each verified against its source's checksums. It
+// returns the swaps that it could read: one lost chunk holds up no other file.
+func (r *Repacker) read(ctx context.Context, swaps []*swap) ([]*swap, error) {
+	var parts []chunks.Part
+	var owners []*swap
+	for _, s := range swaps {
+		s.buffer = r.buffers.Get(int(s.extents.Length()))
+		s.data = *s.buffer
+		from, filled := s.extents.From(), int64(0)
+		for _, x := range s.extents {
+			clear(s.data[filled : x.Offset-from]) // A hole.
+			filled = x.End() - from
+			parts, owners = append(parts, chunks.Part{Extent: x, Into: s.data[x.Offset-from : x.End()-from]}), append(owners, s)
+		}
+	}
+	err := r.chunks.Read(ctx, slices.Clone(parts))
+	var unread *chunks.ReadError
+	if !errors.As(err, &unread) {
+		return swaps, nil
+	}
+	for i, part := range parts {
+		if slices.Contains(unread.Slabs, part.Chunk.Slab) {
+			owners[i].data = nil
+		}
+	}
+	return slices.DeleteFunc(swaps, func(s *swap) bool { return s.data == nil }), err
+}
+
+// check asks the shard whether the digests still hold, which costs no commit, and
+// returns the swaps that are worth writing.
+func (r *Repacker) check(ctx context.Context, shard uint32, swaps []*swap) ([]*swap, error) {
+	queries := make([]*catalog.Query, len(swaps))
+	for i, s := range swaps {
+		queries[i] = &catalog.Query{Kind: &catalog.Query_Check{Check: s.request}}
+	}
+	answers, err := r.meta.AskAll(ctx, shard, queries)
+	for i, answer := range answers {
+		swaps[i].result = answer.Result
+	}
+	return slices.DeleteFunc(swaps, func(s *swap) bool { return s.result != nil }), err
+}
+
+func (r *Repacker) propose(ctx context.Context, shard uint32, swaps []*swap) error {
+	commands := make([]*catalog.Command, len(swaps))
+	for i, s := range swaps {
+		for _, w := range s.written {
+			s.request.Chunks = append(s.request.Chunks, w.NewChunk)
+		}
+		commands[i], s.proposed = &catalog.Command{Kind: &catalog.Command_Swap{Swap: s.request}}, true
+	}
+	results, err := r.meta.DoEach(ctx, shard, commands)
+	fenced := false
+	for i, result := range results {
+		swaps[i].result = result
+		fenced = fenced || result.GetOutcome() == catalog.Outcome_OUTCOME_FENCED
+	}
+	if fenced {
+		return r.session.Refresh(ctx, shard)
+	}
+	return err
+}

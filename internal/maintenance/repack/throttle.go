@@ -1,0 +1,95 @@
+package repack
+
+import (
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// urgency says how hard the repacker may press on the disks for a shard.
+type urgency int32
+
+const (
+	// unhindered is for a shard that no user is writing to, or that is far behind:
+	// users come first, but not for ever. It is also where a requested repack starts.
+	unhindered urgency = iota
+	firm
+	gentle
+
+	firmAfter       = 3 * time.Second
+	unhinderedAfter = 15 * time.Second
+	// quietAfter spans two looks at an idle shard.
+	quietAfter = 2 * idlePause
+)
+
+// throttle bounds the repacker's writes in progress, which users' fsyncs wait behind.
+type throttle struct {
+	writes [gentle + 1]*flow.Limit
+	shards []shardPressure
+	pacer  pacer
+	// All shards share the disks, so they are quiet only if none has been seen written.
+	lastWritten atomic.Int64
+	quiet       atomic.Bool
+}
+
+type shardPressure struct {
+	urgency               atomic.Int32
+	writtenBytes, overdue atomic.Int64
+}
+
+func newThrottle(rt task.Runtime, shards int) *throttle {
+	return &throttle{
+		writes: [...]*flow.Limit{unhindered: flow.NewSemaphore(rt, 12), firm: flow.NewSemaphore(rt, 2), gentle: flow.NewSemaphore(rt, 1)},
+		shards: make([]shardPressure, shards+1),
+	}
+}
+
+// observe takes what a poll has learned about a shard. So many repackers share the shards.
+func (t *throttle) observe(now time.Duration, backlog *meta.Backlog, repackers int) {
+	s, level := &t.shards[backlog.Shard], gentle
+	before := s.writtenBytes.Swap(backlog.WrittenBytes)
+	written := before != backlog.WrittenBytes
+	if before > 0 { // The first poll sees all that was ever written.
+		t.pacer.note(now, max(backlog.WrittenBytes-before, 0)/int64(max(repackers, 1)))
+	}
+	switch overdue := time.Duration(backlog.OverdueNanos); {
+	case !written || overdue > unhinderedAfter:
+		level = unhindered
+	case overdue > firmAfter:
+		level = firm
+	}
+	if written {
+		t.lastWritten.Store(int64(now))
+	}
+	t.quiet.Store(now-time.Duration(t.lastWritten.Load()) > quietAfter)
+	s.overdue.Store(backlog.OverdueNanos)
+	s.urgency.Store(int32(level))
+}
+
+// overdue is how late a shard's oldest repack was at the last poll.
+func (t *throttle) overdue(shard uint32) time.Duration {
+	return time.Duration(t.shards[shard].overdue.Load())
+}
+
+// delay returns how long a write for a shard must wait to keep the pace.
+func (t *throttle) delay(now time.Duration, shard uint32, bytes int) time.Duration {
+	// Writes to any shard count: of hundreds, many have had none since the last poll.
+	usersWrite := t.lastWritten.Load() != 0 && !t.quiet.Load()
+	if !usersWrite || t.overdue(shard) > unhinderedAfter {
+		return 0
+	}
+	return t.pacer.book(now, bytes, t.overdue(shard))
+}
+
+// allowance returns the limit that a write for a shard counts against, and its pace.
+func (t *throttle) allowance(shard uint32) (*flow.Limit, chunks.Pace) {
+	level := urgency(t.shards[shard].urgency.Load())
+	if t.quiet.Load() {
+		return t.writes[level], chunks.Full
+	}
+	return t.writes[level], chunks.Yielding
+}

@@ -1,0 +1,120 @@
+package repack
+
+import (
+	"context"
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// class groups output that is likely to die at about the same time, so that
+// slabs empty by themselves.
+type class struct {
+	shard uint32
+	code  entry.Code
+	// small pieces are merged again if their file grows.
+	small bool
+	// lifetime is the order of magnitude of what the file has left.
+	lifetime int
+}
+
+func classOf(shard uint32, s *swap) class {
+	return class{shard, s.code, len(s.data) < catalog.LargePiece, bits.Len64(uint64(max(s.remaining, 0)/int64(time.Minute))) / 2}
+}
+
+// lanes holds one lane for each class.
+type lanes struct {
+	mu      sync.Mutex
+	byClass map[class]*chunks.Lane
+}
+
+func (r *Repacker) sharedLane(c class) *chunks.Lane {
+	r.lanes.mu.Lock()
+	defer r.lanes.mu.Unlock()
+	if r.lanes.byClass == nil {
+		r.lanes.byClass = map[class]*chunks.Lane{}
+	}
+	if r.lanes.byClass[c] == nil {
+		r.lanes.byClass[c] = r.chunks.NewPackLane(c.code, c.shard)
+	}
+	return r.lanes.byClass[c]
+}
+
+// write makes the swaps' new chunks. Large output gets a slab of its own.
+func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error {
+	var used []*chunks.Lane
+	byLane := map[*chunks.Lane][]*swap{}
+	for _, s := range swaps {
+		var lane *chunks.Lane
+		if len(s.data) < chunks.MaxLength {
+			lane = r.sharedLane(classOf(shard, s))
+		} else {
+			lane = r.chunks.NewPackLane(s.code, shard)
+			defer lane.Close()
+		}
+		if !slices.Contains(used, lane) {
+			used = append(used, lane)
+		}
+		byLane[lane] = append(byLane[lane], s)
+	}
+	errs := make([]error, len(used))
+	task.Each(r.rt, len(used), len(used), func(i int) { errs[i] = r.writeLane(ctx, shard, used[i], byLane[used[i]]) })
+	return errors.Join(errs...)
+}
+
+// freeingBatchBytes is small because a batch lands whole or not at all. One that is larger
+// than what is left of the reserves would be refused for ever.
+const freeingBatchBytes = 128 << 10
+
+// writeLane writes in batches of about one full chunk.
+func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lane, swaps []*swap) error {
+	var payloads [][]byte
+	var outputs []*output
+	for _, s := range swaps {
+		for _, o := range s.outputs {
+			payloads, outputs = append(payloads, o.stored), append(outputs, o)
+		}
+	}
+	batchBytes := chunks.MaxLength
+	if swaps[0].effort == Freeing {
+		batchBytes = freeingBatchBytes
+	}
+	for len(payloads) > 0 {
+		count, bytes := 1, len(payloads[0])
+		for ; count < len(payloads) && bytes+len(payloads[count]) <= batchBytes; count++ {
+			bytes += len(payloads[count])
+		}
+		writes, pace := r.throttle.allowance(shard)
+		if swaps[0].effort == Freeing {
+			pace = chunks.Freeing
+		}
+		if delay := r.throttle.delay(r.rt.Elapsed(), shard, bytes); delay > 0 {
+			task.Sleep(ctx, r.rt, delay)
+		}
+		turn, err := writes.Acquire(ctx, flow.NoKey, 1)
+		if err != nil {
+			return err
+		}
+		written, err := lane.WriteAtPace(ctx, payloads[:count], pace)
+		turn.Release()
+		if err != nil {
+			for _, o := range outputs {
+				o.swap.starved = pace == chunks.Freeing && errors.Is(err, chunks.ErrNoSpace)
+			}
+			return err
+		}
+		for i, w := range written {
+			outputs[i].landed(w)
+		}
+		payloads, outputs = payloads[count:], outputs[count:]
+	}
+	return nil
+}

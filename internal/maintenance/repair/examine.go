@@ -1,0 +1,86 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/storage/store"
+)
+
+// patient is a slab whose stores have been asked about it.
+type patient struct {
+	slab *catalog.Slab
+	// bad holds the copies to replace.
+	bad  []*catalog.Copy
+	good int
+}
+
+// spare is how many more copies the slab can lose.
+func (p patient) spare() int { return p.good - p.slab.Code.Needed() }
+
+// mendable reports whether a slab has copies to replace, and enough to make them from.
+func (p patient) mendable() bool { return len(p.bad) > 0 && p.spare() >= 0 && p.slab.Final() }
+
+// examine compares records with the stores, and leaves out the slabs that nobody
+// needs. With an error it also leaves out open ones that a shard did not answer for.
+func (r *Repairer) examine(ctx context.Context, slabs []*catalog.Slab) (patients []patient, err error) {
+	// An open slab has no length yet. What the shards have committed stands in for it.
+	holdings, err := r.Holdings(ctx, slices.DeleteFunc(slices.Clone(slabs), (*catalog.Slab).Final))
+	copies := r.Copies(ctx, slabs)
+	deleted := r.deletedMeanwhile(ctx, slabs, copies)
+	for i, slab := range slabs {
+		length := max(slab.Length, holdings[slab.Id].End)
+		if length > 0 && !deleted[slab.Id] && (slab.Final() || holdings[slab.Id].LiveBytes > 0) {
+			patients = append(patients, r.diagnose(ctx, slab, length, copies[i]))
+		}
+	}
+	return patients, err
+}
+
+// deletedMeanwhile tells which slabs lack copies because they were condemned after their
+// records were read. A busy cluster deletes dozens a second, and none of them is a loss.
+func (r *Repairer) deletedMeanwhile(ctx context.Context, slabs []*catalog.Slab, copies [][]*store.CopyInfo) map[uint64]bool {
+	var doubtful []uint64
+	for i, slab := range slabs {
+		if slices.ContainsFunc(copies[i], func(info *store.CopyInfo) bool { return info != nil && !info.Present }) {
+			doubtful = append(doubtful, slab.Id)
+		}
+	}
+	records, _ := r.Meta.Slabs(ctx, doubtful) // Without an answer, they count as they were found.
+	for _, id := range doubtful {
+		if records.Found[id].GetState() == catalog.SlabState_SLAB_STATE_CONDEMNED {
+			records.Deleted[id] = true
+		}
+	}
+	return records.Deleted
+}
+
+func (r *Repairer) diagnose(ctx context.Context, slab *catalog.Slab, length int64, infos []*store.CopyInfo) patient {
+	p := patient{slab: slab}
+	for i, info := range infos {
+		held := slab.Copies[i]
+		switch {
+		case info == nil && !r.lost(held.Store):
+		case info.GetSizeBytes() < length:
+			p.bad = append(p.bad, held)
+		default:
+			p.good++
+			if slab.State == catalog.SlabState_SLAB_STATE_SEALED && (info.SizeBytes > length || info.Growing) {
+				_ = r.seal(ctx, slab, held) // An old disk undid the seal. The next survey tries again.
+			}
+		}
+	}
+	return p
+}
+
+func (r *Repairer) seal(ctx context.Context, slab *catalog.Slab, held *catalog.Copy) error {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	return r.Stores.Seal(ctx, r.address(held), inventory.Shape(slab, held))
+}
+
+func (r *Repairer) address(held *catalog.Copy) string {
+	return r.Meta.Roster().Node(held.Store).Target()
+}

@@ -1,0 +1,68 @@
+package repair
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// The second half of a survey finds what to move among the slabs that the tallies
+// vouch for. It reads their records, and asks no store.
+
+// patrolPages is how many pages of records a survey reads for no particular reason.
+const patrolPages = 16
+
+// planDrain goes through all that is on a draining store, as its copies must be counted.
+func (s *survey) planDrain(ctx context.Context, store *roster.Node) error {
+	if !store.Draining() {
+		return nil
+	}
+	left := Remainder{Store: store.Name, DrainedAt: store.DrainedAt}
+	err := s.EachPageOn(ctx, s.shard, store.Name, entry.AllBins(), func(slabs []*catalog.Slab) error {
+		left.Copies += int64(len(slabs))
+		_, _ = s.Meta.DoAll(ctx, s.shard, s.strands.byDrain(slabs)) // The next survey tries again.
+		s.considerWhole(slabs)
+		return nil
+	})
+	s.plan.remainders = append(s.plan.remainders, left)
+	return err
+}
+
+// planGiving goes through what a store gives in this round of rebalancing.
+func (s *survey) planGiving(ctx context.Context, store string) error {
+	bins := s.plan.round.GivingBins(store, s.shard)
+	if bins.Empty() {
+		return nil
+	}
+	return s.EachPageOn(ctx, s.shard, store, bins, func(slabs []*catalog.Slab) error {
+		if s.considerWhole(slabs); s.plan.cutShort && s.plan.hasItsShare(store) {
+			return inventory.ErrEnough
+		}
+		return nil
+	})
+}
+
+// patrol goes on round all records, for the slabs that crowd a rack: a shard knows no
+// racks, and so cannot find those. A round of two million takes about an hour.
+func (s *survey) patrol(ctx context.Context, after uint64) error {
+	pages := 0
+	return s.EachPageAfter(ctx, s.shard, after, func(slabs []*catalog.Slab) error {
+		s.considerWhole(slabs)
+		if pages++; pages < patrolPages || len(slabs) == 0 {
+			return nil
+		}
+		s.plan.patrolledTo = slabs[len(slabs)-1].Id
+		return inventory.ErrEnough
+	})
+}
+
+func (s *survey) considerWhole(slabs []*catalog.Slab) {
+	for _, slab := range slabs {
+		if slab.Final() && !s.wasExamined(slab) {
+			s.plan.consider(slab)
+		}
+	}
+}

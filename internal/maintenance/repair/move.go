@@ -1,0 +1,165 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// mostMoves bounds the moves that one survey leads to.
+const mostMoves = 4096
+
+// move takes a good copy to another store, by the step that replaces a bad one.
+type move struct {
+	slab *catalog.Slab
+	from *catalog.Copy
+	to   string
+}
+
+// movePlan is what a survey finds to move among the slabs that need no repair. It
+// follows from the roster and the records alone, so a new leader just plans again.
+type movePlan struct {
+	roster *roster.Roster
+	picker *placement.Picker
+	round  placement.Round
+	racks  int
+
+	moves  []move
+	moving map[uint64]bool
+	// No store gives more than a share of the moves, or the first would fill the plan alone.
+	movesFrom map[string]int
+	share     int
+	// remainders has an entry for each draining store.
+	remainders []Remainder
+	// cutShort says that there were more moves than fit.
+	cutShort bool
+	// patrolledTo is the slab after which the patrol goes on, once the moves are made.
+	patrolledTo uint64
+}
+
+// Remainder is what a shard still has on a store that it has barred.
+type Remainder struct {
+	Store     string
+	DrainedAt uint64
+	Copies    int64
+}
+
+// beginPlan bars the draining stores first, which makes the survey's count of
+// their copies final. A round that the shard has done is not planned again.
+func (r *Repairer) beginPlan(ctx context.Context, shard uint32) (*movePlan, error) {
+	current := r.Meta.Roster()
+	var round placement.Round
+	if current.Rebalance.GetRound() != r.Health(shard).RebalancedRound {
+		round = placement.NewRound(current.Rebalance)
+	}
+	p := newMovePlan(current, r.picker, round)
+	if !slices.ContainsFunc(current.WithRole(config.Store), (*roster.Node).Draining) {
+		return p, nil
+	}
+	return p, r.Meta.BarStores(ctx, shard, current)
+}
+
+func newMovePlan(current *roster.Roster, picker *placement.Picker, round placement.Round) *movePlan {
+	takers := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !placement.TakesSlabs(n) })
+	givers := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !n.Draining() && !round.HasSurplus(n.Name) })
+	return &movePlan{
+		roster: current, picker: picker, round: round, racks: roster.Racks(takers),
+		moving: map[uint64]bool{}, movesFrom: map[string]int{}, share: 1 + mostMoves/max(len(givers), 1),
+	}
+}
+
+func (p *movePlan) hasItsShare(store string) bool {
+	return p.movesFrom[store] >= p.share || len(p.moves) >= mostMoves
+}
+
+// order mixes the moves, which were found store by store, so that all stores work at once.
+func (p *movePlan) order() {
+	slices.SortFunc(p.moves, func(a, b move) int { return cmp.Compare(a.slab.Id, b.slab.Id) })
+}
+
+// awaitsSlabs reports whether a drain waits for slabs that could not be planned
+// for, such as open ones.
+func (p *movePlan) awaitsSlabs() bool {
+	return len(p.moves) == 0 && slices.ContainsFunc(p.remainders, func(r Remainder) bool { return r.Copies > 0 })
+}
+
+// consider plans at most one move for a whole slab: off a draining store, out of a
+// crowded rack, or from a full store to an empty one.
+func (p *movePlan) consider(slab *catalog.Slab) {
+	if p.moving[slab.Id] {
+		return
+	}
+	for _, reason := range []func(*catalog.Slab, *catalog.Copy) string{p.toDrain, p.toSpread, p.toEven} {
+		for _, held := range slab.Copies {
+			if to := reason(slab, held); to == "" {
+				continue
+			} else if !p.hasItsShare(held.Store) {
+				p.moves, p.moving[slab.Id] = append(p.moves, move{slab, held, to}), true
+				p.movesFrom[held.Store]++
+			} else {
+				p.cutShort = true
+			}
+			return
+		}
+	}
+}
+
+func anyStore(string) bool { return true }
+
+func (p *movePlan) toDrain(slab *catalog.Slab, held *catalog.Copy) string {
+	if !p.roster.Node(held.Store).Draining() {
+		return ""
+	}
+	return p.target(slab, held, anyStore, len(slab.Copies))
+}
+
+// toSpread undoes what was written or repaired while a rack was away.
+func (p *movePlan) toSpread(slab *catalog.Slab, held *catalog.Copy) string {
+	beside := p.inRackOf(held.Store, slab, held)
+	if beside*p.racks < len(slab.Copies) {
+		return ""
+	}
+	return p.target(slab, held, anyStore, beside-1)
+}
+
+// toEven leaves staging slabs, which the repacker is about to empty.
+func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
+	if slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING || !p.round.Gives(held.Store, slab.Id, slab.Length) {
+		return ""
+	}
+	takes := func(store string) bool { return p.round.Takes(store, slab.Id, slab.Length) }
+	// A rack may take as many as toSpread would leave there, or a large one never got its share of the stripes.
+	return p.target(slab, held, takes, max(p.inRackOf(held.Store, slab, held), (len(slab.Copies)-1)/max(p.racks, 1)))
+}
+
+// target returns a willing store whose rack has at most so many of the other copies, or "".
+func (p *movePlan) target(slab *catalog.Slab, held *catalog.Copy, willing func(string) bool, mostBeside int) string {
+	return p.picker.PickWilling(slab.Code, keptBeside(slab, held), func(store string) bool {
+		return store != held.Store && willing(store) && p.inRackOf(store, slab, held) <= mostBeside
+	})
+}
+
+// inRackOf counts the copies, but for one, that stand in a store's rack.
+func (p *movePlan) inRackOf(store string, slab *catalog.Slab, but *catalog.Copy) (count int) {
+	rack := p.roster.Node(store).GetRack()
+	for _, held := range slab.Copies {
+		if held != but && p.roster.Node(held.Store).GetRack() == rack {
+			count++
+		}
+	}
+	return count
+}
+
+func keptBeside(slab *catalog.Slab, old *catalog.Copy) (kept []string) {
+	for _, held := range slab.Copies {
+		if held.Id != old.Id {
+			kept = append(kept, held.Store)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,135 @@
+// Package repair keeps every slab at three good copies. The leader of a slab's
+// home shard surveys the stores whenever one has come or gone, scrubs in the
+// background, and replaces copies that are lost or rotten. No entry is touched:
+// a slab's location stands in its record alone. A survey compares tallies, and
+// reads only the records of the slabs that they cast doubt on.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// Grace is how long a store may be down before its slabs are copied elsewhere.
+	Grace = time.Minute
+	// StripeGrace is how long it may be down before the stripes that no other store
+	// can complete are rewritten in a narrower code, which costs far more.
+	StripeGrace = 5 * time.Minute
+)
+
+// Health is what the last survey found in one shard.
+type Health struct {
+	// Epoch is the roster's StoresEpoch when the survey began.
+	Epoch uint64
+	// Endangered slabs lack a good copy, and unreadable ones have none within reach.
+	Endangered, Unreadable int64
+	Remainders             []Remainder
+	// RebalancedRound is the last round of rebalancing of which the shard has done its part.
+	RebalancedRound uint64
+}
+
+// Repairer looks after the slabs of the shards that a meta node leads.
+type Repairer struct {
+	inventory.Taker
+	logger *slog.Logger
+	local  meta.Local
+	picker *placement.Picker
+	mended atomic.Int64
+
+	mu       sync.Mutex
+	health   map[uint32]Health
+	seen     *roster.Roster
+	epoch    uint64
+	outSince map[string]time.Duration
+}
+
+// New returns a Repairer.
+func New(taker inventory.Taker, local meta.Local, logger *slog.Logger) *Repairer {
+	return &Repairer{
+		Taker: taker, logger: logger, local: local,
+		picker: placement.NewPicker(taker.Runtime, taker.Meta.Roster), health: map[uint32]Health{},
+	}
+}
+
+// Health returns what is known about a shard that this node leads, or has just led.
+func (r *Repairer) Health(shard uint32) Health {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.health[shard]
+}
+
+// Mended returns how many slabs this node has mended since it started.
+func (r *Repairer) Mended() int64 { return r.mended.Load() }
+
+func (r *Repairer) setHealth(shard uint32, health Health) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.health[shard] = health
+}
+
+// Run works until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	task.All(r.Runtime, func() { r.keepBars(ctx) }, func() { r.watchShards(ctx) }, func() { r.scrub(ctx) })
+}
+
+// sight is what a survey was made under. A change of it calls for another.
+type sight struct {
+	epoch, round uint64
+	lostStores   int
+}
+
+// observeStores notes since when each store has been out of service.
+func (r *Repairer) observeStores() sight {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if current := r.Meta.Roster(); current != r.seen {
+		outSince := map[string]time.Duration{}
+		for _, node := range current.WithRole(config.Store) {
+			if since, known := r.outSince[node.Name]; !node.Serving() && known {
+				outSince[node.Name] = since
+			} else if !node.Serving() {
+				outSince[node.Name] = r.Runtime.Elapsed()
+			}
+		}
+		r.seen, r.epoch, r.outSince = current, current.StoresEpoch(), outSince
+	}
+	now := sight{epoch: r.epoch, round: r.seen.Rebalance.GetRound()}
+	for store := range r.outSince {
+		if r.outFor(store, Grace) {
+			now.lostStores++
+		}
+	}
+	return now
+}
+
+// outFor is called under the mutex.
+func (r *Repairer) outFor(store string, span time.Duration) bool {
+	since, out := r.outSince[store]
+	return out && r.Runtime.Elapsed()-since >= span
+}
+
+// lost reports whether a store's copies are no longer worth waiting for.
+func (r *Repairer) lost(store string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	node := r.seen.Node(store)
+	return r.outFor(store, Grace) || r.outFor(store, 0) && node.Draining() || node.GetDisk().OutOfService()
+}
+
+// forsaken reports whether a store is no longer worth keeping a stripe's width for.
+func (r *Repairer) forsaken(store string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.outFor(store, StripeGrace)
+}

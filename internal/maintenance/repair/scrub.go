@@ -1,0 +1,81 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// scrubBytesPerSecond is each store's share. It reads 10 TB in a month.
+	scrubBytesPerSecond = 4 << 20
+	leastScrubPause     = 50 * time.Millisecond
+	scrubRoundPause     = 30 * time.Second
+)
+
+// scrub reads every copy of every slab of the shards that this node leads, slowly and for ever.
+// A shard remembers how far it has come, so that a change of leader starves no slab.
+func (r *Repairer) scrub(ctx context.Context) {
+	task.Poll(ctx, r.Runtime, scrubRoundPause, r.Meta.Shards(), func(i int) func() {
+		return func() {
+			for more := true; more; {
+				more = r.scrubPage(ctx, uint32(i+1))
+			}
+		}
+	})
+}
+
+func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
+	answer, leading := r.local.Peek(shard, &catalog.Query{Kind: &catalog.Query_Unscrubbed{Unscrubbed: &catalog.Page{}}})
+	if !leading || ctx.Err() != nil || len(answer.Slabs) == 0 && answer.Summary.ScrubbedTo == 0 {
+		return false
+	}
+	perSecond := scrubBytesPerSecond * len(r.Meta.Roster().WithRole(config.Store)) / r.Meta.Shards()
+	var commands []*catalog.Command
+	var reached uint64
+	began := r.Runtime.Elapsed()
+	for _, slab := range answer.Slabs {
+		// Also one that is not sealed: with a store down and none to spare, it stays so.
+		if reached = slab.Id; !slab.Final() {
+			continue
+		}
+		if p := r.verify(ctx, slab); len(p.bad) > 0 {
+			commands = append(commands, &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: slab.Id}})
+			break
+		}
+		pause := time.Duration(float64(slab.Length) * float64(len(slab.Copies)) / float64(perSecond) * float64(time.Second))
+		if !task.Sleep(ctx, r.Runtime, max(pause, leastScrubPause)) || r.Runtime.Elapsed()-began > scrubRoundPause {
+			break
+		}
+	}
+	_, err := r.Meta.DoAll(ctx, shard, append(commands, &catalog.Command{Kind: &catalog.Command_ScrubbedTo{ScrubbedTo: reached}}))
+	return err == nil && reached != 0
+}
+
+// verify has each store check all frames of its copy.
+func (r *Repairer) verify(ctx context.Context, slab *catalog.Slab) patient {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	p := patient{slab: slab}
+	for _, held := range slab.Copies {
+		if !r.Meta.Roster().Node(held.Store).Serving() {
+			continue
+		}
+		switch err := r.Stores.Verify(ctx, r.address(held), inventory.Shape(slab, held)); {
+		case errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing):
+			p.bad = append(p.bad, held)
+		case err == nil:
+			p.good++
+			if len(slab.Gaps) > 0 {
+				_ = r.seal(ctx, slab, held) // In case an old disk brought back what was punched out.
+			}
+		}
+	}
+	return p
+}

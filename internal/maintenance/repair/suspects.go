@@ -1,0 +1,67 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+// suspectsTurn is how long the suspects may keep a survey, and its repairs, waiting.
+const suspectsTurn = 10 * time.Second
+
+// suspectQueue is one leader's way round the slabs that a reader, a seal or the
+// scrub has complained about.
+type suspectQueue struct {
+	after uint64
+	// left counts those that stay suspects in this round, and leftBefore in the last.
+	left, leftBefore int64
+	// restUntil keeps those from being read again faster than the scrub reads a store.
+	restUntil time.Duration
+}
+
+func (q *suspectQueue) unmended() int64 { return max(q.left, q.leftBefore) }
+
+func suspectsQuery(after uint64) *catalog.Query {
+	return &catalog.Query{Kind: &catalog.Query_Suspects{Suspects: &catalog.Page{After: after}}}
+}
+
+func (r *Repairer) hasSuspects(shard uint32) bool {
+	answer, _ := r.local.Peek(shard, suspectsQuery(0))
+	return len(answer.GetSlabs()) > 0
+}
+
+// examineSuspects verifies and mends the next few suspects. It reports whether the
+// shard's health has changed.
+func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *suspectQueue) bool {
+	answer, err := r.Meta.Ask(ctx, shard, suspectsQuery(queue.after))
+	if err != nil {
+		return false
+	}
+	before, end, page := queue.unmended(), r.Runtime.Elapsed()+suspectsTurn, answer.Slabs
+	var rest time.Duration
+	for ; len(page) > 0 && rest < troubledSurveyPause && r.Runtime.Elapsed() < end; page = page[1:] {
+		if queue.after = page[0].Id; !r.clear(ctx, shard, page[0]) {
+			queue.left++
+			rest += time.Duration(page[0].Length) * time.Second / scrubBytesPerSecond
+		}
+	}
+	if len(page) == 0 && !answer.More {
+		*queue = suspectQueue{leftBefore: queue.left}
+	}
+	queue.restUntil = r.Runtime.Elapsed() + rest
+	return queue.unmended() != before
+}
+
+// clear reports whether all copies of a suspect were found sound, or have been replaced.
+func (r *Repairer) clear(ctx context.Context, shard uint32, slab *catalog.Slab) bool {
+	if !slab.Final() {
+		return false
+	}
+	if p := r.verify(ctx, slab); !r.mend(ctx, p) || p.good+len(p.bad) < len(slab.Copies) {
+		return false
+	}
+	// If this is lost, the slab is examined again.
+	_, _ = r.Meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_ClearSuspect{ClearSuspect: slab.Id}})
+	return true
+}

@@ -1,0 +1,59 @@
+package catalog
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+func (v *View) holdsOn(ids []uint64) *Answer {
+	a, leases := &Answer{}, v.allLeases()
+	for _, id := range ids {
+		if hold := v.holds.get(v.r, id); hold != nil {
+			a.Holds = append(a.Holds, hold)
+			if slices.ContainsFunc(leases, func(l *Lease) bool { return l.pinned(id) }) {
+				a.Pinned = append(a.Pinned, id)
+			}
+		}
+	}
+	return a
+}
+
+// audit counts from the extents themselves, trusting no hold's sums.
+func (v *View) audit(q *Audit) *Answer {
+	a, uses, visited := &Answer{Summary: v.summary}, map[uint64]*Use{}, 0
+	full := func(file uint64, offset int64) bool {
+		if visited++; visited > MaxPage && !a.More {
+			a.More, a.NextAudit = true, &Audit{File: file, Offset: offset}
+		}
+		return a.More
+	}
+	v.r.Scan(entrySpace.key(q.GetFile()), entrySpace.end(), func(key, value []byte) bool {
+		e, from := decode[entry.Entry](key, value), int64(0)
+		if e.Id == q.GetFile() {
+			from = q.GetOffset()
+		}
+		if full(e.Id, from) || e.ExpiresAt() <= v.summary.Now {
+			return !a.More
+		}
+		v.scanExtents(e, from, entry.MaxSize, func(x *entry.Extent) bool {
+			if full(e.Id, x.Offset) {
+				return false
+			}
+			use := uses[x.Chunk.Slab]
+			if use == nil {
+				use = &Use{Slab: x.Chunk.Slab}
+				uses[use.Slab] = use
+				a.Uses = append(a.Uses, use)
+			}
+			use.Extents++
+			use.Bytes += x.Length
+			if v.holds.get(v.r, use.Slab).GetUntil() < e.ExpiresAt() {
+				use.ShortLived++
+			}
+			return true
+		})
+		return !a.More
+	})
+	return a
+}

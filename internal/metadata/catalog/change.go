@@ -1,0 +1,226 @@
+package catalog
+
+import (
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// change carries out a user's request. Everything that can refuse it is checked
+// before anything is changed.
+func (s *Shard) change(c *Change) *Result {
+	if !c.wellFormed() {
+		return ended(Outcome_OUTCOME_MALFORMED)
+	}
+	if replayed := s.replay(c.Key, c.Fingerprint); replayed != nil {
+		return replayed
+	}
+	if refused := s.replayRefusal(c); refused != nil {
+		return refused
+	}
+	if detour := s.checkFormers(c.Target); detour != nil {
+		return detour
+	}
+	e, link, detour := s.locate(c.Target)
+	if detour != nil {
+		return detour
+	}
+	if c.Confined && link.GetGuest() && c.Verb != Verb_VERB_DELETE {
+		return s.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
+	}
+	if e == nil && c.Verb == Verb_VERB_DELETE && c.MayBeMissing {
+		return s.issueReceipt(c, nil)
+	}
+	if refusal := s.refuse(c, e); refusal != Outcome_OUTCOME_DONE {
+		refused := s.issueRefusal(c, refusal)
+		if refusal == Outcome_OUTCOME_CONDITION_FAILED {
+			refused.Info = describe(e)
+		}
+		return refused
+	}
+	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
+		return s.begin(c, e, link)
+	}
+	if e.EditPending() && c.editsLayout() {
+		return s.issueRefusal(c, Outcome_OUTCOME_EDIT_PENDING).about(e)
+	}
+	if s.exhausted() && s.raisesManyFor(e, c) {
+		return s.issueRefusal(c, Outcome_OUTCOME_BUSY)
+	}
+
+	if e == nil {
+		e = s.create(c.Target.Name, s.expiryOf(c, c.Target.Name))
+		e.Label = c.newLabel()
+	}
+	offset := s.alter(e, c)
+	s.entries.put(e.Id, e)
+	info := describe(e)
+	info.Offset = offset
+	if c.Verb == Verb_VERB_DELETE {
+		s.retire(e, link)
+	}
+	done := s.issueReceipt(c, info)
+	if c.editsLayout() {
+		return done.about(e)
+	}
+	return done
+}
+
+// editsLayout is true of the changes that keep some of a file's content, and alter the rest.
+func (c *Change) editsLayout() bool {
+	return c.Verb == Verb_VERB_APPEND || c.Verb == Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_PUT_PART ||
+		c.Verb == Verb_VERB_TRUNCATE && c.Offset > 0
+}
+
+// alter makes the next version of a file, and returns where an append landed.
+func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
+	e.Version++
+	switch c.Verb {
+	case Verb_VERB_APPEND:
+		offset = e.Size
+		s.write(e, offset, c)
+	case Verb_VERB_PUT:
+		s.empty(e)
+		e.CreatedAt, e.Expiry, e.Horizon = s.summary.Now, s.expiryOf(c, c.Target.Name), 0
+		s.markRewritten(e, 0)
+		s.write(e, 0, c)
+	case Verb_VERB_OVERWRITE:
+		s.markRewritten(e, min(c.Offset, e.Size))
+		s.write(e, c.Offset, c)
+	case Verb_VERB_TRUNCATE:
+		s.markRewritten(e, min(c.Offset, e.Size))
+		s.truncate(e, c.Offset)
+		s.write(e, c.Offset, c)
+	case Verb_VERB_SET_EXPIRY:
+		e.Expiry = s.expiryOf(c, c.Target.Name)
+		s.coverExpiry(e)
+	case Verb_VERB_SET_TIER:
+		s.setTier(e, c.Tier)
+		e.WarmedAt = s.summary.Now
+		s.planCooling(e)
+	case Verb_VERB_RELABEL:
+		if e.Label = e.Label.Amended(c.Label); c.Tier != e.Tier {
+			s.setTier(e, c.Tier)
+		}
+		e.WarmedAt = s.summary.Now
+		s.planCooling(e)
+	case Verb_VERB_PUT_PART:
+		s.putPart(e, c)
+	}
+	if c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && c.Label != nil {
+		s.relabel(e, c)
+	}
+	return offset
+}
+
+func (c *Change) wellFormed() bool {
+	_, known := Verb_name[int32(c.Verb)]
+	named := c.Target.GetPointer() == nil && c.Target.GetName() != ""
+	return known && len(c.Key) == KeyBytes && (named || c.Target.GetPointer().GetGeneration() != 0) &&
+		c.Offset >= 0 && c.Expiry.GetTtl() >= 0 && chunksWellFormed(c.Chunks) &&
+		(len(c.Chunks) == 0 || c.Verb <= Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_PUT_PART) &&
+		(c.Verb != Verb_VERB_PUT_PART || entry.IsUpload(c.Target.Name) && c.Offset <= MaxParts)
+}
+
+// checkFormers stops a request to a name that has lately led to other shards,
+// until its sender has seen that none of them carried it out already.
+func (s *Shard) checkFormers(target *Target) *Result {
+	if target.Pointer != nil {
+		return nil
+	}
+	if target.Retired != 0 {
+		s.unbind(target.Name, target.Retired)
+	}
+	binding := s.bindings.get(s.r, target.Name)
+	if len(binding.GetFormers()) == 0 || binding.Revision == target.CheckedRevision {
+		return nil
+	}
+	return &Result{Outcome: Outcome_OUTCOME_CHECK_FORMERS, Binding: binding.CloneVT()}
+}
+
+// refuse says why a change to a file, nil if there is none, cannot be made.
+func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
+	now := s.summary.Now
+	startsAnew := c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && e == nil
+	start := c.Offset
+	if c.Verb == Verb_VERB_APPEND || c.Verb == Verb_VERB_PUT_PART {
+		start = e.GetSize()
+	}
+	switch {
+	case e == nil && !startsAnew:
+		return Outcome_OUTCOME_NOT_FOUND
+	case e == nil && c.Target.Roster < s.summary.LeastRoster:
+		return Outcome_OUTCOME_STALE_ROSTER
+	case startsAnew && c.Target.Rules > s.rules().GetRevision():
+		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
+	case c.Conditions != nil && !c.Conditions.Met(describe(e)):
+		return Outcome_OUTCOME_CONDITION_FAILED
+	case c.Decoded && e.GetLabel().IsEncoded():
+		return Outcome_OUTCOME_ENCODED_FILE
+	case startsAnew && c.Expiry.Deadline(now, now) <= now,
+		c.Verb == Verb_VERB_SET_EXPIRY && c.Expiry.Deadline(e.CreatedAt, e.ModifiedAt) <= now:
+		return Outcome_OUTCOME_EXPIRY_IN_PAST
+	case start > entry.MaxSize-totalLength(c.Chunks):
+		return Outcome_OUTCOME_TOO_LARGE
+	case !s.admits(c.Writer, c.Chunks):
+		return Outcome_OUTCOME_FENCED
+	}
+	return Outcome_OUTCOME_DONE
+}
+
+func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
+	id := s.newID()
+	s.bind(name, &Pointer{File: id, Generation: id})
+	s.summary.Files++
+	e := &entry.Entry{
+		Id: id, CreatedAt: s.summary.Now, ModifiedAt: s.summary.Now, Expiry: expiry,
+		Links:    []*entry.Link{{Name: name, Generation: id, Origin: id}},
+		Progress: &entry.Progress{Round: 1, Marks: 1},
+	}
+	s.planCooling(e)
+	return e
+}
+
+// write records a change of content, and lays its chunks over what was there.
+func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
+	e.ContentVersion, e.ModifiedAt, e.Label = e.Version, s.summary.Now, e.Label.AfterChange()
+	s.prepareToGrow(e, len(c.Chunks))
+	s.coverExpiry(e)
+	if len(c.Chunks) > 0 {
+		end := offset + totalLength(c.Chunks)
+		if offset >= e.Size {
+			s.layBehind(e, offset, c)
+			s.resize(e, end)
+		} else {
+			laid := s.lay(e, offset, c.Writer, c.Chunks, s.summary.Now)
+			s.resize(e, max(e.Size, end))
+			s.replace(e, offset, end, laid)
+		}
+		s.summary.WrittenBytes += end - offset
+	}
+	s.wantRepack(e)
+}
+
+// newLabel is the label of a file that a change creates or replaces.
+func (c *Change) newLabel() *entry.Label {
+	if c.Label == nil && len(c.Fields) > 0 {
+		return &entry.Label{Fields: c.Fields}
+	}
+	return c.Label
+}
+
+// relabel replaces a file's label, and its tier too if the change has a whole label.
+func (s *Shard) relabel(e *entry.Entry, c *Change) {
+	if e.Label = c.newLabel(); c.Label != nil && c.Tier != e.Tier {
+		s.setTier(e, c.Tier)
+		s.planCooling(e)
+	}
+}
+
+func (s *Shard) markRewritten(e *entry.Entry, from int64) {
+	e.RewriteVersion = e.Version
+	markDirty(e, from)
+}
+
+func (s *Shard) resize(e *entry.Entry, size int64) {
+	s.summary.LogicalBytes += size - e.Size
+	e.Size = size
+}

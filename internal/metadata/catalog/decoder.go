@@ -1,0 +1,83 @@
+package catalog
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
+)
+
+// Decoder decodes the entries of a shard's log. Nearly all commands are appends, and the memory
+// of an append serves again for a later one: Apply keeps no part of it that the decoder reuses.
+type Decoder struct {
+	batch Batch
+	// slots[:used] hold the changes in batch.
+	slots []*changeSlot
+	used  int
+}
+
+// keptSlots keeps one huge log entry from pinning its memory.
+const keptSlots = 256
+
+// changeSlot is the memory of one Change.
+type changeSlot struct {
+	command Command
+	kind    Command_Change
+	change  Change
+	target  Target
+}
+
+// changeField is the number of Command.change.
+const changeField protowire.Number = 1
+
+// Decode takes a Batch that has passed its schema's check. The result is valid until the next call.
+func (d *Decoder) Decode(encoded []byte) (*Batch, error) {
+	d.recycle()
+	for field := range protocol.Fields(encoded) {
+		var command *Command
+		if number, _, _ := protowire.ConsumeTag(field.Bytes); number == changeField {
+			command = d.emptyChange()
+		} else {
+			command = &Command{}
+		}
+		if err := command.UnmarshalVT(field.Bytes); err != nil {
+			return nil, err
+		}
+		d.batch.Commands = append(d.batch.Commands, command)
+	}
+	return &d.batch, nil
+}
+
+func (d *Decoder) recycle() {
+	for i, slot := range d.slots[:d.used] {
+		if slot.change.Verb != Verb_VERB_APPEND {
+			d.slots[i] = &changeSlot{}
+		}
+	}
+	clear(d.batch.Commands)
+	d.batch.Commands, d.used = d.batch.Commands[:0], 0
+	if len(d.slots) > keptSlots {
+		d.slots, d.batch.Commands = nil, nil
+	}
+}
+
+func (d *Decoder) emptyChange() *Command {
+	if d.used == len(d.slots) {
+		d.slots = append(d.slots, &changeSlot{})
+	}
+	slot := d.slots[d.used]
+	d.used++
+	c := &slot.change
+	for _, chunk := range c.Chunks {
+		if inner := chunk.Chunk; inner != nil {
+			*inner = entry.Chunk{}
+			*chunk = NewChunk{Chunk: inner}
+		} else {
+			*chunk = NewChunk{}
+		}
+	}
+	slot.target = Target{}
+	*c = Change{Target: &slot.target, Key: c.Key[:0], Chunks: c.Chunks[:0]}
+	slot.kind.Change, slot.command.Kind = c, &slot.kind
+	return &slot.command
+}

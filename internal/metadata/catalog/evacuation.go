@@ -1,0 +1,160 @@
+package catalog
+
+import (
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// Files that were written together tend to go together, so a slab that is half dead
+// is often on its way to being empty for free. It is watched, and its survivors are
+// moved only once it has stopped shrinking.
+const (
+	declineWatch = 30 * time.Second
+	// A slab that loses 1/declineShare of its live bytes during a watch gets another,
+	// but only mostReprieves times.
+	declineShare  = 8
+	mostReprieves = 8
+)
+
+// noticeDecline follows every change of a hold's bytes.
+func (s *Shard) noticeDecline(hold *Hold) {
+	if !hold.Staged && hold.Decline == nil && hold.LiveBytes > 0 && hold.mostlyDead() {
+		s.watchDecline(hold, 0)
+	}
+}
+
+func (s *Shard) watchDecline(hold *Hold, reprieves uint32) {
+	hold.Decline = &Decline{LiveBytes: hold.LiveBytes, Reprieves: reprieves}
+	s.holds.put(hold.Slab, hold)
+	s.w.Set(declineQueue.key(uint64(s.summary.Now+int64(declineWatch)), hold.Slab), nil)
+}
+
+// judgeDecline ends a slab's watch.
+func (s *Shard) judgeDecline(slab uint64) {
+	hold := s.holds.get(s.r, slab)
+	if hold == nil {
+		return
+	}
+	switch before := hold.Decline; {
+	case hold.LiveBytes == 0 || !hold.mostlyDead(): // Its writer may still add to it.
+		hold.Decline = nil
+		s.holds.put(slab, hold)
+	case declineShare*(before.LiveBytes-hold.LiveBytes) >= before.LiveBytes && before.Reprieves < mostReprieves:
+		s.watchDecline(hold, before.Reprieves+1)
+	default:
+		s.w.Set(sparseQueue.key(slab), nil)
+	}
+}
+
+// strand has a slab emptied that is not sparse.
+func (s *Shard) strand(slab uint64) {
+	if hold := s.holds.get(s.r, slab); hold.GetLiveBytes() > 0 && !hold.Staged && !hold.Stranded {
+		hold.Stranded = true
+		s.holds.put(slab, hold)
+		s.w.Set(sparseQueue.key(slab), nil)
+	}
+}
+
+// wastefulShare says how much of a slab must be dead for a full cluster to empty it: a byte
+// of room then costs at most seven bytes of copying.
+const wastefulShare = 8
+
+func (h *Hold) wasteful() bool {
+	return !h.Staged && !h.Sparse && !h.Stranded && h.LiveBytes > 0 && wastefulShare*h.DeadBytes() >= h.WrittenBytes
+}
+
+// nextWasteful looks at a page of holds, up to the first wasteful one. LastId is zero at their end.
+func (v *View) nextWasteful(page *Page) *Answer {
+	a, seen := &Answer{}, 0
+	v.r.Scan(holdSpace.key(page.GetAfter()+1), holdSpace.end(), func(key, value []byte) bool {
+		if hold := decode[Hold](key, value); hold.wasteful() {
+			a.Holds = []*Hold{hold}
+		}
+		if seen++; seen == MaxPage || a.Holds != nil {
+			a.LastId = number(key, 0)
+		}
+		return a.LastId == 0
+	})
+	return a
+}
+
+// evacuable reports whether a slab in the sparse queue has all its tenants.
+func (s *state) evacuable(slab uint64) bool {
+	hold := s.holds.get(s.r, slab)
+	return !s.isOpen(hold.Writer, hold.Serial)
+}
+
+// evacuate queues the files that still live in a mostly dead slab for a repack.
+// It looks at up to limit tenants, and returns how many.
+func (s *Shard) evacuate(slab uint64, limit int) int {
+	key := sparseQueue.key(slab)
+	hold := s.holds.get(s.r, slab)
+	if hold.LiveBytes == 0 || !hold.mostlyDead() && !hold.Stranded {
+		hold.Decline = nil
+		s.holds.put(slab, hold)
+		s.w.Delete(key)
+		return 0
+	}
+	hold.Sparse = true
+	s.holds.put(slab, hold)
+	var tenants []*Tenant
+	s.scanTenants(slab, s.loadOffset(key), func(_ int64, tenant *Tenant) bool {
+		tenants = append(tenants, tenant)
+		return len(tenants) < limit
+	})
+	for _, tenant := range tenants {
+		s.evict(slab, tenant)
+	}
+	if len(tenants) < limit {
+		s.w.Delete(key)
+	} else {
+		s.saveOffset(key, tenants[limit-1].End)
+	}
+	return len(tenants)
+}
+
+// evict queues a tenant's file for a repack, unless it has certainly left the slab.
+func (s *Shard) evict(slab uint64, tenant *Tenant) {
+	e := s.liveEntry(tenant.File)
+	switch {
+	case e == nil:
+		return
+	case e.Assembled:
+		markDirty(e, 0)
+	case e.EditPending() || s.mayBeIn(slab, e, tenant):
+		markDirty(e, tenant.FileOffset)
+	default:
+		return
+	}
+	if e.Progress.Due == 0 {
+		s.scheduleRepack(e, s.summary.Now) // The watch was its time to gather.
+	}
+	s.entries.put(e.Id, e)
+}
+
+// mayBeIn reports whether a tenant's range may still have an extent in its slab. Where overwrites
+// have cut the range into many, it leaves the search to the repacker.
+func (s *state) mayBeIn(slab uint64, e *entry.Entry, tenant *Tenant) (may bool) {
+	seen := 0
+	s.scanExtents(e, tenant.FileOffset, tenant.FileOffset+tenant.Length, func(x *entry.Extent) bool {
+		seen++
+		may = x.Chunk.Slab == slab || seen > s.Limits.FreeExtents
+		return !may
+	})
+	return may
+}
+
+// evacuableSlabs looks only at the head of the queue. A slab that it passes over is still
+// being written, and holds the others up only until its writer lets go of it.
+func (s *state) evacuableSlabs(limit int) (slabs []uint64) {
+	seen := 0
+	s.r.Scan(sparseQueue.key(), sparseQueue.end(), func(key, _ []byte) bool {
+		if slab := number(key, 0); s.evacuable(slab) {
+			slabs = append(slabs, slab)
+		}
+		seen++
+		return len(slabs) < limit && seen < 4*sweepLimit
+	})
+	return slabs
+}

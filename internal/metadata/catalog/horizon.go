@@ -1,0 +1,81 @@
+package catalog
+
+import "fernhill.example/quarry/internal/base/entry"
+
+// When the commit that moves a file's horizon ends, all its holds last that long. To raise them
+// takes a look at each extent, which a long file has too many for. But a hold may always be too
+// long, because it is released when its last byte dies, and not when its time is up. So as a file
+// grows to be as long as a log entry's budget, its holds are made permanent, and from then on
+// its horizon moves without any work.
+
+// heldUntil is how long the holds on a file's chunks must last.
+func heldUntil(e *entry.Entry) int64 {
+	if e.PermanentHolds {
+		return entry.Never
+	}
+	return e.Horizon
+}
+
+// moveHorizon puts the horizon behind the expiry again. Where that visits more than a few extents, it
+// goes twice as far as it must, so that an expiry which is put off again and again seldom repeats the work.
+func (s *Shard) moveHorizon(e *entry.Entry) {
+	expiry, before := e.ExpiresAt(), heldUntil(e)
+	if s.hasMany(e) {
+		expiry = entry.Doubled(expiry, s.summary.Now)
+	}
+	e.Horizon = e.Expiry.NextHorizon(expiry, s.Granularity)
+	s.raiseHolds(e, before)
+}
+
+// prepareToGrow makes a file's holds permanent before some more extents make it long.
+func (s *Shard) prepareToGrow(e *entry.Entry, added int) {
+	if before := heldUntil(e); s.growsLong(e, added) {
+		e.PermanentHolds = true
+		s.raiseHolds(e, before)
+	}
+}
+
+func (s *Shard) growsLong(e *entry.Entry, added int) bool {
+	return e.Extents+int64(added) >= int64(s.Limits.Budget)
+}
+
+func (s *Shard) hasMany(e *entry.Entry) bool {
+	return e.Extents > int64(s.Limits.FreeExtents) || e.EditPending()
+}
+
+// raiseHolds makes a file's holds last as long as they now must, if that is longer than before.
+func (s *Shard) raiseHolds(e *entry.Entry, before int64) {
+	until := heldUntil(e)
+	if until <= before {
+		return
+	}
+	raise := func(x *entry.Extent) bool {
+		s.extendHold(x.Chunk.Slab, until)
+		s.charge(1)
+		return true
+	}
+	s.scanExtents(e, 0, entry.MaxSize, raise)
+	if e.EditPending() {
+		s.scanExtents(detached(e.Id, *e.EditSource), 0, entry.MaxSize, raise)
+	}
+}
+
+// raisesMany reports whether a new expiry, or some more extents, would raise the holds of more than a few.
+func (s *Shard) raisesMany(e *entry.Entry, expiry int64, added int) bool {
+	return heldUntil(e) != entry.Never && s.hasMany(e) && (expiry > e.Horizon || s.growsLong(e, added))
+}
+
+// raisesManyFor is raisesMany for a change. Its answer is the same for all appends of a batch to
+// one file, even for an empty one, so that none overtakes another that was turned away.
+func (s *Shard) raisesManyFor(e *entry.Entry, c *Change) bool {
+	switch {
+	case e == nil:
+		return false
+	case c.Verb == Verb_VERB_SET_EXPIRY:
+		expiry := s.expiryOf(c, c.Target.Name).Deadline(e.CreatedAt, e.ModifiedAt)
+		return expiry > e.Horizon && s.raisesMany(e, expiry, 0)
+	case c.editsLayout():
+		return s.raisesMany(e, e.Expiry.Deadline(e.CreatedAt, s.summary.Now), max(len(c.Chunks), 1))
+	}
+	return false
+}

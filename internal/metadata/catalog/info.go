@@ -1,0 +1,43 @@
+package catalog
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+func describe(e *entry.Entry) *Info {
+	if e == nil {
+		return nil
+	}
+	info := &Info{
+		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: e.RewriteVersion,
+		Size: e.Size, ModifiedAt: e.ModifiedAt, Extents: e.Extents, Tag: e.Label.GetTag(), Tier: e.Tier,
+	}
+	if expiry := e.ExpiresAt(); expiry != entry.Never {
+		info.ExpiresAt = expiry
+	}
+	return info
+}
+
+// ETag names the content of this version.
+func (i *Info) ETag() string {
+	if i.Tag != "" {
+		return `"` + i.Tag + `"`
+	}
+	return entry.ETag(i.File, i.ContentVersion)
+}
+
+// Met reports whether a file meets the conditions; it is nil if there is none. A
+// missing file has size zero.
+func (c *Conditions) Met(info *Info) bool {
+	if c == nil {
+		return true
+	}
+	names := func(tags []string) bool {
+		return info != nil && (slices.Contains(tags, "*") || slices.Contains(tags, info.ETag()))
+	}
+	return (len(c.Match) == 0 || names(c.Match)) && !names(c.NoneMatch) &&
+		(c.Size == nil || *c.Size == info.GetSize()) &&
+		(c.File == nil || info != nil && *c.File == info.File)
+}

@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"slices"
+	"sort"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+func totalLength(chunks []*NewChunk) (length int64) {
+	for _, c := range chunks {
+		length += c.Chunk.PlainLength()
+	}
+	return length
+}
+
+func chunksWellFormed(chunks []*NewChunk) bool {
+	const longestChunk = 1 << 30
+	for _, c := range chunks {
+		if length := c.GetChunk().GetLength(); length <= 0 || length > longestChunk || c.Chunk.Offset < 0 || !c.Chunk.Code.Known() {
+			return false
+		}
+		if blocks := c.Chunk.Compression; blocks != nil && (!blocks.Describes(c.Chunk.Length) || c.Chunk.PlainLength() > longestChunk) {
+			return false
+		}
+	}
+	return true
+}
+
+// lay turns new chunks into extents, one after another from an offset on, and takes
+// holds for them. The caller stores them.
+func (s *Shard) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewChunk, writtenAt int64) []*entry.Extent {
+	extents := make([]*entry.Extent, len(chunks))
+	for i, c := range chunks {
+		s.takeHold(writer, c, e, offset)
+		extents[i] = &entry.Extent{Offset: offset, Length: c.Chunk.PlainLength(), Chunk: c.Chunk, WrittenAt: writtenAt}
+		offset += extents[i].Length
+	}
+	return extents
+}
+
+// layBehind is lay for chunks that come behind all of a file's extents. It stores them too, and allocates nothing.
+func (s *Shard) layBehind(e *entry.Entry, offset int64, change *Change) {
+	for _, c := range change.Chunks {
+		s.takeHold(change.Writer, c, e, offset)
+		x := &entry.Extent{Offset: offset, Length: c.Chunk.PlainLength(), Chunk: c.Chunk, WrittenAt: s.summary.Now}
+		countExtent(e, x, +1)
+		s.extend(e, []*entry.Extent{x})
+		offset += x.Length
+	}
+}
+
+// splice makes laid extents, or a gap, of a window's range. What an old extent has
+// outside the range stays, so the garbage is exactly the old references minus the
+// remaining ones.
+func (s *Shard) splice(e *entry.Entry, w window, laid []*entry.Extent) {
+	for _, x := range w.inside {
+		countExtent(e, x, -1)
+		s.loseBytes(x.Clip(w.from, w.to))
+	}
+	left, right := w.overhangs()
+	inside := slices.Concat(left, laid, right)
+	countExtents(e, inside, +1)
+	s.rewrite(e, w, inside)
+}
+
+// clipped returns the parts of some extents that lie in [from, to).
+func clipped(extents []*entry.Extent, from, to int64) (parts []*entry.Extent) {
+	first := sort.Search(len(extents), func(i int) bool { return extents[i].End() > from })
+	for _, x := range extents[first:] {
+		part := x.Clip(from, to)
+		if part == nil {
+			break
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+func countExtents(e *entry.Entry, extents []*entry.Extent, sign int64) {
+	for _, x := range extents {
+		countExtent(e, x, sign)
+	}
+}
+
+func countExtent(e *entry.Entry, x *entry.Extent, sign int64) {
+	e.Extents += sign
+	if x.Chunk.Staged {
+		e.Progress.StagedExtents += sign
+		e.Progress.StagedBytes += sign * x.Length
+	}
+}

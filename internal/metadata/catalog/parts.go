@@ -1,0 +1,101 @@
+package catalog
+
+import "fernhill.example/quarry/internal/base/entry"
+
+// An upload in parts is one file, to which the parts are appended as they arrive. So
+// it is held, repaired, repacked, expired and deleted like any other. Completing it is
+// a rename, whose deciding commit begins an edit that puts the extents in the order of the parts.
+
+// MaxParts is the highest number of a part.
+const MaxParts = 10_000
+
+func partKey(e *entry.Entry, number int64) []byte { return partSpace.key(e.Id, uint64(number)) }
+
+func (s *Shard) putPart(e *entry.Entry, c *Change) {
+	old := load[Part](s.r, partKey(e, c.Offset))
+	part := &Part{Number: c.Offset, Offset: e.Size, Length: totalLength(c.Chunks), WrittenAt: s.summary.Now, Label: c.Label}
+	save(s.w, partKey(e, part.Number), part)
+	s.write(e, part.Offset, c)
+	if old != nil {
+		s.markRewritten(e, old.Offset)
+	}
+	if old.GetLength() > 0 {
+		s.replace(e, old.Offset, old.Offset+old.Length, nil)
+	}
+}
+
+// endUpload forgets the first few parts of a file that is no upload any more, and leaves the others to sweeps.
+func (s *Shard) endUpload(e *entry.Entry) {
+	s.charge(s.forgetParts(uploadQueue.key(e.Id), s.Limits.FreeExtents))
+}
+
+// forgetParts deletes up to limit parts of an upload that has ended, and returns how many.
+func (s *Shard) forgetParts(queued []byte, limit int) int {
+	return s.deleteInSteps(partSpace, queued, limit)
+}
+
+// chosenParts returns the parts of an assembly, if there is one, and whether it can be made.
+// It seeks past those that were not chosen, so its work is in proportion to the command.
+func (s *state) chosenParts(e *entry.Entry, a *Assembly) (parts []*Part, complete bool) {
+	for wanted := a.GetParts(); len(wanted) > 0; {
+		found := len(parts)
+		s.r.Scan(partKey(e, wanted[0].Number), partSpace.key(e.Id+1), func(key, value []byte) bool {
+			part := decode[Part](key, value)
+			if part.Number != wanted[0].Number || part.Label.GetTag() != wanted[0].Tag {
+				return false
+			}
+			parts, wanted = append(parts, part), wanted[1:]
+			return len(wanted) > 0
+		})
+		if len(parts) == found || len(wanted) > 0 && wanted[0].Number <= parts[len(parts)-1].Number {
+			return nil, false
+		}
+	}
+	return parts, true
+}
+
+// assemble leaves a file with just these parts, in order. No byte moves. What is left in the
+// old layout goes with it: other parts, and the zeros with which a repack may have filled
+// the place of a replaced one.
+func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string) {
+	edit, size := &Edit{}, int64(0)
+	for _, part := range parts {
+		switch last := len(edit.Moves) - 1; {
+		case part.Length == 0:
+		case last >= 0 && edit.Moves[last].To == part.Offset:
+			edit.Moves[last].To += part.Length
+		default:
+			edit.Moves = append(edit.Moves, &Move{From: part.Offset, To: part.Offset + part.Length, Offset: size})
+		}
+		size += part.Length
+	}
+	s.prepareToGrow(e, 2*len(edit.Moves)) // A repack may have joined a part with both its neighbours.
+	e.CreatedAt, e.Expiry, e.Assembled = s.summary.Now, s.rules().DefaultExpiry(name), true
+	if a.Inherited != nil {
+		e.CreatedAt, e.Expiry = a.Inherited.CreatedAt, a.Inherited.Expiry
+	}
+	s.markRewritten(e, 0)
+	s.write(e, e.Size, &Change{})
+	if e.Label = a.Label; a.Inherited != nil {
+		e.ModifiedAt, e.WarmedAt = a.Inherited.ModifiedAt, s.summary.Now
+		s.coverExpiry(e)
+	}
+	s.resize(e, size)
+	s.beginEdit(e, s.detachLayout(e), edit)
+}
+
+func (v *View) listParts(q *ListParts) *Answer {
+	a := v.look(&Look{Target: &Target{Name: q.GetName()}})
+	if a.Outcome() != Outcome_OUTCOME_DONE {
+		return a
+	}
+	file := a.Result.Info.File
+	v.r.Scan(partSpace.key(file, uint64(q.After)+1), partSpace.key(file+1), func(key, value []byte) bool {
+		if len(a.Parts) >= int(q.Limit) {
+			return false
+		}
+		a.Parts = append(a.Parts, decode[Part](key, value))
+		return true
+	})
+	return a
+}

@@ -1,0 +1,38 @@
+package catalog
+
+import (
+	"sync"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
+)
+
+// recordSchemas has the spaces whose values are messages. It is made at its first use,
+// as this package's descriptors do not exist yet while its variables are initialized.
+var recordSchemas = sync.OnceValue(func() map[space]*protocol.Schema {
+	return map[space]*protocol.Schema{
+		summarySpace:     protocol.SchemaOf(&Summary{}),
+		bindingSpace:     protocol.SchemaOf(&Binding{}),
+		entrySpace:       protocol.SchemaOf(&entry.Entry{}),
+		pageSpace:        protocol.SchemaOf(&ExtentPage{}),
+		transactionSpace: protocol.SchemaOf(&Transaction{}),
+		leaseSpace:       protocol.SchemaOf(&Lease{}),
+		holdSpace:        protocol.SchemaOf(&Hold{}),
+		tenantSpace:      protocol.SchemaOf(&Tenant{}),
+		slabSpace:        protocol.SchemaOf(&Slab{}),
+		tallySpace:       protocol.SchemaOf(&Tally{}),
+		partSpace:        protocol.SchemaOf(&Part{}),
+		barredSpace:      protocol.SchemaOf(&BarredStores{}),
+		rulebookSpace:    protocol.SchemaOf(&entry.Rulebook{}),
+		editQueue:        protocol.SchemaOf(&Edit{}),
+		noticeQueue:      protocol.SchemaOf(&Notice{}),
+	}
+})
+
+// CheckRecord says what this program does not understand in a record that another replica has stored.
+func CheckRecord(key, value []byte) error {
+	if len(key) > 0 && recordSchemas()[space(key[0])] != nil {
+		return recordSchemas()[space(key[0])].Check(value)
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// compare recomputes a swap's digest. It returns the entry and the window on the
+// range, and a refusal if any input has changed, or if the range has over limit extents.
+func (s *state) compare(c *Swap, limit int) (*entry.Entry, window, *Result) {
+	e := s.liveEntry(c.File)
+	if e == nil {
+		return nil, window{}, inputsChanged(entry.InputFile)
+	}
+	if e.EditPending() {
+		return e, window{}, inputsChanged(entry.InputExtents) // No repacker has seen this version.
+	}
+	w := s.window(e, max(c.From, 0), c.To, limit)
+	if w.to < c.To && limit < MaxPage {
+		return e, w, ended(Outcome_OUTCOME_BUSY)
+	}
+	input, changed := entry.DigestOf(e, c.To, w.inside).Changed(c.Digest)
+	switch {
+	case !changed && w.to == c.To:
+		return e, w, nil
+	case !changed:
+		return e, w, ended(Outcome_OUTCOME_MALFORMED) // No window of a repacker is so long.
+	case input == entry.InputExtents && e.RewriteVersion == c.RewriteVersion:
+		return e, w, ended(Outcome_OUTCOME_OVERTAKEN)
+	default:
+		return e, w, inputsChanged(input)
+	}
+}
+
+func inputsChanged(input entry.Input) *Result {
+	return &Result{Outcome: Outcome_OUTCOME_INPUTS_CHANGED, ChangedInput: uint32(input)}
+}
+
+// swap splices new chunks into a layout. It writes back nothing that the
+// repacker copied, and changes nothing that a user can see.
+func (s *Shard) swap(c *Swap) *Result {
+	if c.From < 0 || len(c.Chunks) == 0 || !chunksWellFormed(c.Chunks) || totalLength(c.Chunks) != c.To-c.From {
+		return ended(Outcome_OUTCOME_MALFORMED)
+	}
+	limit := MaxPage
+	if s.exhausted() {
+		limit = s.Limits.FreeExtents
+	}
+	e, w, refusal := s.compare(c, limit)
+	extents := w.inside
+	s.charge(len(extents))
+	first := func(x *entry.Extent) bool { return x.Chunk.EqualVT(c.Chunks[0].Chunk) }
+	switch {
+	case slices.ContainsFunc(extents, first):
+		return &Result{} // A repeat of a swap that was made.
+	case refusal != nil:
+		if refusal.Outcome == Outcome_OUTCOME_INPUTS_CHANGED {
+			s.countRefusal(refusal.ChangedInput)
+		}
+		return refusal
+	case len(extents) == 0 || extents[0].Offset != c.From || extents[len(extents)-1].End() != c.To:
+		return ended(Outcome_OUTCOME_MALFORMED)
+	case c.Until < e.Horizon:
+		return ended(Outcome_OUTCOME_SHORT_LIVED)
+	case !s.admits(c.Writer, c.Chunks):
+		return ended(Outcome_OUTCOME_FENCED)
+	case s.summary.RepackPaused && !c.Requested:
+		return ended(Outcome_OUTCOME_PAUSED)
+	}
+	var writtenAt int64
+	for _, x := range extents {
+		writtenAt = max(writtenAt, x.WrittenAt)
+	}
+	s.splice(e, w, s.lay(e, c.From, c.Writer, c.Chunks, writtenAt))
+	s.noteCode(e, c.Chunks[0].Chunk.Code)
+	s.entries.put(e.Id, e)
+	s.summary.Swaps++
+	s.summary.RepackedBytes += c.To - c.From
+	return &Result{}
+}
+
+func (s *Shard) countRefusal(input uint32) {
+	if s.summary.Refusals == nil {
+		s.summary.Refusals = make([]int64, entry.InputExtents+1)
+	}
+	if int(input) < len(s.summary.Refusals) {
+		s.summary.Refusals[input]++
+	}
+}
+
+// check is the swap's comparison made ahead of time. It walks the extents only
+// if a user may have changed them.
+func (v *View) check(c *Swap) *Answer {
+	if v.untouched(c) {
+		return &Answer{}
+	}
+	_, _, refusal := v.compare(c, MaxPage)
+	return &Answer{Result: refusal}
+}
+
+// untouched reports whether a swap's inputs are known to be unchanged, without a look at its extents.
+func (v *View) untouched(c *Swap) bool {
+	e := v.liveEntry(c.GetFile())
+	if e == nil || e.RewriteVersion != c.RewriteVersion {
+		return false
+	}
+	input, _ := entry.DigestOf(e, c.To, nil).Changed(c.Digest)
+	return input == entry.InputExtents
+}

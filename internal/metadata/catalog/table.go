@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/kv"
+)
+
+// message is a pointer to a generated record type.
+type message[V any] interface {
+	*V
+	encodable
+	UnmarshalVT([]byte) error
+}
+
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// table keeps the decoded records of one space, and writes the changed ones
+// back once after a run of commands: a hot file's entry is stored once for
+// hundreds of appends. Scans do not see changes before that.
+type table[K cmp.Ordered, V any, P message[V]] struct {
+	appendKey func([]byte, K) []byte
+	// cached is nil if the table reads straight from the store.
+	cached  *cacheUser
+	decoded map[K]decoded[P]
+	changed []K
+	// These are buffers.
+	key, encoded []byte
+}
+
+type decoded[P any] struct {
+	record  P // Nil if it is known to be absent.
+	changed bool
+}
+
+func (t *table[K, V, P]) get(r kv.Reader, id K) P {
+	d, ok := t.decoded[id]
+	if !ok {
+		d.record = t.load(r, id)
+		t.remember(id, d)
+	}
+	return d.record
+}
+
+// load ignores the decoded records.
+func (t *table[K, V, P]) load(r kv.Reader, id K) P {
+	t.key = t.appendKey(t.key[:0], id)
+	var exists bool
+	if t.encoded, exists = t.cached.read(r, t.key, t.encoded[:0]); !exists {
+		return nil
+	}
+	return decode[V, P](t.key, t.encoded)
+}
+
+func (t *table[K, V, P]) remember(id K, d decoded[P]) {
+	if t.decoded == nil {
+		t.decoded = map[K]decoded[P]{}
+	}
+	t.decoded[id] = d
+}
+
+// put notes a new or changed record; nil deletes it.
+func (t *table[K, V, P]) put(id K, record P) {
+	d := t.decoded[id]
+	if !d.changed {
+		t.changed = append(t.changed, id)
+	}
+	if !d.changed || d.record != record {
+		t.remember(id, decoded[P]{record, true})
+	}
+}
+
+// flush also forgets all decoded records, if there are more than most.
+func (t *table[K, V, P]) flush(w kv.Writer, most int) {
+	slices.Sort(t.changed) // The store finds a key's place faster from the one before.
+	for _, id := range t.changed {
+		record := t.decoded[id].record
+		t.decoded[id] = decoded[P]{record: record}
+		if t.key, t.encoded = t.appendKey(t.key[:0], id), t.encoded[:0]; record != nil {
+			t.encoded = appendEncoded(t.encoded, record)
+			w.Set(t.key, t.encoded)
+		} else {
+			w.Delete(t.key)
+		}
+		t.cached.write(t.key, t.encoded, record != nil)
+	}
+	if t.changed = t.changed[:0]; len(t.decoded) > most {
+		clear(t.decoded)
+	}
+}
+
+// load returns the record under a key, or nil.
+func load[V any, P message[V]](r kv.Reader, key []byte) (record P) {
+	r.Get(key, func(value []byte) { record = decode[V, P](key, value) })
+	return record
+}
+
+func decode[V any, P message[V]](key, value []byte) P {
+	record := P(new(V))
+	if err := record.UnmarshalVT(value); err != nil {
+		damaged(key, err)
+	}
+	return record
+}
+
+// damaged panics at a record that this program cannot have written: a replica
+// with such a state must stop, not answer.
+func damaged(key []byte, err error) {
+	panic(fmt.Sprintf("catalog: record %x is damaged: %v", key, err))
+}
+
+func appendEncoded(buffer []byte, record encodable) []byte {
+	size := record.SizeVT()
+	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
+	mustEncode(record.MarshalToSizedBufferVT(buffer))
+	return buffer
+}
+
+// appendSized appends a size, and room for a record of that size. The caller encodes the record into that
+// room, which leaves it on the stack, where a call through an interface would move it to the heap.
+func appendSized(buffer []byte, size int) (grown, room []byte) {
+	buffer = binary.AppendUvarint(buffer, uint64(size))
+	grown = slices.Grow(buffer, size)[:len(buffer)+size]
+	return grown, grown[len(buffer):]
+}
+
+func mustEncode(_ int, err error) {
+	if err != nil {
+		panic(err) // Generated proto3 marshalling has no way to fail.
+	}
+}
+
+func save(w kv.Writer, key []byte, record encodable) { w.Set(key, appendEncoded(nil, record)) }
+
+// firstKeys returns copies of up to limit keys in [from, to).
+func firstKeys(r kv.Reader, from, to []byte, limit int) (keys [][]byte) {
+	if limit <= 0 {
+		return nil
+	}
+	r.Scan(from, to, func(key, _ []byte) bool {
+		keys = append(keys, append([]byte(nil), key...))
+		return len(keys) < limit
+	})
+	return keys
+}

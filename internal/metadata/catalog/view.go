@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/kv"
+)
+
+// MaxPage bounds the extents, names or records in one answer.
+const MaxPage = 4096
+
+// View answers queries about one moment of a shard. It is not safe for
+// concurrent use.
+type View struct {
+	state
+	// now is the leader's time, which may be ahead of the log's.
+	now int64
+	// latest is as late as it may be: now, unless the leader cannot tell the time.
+	latest int64
+}
+
+// NewView reads a snapshot of a shard's stored state.
+func NewView(settings Settings, snapshot kv.Reader, now, latest time.Time) *View {
+	v := &View{state: newState(settings, snapshot)}
+	v.now = max(now.UnixNano(), v.summary.Now)
+	v.latest = min(max(latest.UnixNano(), v.now), entry.Never-1)
+	return v
+}
+
+// ReadThrough lets the view use its shard's cache. The index is that of the last log entry in its snapshot.
+func (v *View) ReadThrough(cache *RecordCache, index uint64) {
+	if cache != nil {
+		v.readThrough(&cacheUser{cache: cache, index: index})
+	}
+}
+
+// Ask answers a query.
+func (v *View) Ask(query *Query) *Answer {
+	switch q := query.GetKind().(type) {
+	case *Query_Look:
+		return v.look(q.Look)
+	case *Query_List:
+		return v.list(q.List)
+	case *Query_Parts:
+		return v.listParts(q.Parts)
+	case *Query_Check:
+		return v.check(q.Check)
+	case *Query_Slabs:
+		return v.slabs(q.Slabs.GetIds())
+	case *Query_Holds:
+		return v.holdsOn(q.Holds.GetIds())
+	case *Query_AllSlabs:
+		return v.slabPage(slabSpace, q.AllSlabs)
+	case *Query_SlabsOn:
+		return v.slabsOn(q.SlabsOn)
+	case *Query_Tally:
+		return &Answer{Tally: v.tally(q.Tally)}
+	case *Query_Unscrubbed:
+		return v.unscrubbed()
+	case *Query_Suspects:
+		return v.slabPage(suspectQueue, q.Suspects)
+	case *Query_Wasteful:
+		return v.nextWasteful(q.Wasteful)
+	case *Query_Chores:
+		return v.chores(q.Chores)
+	case *Query_Audit:
+		return v.audit(q.Audit)
+	case *Query_Summary:
+		return v.summarize()
+	default:
+		return answered(Outcome_OUTCOME_MALFORMED)
+	}
+}
+
+func answered(outcome Outcome) *Answer { return &Answer{Result: ended(outcome)} }
+
+// Outcome is how the query ended.
+func (a *Answer) Outcome() Outcome { return a.GetResult().GetOutcome() }
+
+// Version returns a file's version, or zero if it is gone.
+func (v *View) Version(file uint64) uint64 { return v.liveEntry(file).GetVersion() }
+
+func (v *View) summarize() *Answer {
+	return &Answer{Summary: v.summary, Overdue: v.now - v.oldestRepack(v.now)}
+}
+
+// SummaryQuery asks for a shard's summary, and how late its repacks are.
+func SummaryQuery() *Query { return &Query{Kind: &Query_Summary{&Page{}}} }

@@ -1,0 +1,149 @@
+package keyring
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// Root is the root group, as meta.Client offers it.
+type Root interface {
+	Roster() *roster.Roster
+	KeptRoster() *roster.Roster
+	RefreshRoster(context.Context) (*roster.Roster, error)
+	ChangeRosterOnce(context.Context, *roster.Command) (*roster.Roster, *roster.Receipt, error)
+}
+
+const authorityName = "authority_token"
+
+// Ring is a gateway's keys.
+type Ring struct {
+	rt        task.Runtime
+	root      Root
+	secrets   config.Secrets
+	authority *Key
+
+	trust    *trust
+	indexing sync.Mutex
+	index    atomic.Pointer[index]
+}
+
+// index is the keys of a roster, with their secrets worked out.
+type index struct {
+	revocations, rotations uint64
+	created                int
+	byID                   map[string]*Key
+}
+
+// describes rests on each change of the keys moving one of the counts for good.
+func (i *index) describes(r *roster.Roster) bool {
+	return i.byID != nil && i.revocations == r.Revocations && i.rotations == r.Rotations && i.created == len(r.Keys)
+}
+
+// New returns the ring of a gateway that has these secrets in its identity.
+func New(rt task.Runtime, root Root, secrets config.Secrets) *Ring {
+	r := &Ring{rt: rt, root: root, secrets: secrets, trust: newTrust(rt, root), authority: &Key{right: Admin, cluster: true, name: authorityName}}
+	r.index.Store(&index{})
+	return r
+}
+
+// ByToken returns the key that a bearer token stands for. An error other than
+// ErrUnknown means that the gateway cannot tell just now.
+func (r *Ring) ByToken(ctx context.Context, token string) (*Key, error) {
+	id, secret, named := strings.Cut(token, tokenSeparator)
+	switch {
+	case named:
+		key, err := r.ByAccessKey(ctx, id)
+		if err == nil && !matches(secret, key.Secret()) {
+			return nil, ErrUnknown
+		}
+		return key, err
+	case matches(token, r.secrets.Token):
+		return r.founding(ctx, config.UserKey)
+	case matches(token, r.secrets.AdminToken):
+		return r.founding(ctx, config.AdminKey)
+	case matches(config.HashToken(token), r.secrets.AuthorityTokenHash):
+		return r.authority, nil
+	}
+	return nil, ErrUnknown
+}
+
+// founding returns the first version of a key of cluster.json. Once ended, it never comes back.
+func (r *Ring) founding(ctx context.Context, name string) (*Key, error) {
+	if key := r.clusterKey(ctx, clusterKeys[name].foundingID); key != nil {
+		return key, nil
+	}
+	return nil, ErrUnknown
+}
+
+// clusterKey returns the valid version of a key of cluster.json that has this id, or nil.
+// A gateway that has been away may have missed a rotation, so it first gives the root group a moment to say.
+func (r *Ring) clusterKey(ctx context.Context, id string) *Key {
+	if key := r.current().byID[id]; key == nil || key.name == "" {
+		return nil
+	}
+	r.trust.tryToRenew(ctx)
+	return r.current().byID[id]
+}
+
+// ByAccessKey returns the key with an id, and errors as ByToken does. The caller
+// must still check that the request was signed with its secret.
+func (r *Ring) ByAccessKey(ctx context.Context, id string) (*Key, error) {
+	if r.secrets.KeySeed == "" || !wellFormed(id) { // From no seed anyone could derive the secrets.
+		return nil, ErrUnknown
+	}
+	switch key := r.clusterKey(ctx, id); {
+	case key == nil:
+		return r.find(ctx, id)
+	case key.bare:
+		return nil, ErrUnknown
+	default:
+		return key, nil
+	}
+}
+
+func (r *Ring) find(ctx context.Context, id string) (*Key, error) {
+	if r.trust.holds() {
+		if key := r.current().byID[id]; key != nil {
+			return key, nil
+		}
+	}
+	// The key may have been made a moment ago, through another gateway.
+	if err := r.trust.renew(ctx); err != nil {
+		return nil, err
+	}
+	if key := r.current().byID[id]; key != nil {
+		return key, nil
+	}
+	return nil, ErrUnknown
+}
+
+func (r *Ring) current() *index {
+	if known := r.index.Load(); known.describes(r.root.Roster()) {
+		return known
+	}
+	r.indexing.Lock()
+	defer r.indexing.Unlock()
+	known, newest := r.index.Load(), r.root.Roster()
+	if known.describes(newest) {
+		return known
+	}
+	next := &index{revocations: newest.Revocations, rotations: newest.Rotations, created: len(newest.Keys), byID: map[string]*Key{}}
+	for _, name := range config.ClusterKeys {
+		for _, id := range versionsOf(newest, name) {
+			next.byID[id] = r.clusterKeyOf(name, id)
+		}
+	}
+	for _, record := range newest.Keys {
+		if next.byID[record.Id] = known.byID[record.Id]; next.byID[record.Id] == nil {
+			next.byID[record.Id] = r.keyOf(record)
+		}
+	}
+	r.index.Store(next)
+	return next
+}

@@ -1,0 +1,71 @@
+package keyring
+
+import (
+	"errors"
+	"testing"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+func rotate(t *testing.T, ring *Ring, name string) *Key {
+	t.Helper()
+	next, err := ring.BeginRotation(t.Context(), name)
+	if err == nil {
+		err = ring.FinishRotation(t.Context(), name, next.Token())
+	}
+	if err != nil {
+		t.Error(err)
+	}
+	return next
+}
+
+func TestAGatewayThatSleptThroughARotationRefusesTheOldKey(t *testing.T) {
+	for name, old := range FoundingTokens(secrets) {
+		play(t, func(p *sim.Process, maker, other *Ring, _ *link, created *Key) {
+			inUse, _ := other.ByToken(t.Context(), old)
+			next := rotate(t, maker, name)
+			task.Sleep(t.Context(), p, TrustFor)
+			if _, err := other.ByToken(t.Context(), old); !errors.Is(err, ErrUnknown) || inUse.Check(t.Context()) == nil {
+				t.Errorf("the old %s: %v", name, err)
+			}
+			if key, err := other.ByToken(t.Context(), next.Token()); err != nil || key.right != inUse.right || key.cluster != inUse.cluster || key.Namespace() != "" {
+				t.Errorf("the new %s: %+v, %v", name, key, err)
+			}
+			if _, err := other.ByToken(t.Context(), created.Token()); err != nil {
+				t.Errorf("a created key, after rotating %s: %v", name, err)
+			}
+		})
+	}
+}
+
+func TestNoSecretFollowsFromATokenOfClusterJSON(t *testing.T) {
+	play(t, func(_ *sim.Process, maker, _ *Ring, _ *link, created *Key) {
+		for _, key := range []*Key{created, rotate(t, maker, config.AdminKey), rotate(t, maker, config.S3Key)} {
+			if deriveSecret(secrets.AdminToken, key.id) == key.Secret() || deriveSecret(secrets.Token, key.id) == key.Secret() {
+				t.Errorf("the secret of %s follows from a token", key.id)
+			}
+		}
+	})
+}
+
+func TestAnEndedVersionNeitherComesBackNorMakesASuccessor(t *testing.T) {
+	play(t, func(_ *sim.Process, maker, other *Ring, way *link, _ *Key) {
+		thief, _ := other.ByToken(t.Context(), secrets.AdminToken)
+		ctx := With(t.Context(), thief)
+		stolen, _ := other.BeginRotation(ctx, config.AdminKey)
+		late := &roster.SetClusterKey{Key: way.roster.ClusterKeys[0]}
+		rotate(t, maker, config.AdminKey)
+		if way.roster.Apply(&roster.Command{Kind: &roster.Command_SetClusterKey{SetClusterKey: late}}) != way.roster {
+			t.Error("a late command took effect")
+		}
+		if _, err := other.BeginRotation(ctx, config.AdminKey); !errors.Is(err, ErrUnknown) {
+			t.Errorf("a request that was let in before the rotation: %v", err)
+		}
+		if err := maker.FinishRotation(t.Context(), config.AdminKey, stolen.Token()); !errors.Is(err, ErrInvalid) {
+			t.Errorf("keeping an ended version: %v", err)
+		}
+	})
+}

@@ -1,0 +1,225 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// attemptTimeout is about the longest that the others take to replace a silent leader.
+	attemptTimeout = 1500 * time.Millisecond
+	// patience is how long new attempts at one request are made.
+	patience = 10 * time.Second
+	// A group that has not answered for longer than any election is asked less often,
+	// or all the cluster's retries would add up to a storm.
+	longOutage  = 4 * time.Second
+	outagePause = 250 * time.Millisecond
+)
+
+var (
+	// ErrOverloaded means that a request was turned away, and had no effect.
+	ErrOverloaded = errors.New("the metadata service is overloaded")
+	// ErrUnavailable means that no answer came. A command may still take effect.
+	ErrUnavailable = errors.New("the metadata service did not answer")
+	// ErrTimeUnknown refuses what rests on the time, while a group cannot tell it.
+	ErrTimeUnknown = errors.New("the clocks of the meta nodes disagree")
+)
+
+// Client talks to the leaders of all groups.
+type Client struct {
+	rt       task.Runtime
+	network  rpc.Network
+	groups   []groupClient
+	silent   silences
+	lateness *lateness
+	// inquiries are the waits for a successor, by the node that is silent.
+	inquiries *task.Jobs[uint64]
+
+	adopting sync.Mutex
+	roster   atomic.Pointer[roster.Roster]
+	// kept is the roster that the process would start with, as its Memory has it.
+	kept atomic.Pointer[roster.Roster]
+	// informed is closed once the root group has answered.
+	informed     chan struct{}
+	informedOnce sync.Once
+}
+
+type groupClient struct {
+	// leader is the node to try first.
+	leader atomic.Uint64
+	// missedAt is when the first attempt since the last answer failed, or zero.
+	missedAt atomic.Int64
+	// foundAt is when the group last answered after such a failure.
+	foundAt atomic.Int64
+	// refusedAt is when a request was last turned away for overload, or zero.
+	refusedAt atomic.Int64
+
+	commands, essentials commandQueue
+	lookups, listings    queryQueue
+}
+
+// NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
+func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Client {
+	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), lateness: newLateness()}
+	c.informed, c.inquiries = make(chan struct{}), task.NewJobs[uint64](rt)
+	c.roster.Store(roster.Founding(cluster))
+	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
+		g := &c.groups[shard]
+		g.commands.serve(c, shard, commandLimits)
+		g.essentials.serve(c, shard, essentialLimits)
+		g.lookups.serve(c, shard, lookupLimits)
+		g.listings.serve(c, shard, listingLimits)
+	}
+	return c
+}
+
+// Roster returns the newest roster that this process has seen.
+func (c *Client) Roster() *roster.Roster { return c.roster.Load() }
+
+// Informed is closed once the roster is newer than the start of this process.
+func (c *Client) Informed() <-chan struct{} { return c.informed }
+
+// Shards is how many shards there are. They count from 1.
+func (c *Client) Shards() int { return len(c.groups) - 1 }
+
+// LateCommit is a time that few of this process's commits have lately exceeded.
+func (c *Client) LateCommit() time.Duration { return c.lateness.bar.Value() }
+
+// EachShard calls work for all shards at once, and joins their errors.
+func (c *Client) EachShard(work func(shard uint32) error) error {
+	errs := make([]error, c.Shards())
+	task.Each(c.rt, len(errs), len(errs), func(i int) { errs[i] = work(uint32(i + 1)) })
+	return errors.Join(errs...)
+}
+
+func (c *Client) adopt(newer *roster.Roster) {
+	c.adopting.Lock()
+	defer c.adopting.Unlock()
+	if newer.GetVersion() > c.Roster().Version {
+		c.roster.Store(newer.CloneVT())
+	}
+}
+
+func (c *Client) address(node uint64) string { return c.Roster().NodeByID(node).Target() }
+func (c *Client) name(node uint64) string    { return c.Roster().NodeByID(node).GetName() }
+
+// call finds a group's leader and gets its answer. It also reports whether the
+// request was repeated after an attempt of unknown outcome.
+func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, request rpc.Message, timeout time.Duration) (response *Response, repeated bool, err error) {
+	return c.callAfter(ctx, nil, group, route, request, timeout)
+}
+
+// choose returns the node to try next. It passes over a silent one, unless a replica has just named that as its leader.
+func (c *Client) choose(group uint32, vouchedFor uint64) uint64 {
+	replicas := c.Roster().Groups[group].Holders()
+	if node := cmp.Or(c.groups[group].leader.Load(), replicas[0]); node != vouchedFor {
+		return c.silent.avoid(node, replicas, c.rt.Elapsed())
+	}
+	return vouchedFor
+}
+
+// callAfter is call for a request whose first attempt may have been made already.
+func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, route rpc.Route, request rpc.Message, timeout time.Duration) (response *Response, repeated bool, err error) {
+	leader, began := &c.groups[group].leader, c.rt.Elapsed()
+	if first != nil {
+		began = first.sent
+	}
+	deadline := began + patience
+	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
+	for vouchedFor := uint64(0); first != nil || ctx.Err() == nil && c.rt.Elapsed() < deadline; first, vouchedFor = nil, response.Leader {
+		believed := leader.Load()
+		if first == nil {
+			first = new(c.attempt(ctx, c.choose(group, vouchedFor), route, request, timeout))
+		} else if believed != first.node && believed != 0 && first.response.Status != Status_STATUS_ANSWERED {
+			believed = first.node // Another request has moved on from that node, and may have found the leader.
+		}
+		node, sent, err := first.node, first.sent, first.err
+		response = first.response
+		if extended := c.rt.Elapsed() - sent - timeout; extended > 0 {
+			deadline = min(deadline+extended, began+longestCall) // The node was working on it for so much longer.
+		}
+		switch {
+		case err == nil && response.Status == Status_STATUS_ANSWERED:
+			c.found(group, believed, node)
+			return response, repeated, nil
+		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
+			c.found(group, believed, node)
+			return nil, false, c.refuse(group)
+		case rpc.ReasonOf(err) == rpc.Forbidden:
+			return nil, repeated, fmt.Errorf("%w: %w", unavailable(group), err)
+		case err == nil && response.Status == Status_STATUS_UNKNOWN, err != nil && !errors.Is(err, rpc.ErrNotSent):
+			repeated = true
+		case response.Leader != 0 && c.address(response.Leader) == "":
+			c.borrowRoster(ctx, c.address(node)) // Whoever names a leader knows where it is.
+		}
+		c.groups[group].missedAt.CompareAndSwap(0, int64(c.rt.Elapsed()))
+		if c.IsDown(group) {
+			backoff.Longest = outagePause
+		}
+		if ctx.Err() == nil {
+			leader.CompareAndSwap(believed, cmp.Or(response.Leader, after(node, c.Roster().Groups[group].Holders())))
+		}
+		backoff.Sleep(ctx, c.rt)
+	}
+	return nil, repeated, unavailable(group)
+}
+
+// found notes that a node has answered as a group's leader.
+func (c *Client) found(group uint32, believed, node uint64) {
+	g := &c.groups[group]
+	if node != believed {
+		g.leader.CompareAndSwap(believed, node)
+	}
+	if g.missedAt.Load() != 0 {
+		g.foundAt.Store(int64(c.rt.Elapsed()))
+		g.missedAt.Store(0)
+	}
+}
+
+// attempt is one call to one node, and what came of it.
+type attempt struct {
+	node     uint64
+	sent     time.Duration
+	response *Response
+	err      error
+}
+
+func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, request rpc.Message, timeout time.Duration) attempt {
+	sent, response := c.rt.Elapsed(), &Response{}
+	limited, cancel := c.withProbes(ctx, node, request, timeout)
+	defer cancel()
+	begun := c.silent.begin(node, cancel)
+	err := c.network.Call(limited, c.address(node), route, request, response)
+	switch {
+	case err == nil:
+		begun.answered(c.rt.Elapsed())
+	case limited.Err() != nil && ctx.Err() == nil:
+		begun.timedOut(c.rt.Elapsed())
+	default:
+		begun.failed()
+	}
+	return attempt{node, sent, response, err}
+}
+
+// missedFor is how long attempts at a group have been failing.
+func (c *Client) missedFor(group uint32) time.Duration {
+	if at := c.groups[group].missedAt.Load(); at != 0 {
+		return c.rt.Elapsed() - time.Duration(at)
+	}
+	return 0
+}
+
+// IsDown reports whether a shard has not answered this process for longer than any election takes.
+func (c *Client) IsDown(shard uint32) bool { return c.missedFor(shard) > longOutage }
+
+func unavailable(group uint32) error { return fmt.Errorf("%w for shard %d", ErrUnavailable, group) }

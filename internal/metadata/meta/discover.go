@@ -1,0 +1,116 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// doubtAfter without an answer from the root group, a node doubts its roster.
+	doubtAfter  = 250 * time.Millisecond
+	seekTimeout = time.Second
+	// A root group that stays away is more likely down than elsewhere, and a
+	// thousand nodes must not keep calling each other meanwhile.
+	longestSeekPause = 8 * time.Second
+)
+
+// A roster says who is a member and which keys are valid, so it is taken only from a
+// meta node. Any other node is asked only where the meta nodes are.
+var (
+	hearsayRoute    = rpc.Route{Name: "meta.known_roster"}
+	directionsRoute = rpc.Route{Name: "node.directions"}
+)
+
+// knownRoster answers even without a leader. Every roster was once committed, so
+// the newer of two is the better.
+func (s *Server) knownRoster(_ context.Context, request *RosterRequest) (*Response, error) {
+	if current := s.client.Roster(); current.Version > request.Version {
+		return &Response{Roster: current}, nil
+	}
+	return &Response{}, nil
+}
+
+// GiveDirections lets any node ask this one where the meta nodes are.
+func (c *Client) GiveDirections(mux rpc.Mux) {
+	rpc.Handle(mux, directionsRoute, func(context.Context, *DirectionsRequest) (*Directions, error) {
+		directions := &Directions{}
+		for _, n := range c.Roster().WithRole(config.Meta) {
+			directions.Targets = append(directions.Targets, n.Target())
+		}
+		return directions, nil
+	})
+}
+
+// Seeker finds a node's cluster as long as one of its contacts, or any one node
+// that it has ever known, is still there.
+type Seeker struct {
+	Client   *Client
+	Contacts []string
+
+	notBefore time.Duration
+}
+
+// Seek asks around for a newer roster, if the root group is not where this one says.
+func (s *Seeker) Seek(ctx context.Context) {
+	c := s.Client
+	known, missedFor := c.Roster(), c.missedFor(roster.RootGroup)
+	if missedFor < doubtAfter || c.rt.Elapsed() < s.notBefore {
+		return
+	}
+	s.notBefore = c.rt.Elapsed() + min(missedFor/8, longestSeekPause)
+	task.All(c.rt, func() {
+		c.borrowRoster(ctx, anyOf(c.rt, known.WithRole(config.Meta)).Target())
+	}, func() {
+		c.followAny(ctx, s.Contacts)
+	}, func() {
+		if missedFor > longOutage {
+			c.followAny(ctx, c.askDirections(ctx, anyOf(c.rt, known.Nodes)))
+		}
+	})
+}
+
+func (c *Client) askDirections(ctx context.Context, of *roster.Node) []string {
+	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	if directions := (&Directions{}); c.network.Call(ctx, of.Target(), directionsRoute, &DirectionsRequest{}, directions) == nil {
+		return directions.Targets
+	}
+	return nil
+}
+
+// followAny asks one of the targets that are new to this node for its roster. They may be
+// out of date or made up, so only a meta node whose certificate is not known to have ended will do.
+func (c *Client) followAny(ctx context.Context, targets []string) {
+	known := c.Roster()
+	var leads []string
+	for _, text := range targets {
+		target, err := rpc.ParseTarget(text)
+		member := known.Node(target.Name)
+		target.RevivedAt = max(target.RevivedAt, member.GetRevivedAt())
+		if err == nil && target.Role == string(config.Meta) && !known.WasRemoved(target.Name) && target.String() != member.Target() {
+			leads = append(leads, target.String())
+		}
+	}
+	if len(leads) > 0 {
+		c.borrowRoster(ctx, anyOf(c.rt, leads))
+	}
+}
+
+// borrowRoster adopts a meta node's roster, if that is newer.
+func (c *Client) borrowRoster(ctx context.Context, target string) {
+	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	if response := (&Response{}); c.network.Call(ctx, target, hearsayRoute, &RosterRequest{Version: c.Roster().Version}, response) == nil {
+		c.adopt(response.Roster)
+	}
+}
+
+// InTouch reports whether the root group answered when it was last asked.
+func (c *Client) InTouch() bool { return c.missedFor(roster.RootGroup) == 0 }
+
+func anyOf[T any](rt task.Runtime, choices []T) T { return choices[rt.Random()%uint64(len(choices))] }

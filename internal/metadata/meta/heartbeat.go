@@ -1,0 +1,88 @@
+package meta
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// Heartbeat tells the root group about this node, and keeps the client's roster
+// fresh, until ctx ends.
+func (c *Client) Heartbeat(ctx context.Context, describe func() *roster.Node) {
+	beat := func() {
+		// Only the leader can record a change, such as that the node is not down after all.
+		if account := describe(); !c.beatThroughRelay(ctx, account) || !c.Roster().Reflects(account) {
+			_ = c.fetchRoster(ctx, account) // The next beat is the retry.
+		}
+	}
+	task.All(c.rt,
+		func() { task.Every(ctx, c.rt, heartbeatPause, beat) },
+		func() { task.Every(ctx, c.rt, heartbeatPause, func() { c.beatAround(ctx, describe) }) })
+}
+
+// RefreshRoster returns a roster that has every change made before the call.
+func (c *Client) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
+	err := c.fetchRoster(ctx, nil)
+	return c.Roster(), err
+}
+
+func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
+	known, timeout := c.Roster(), attemptTimeout
+	if node != nil && known.Reflects(node) { // The leader has nothing to commit.
+		timeout = beatTimeout
+	}
+	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Version: known.Version, Node: node}, timeout)
+	if !response.completeRoster(known) {
+		response, _, err = c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Node: node}, attemptTimeout)
+	}
+	if c.adopt(response.GetRoster()); err == nil {
+		c.informedOnce.Do(func() { close(c.informed) })
+	}
+	return err
+}
+
+// ChangeRoster commits a command to the root group, and returns the roster after it.
+func (c *Client) ChangeRoster(ctx context.Context, command *roster.Command) (*roster.Roster, error) {
+	_, _, err := c.proposeToRoot(ctx, command)
+	return c.Roster(), err
+}
+
+func (c *Client) proposeToRoot(ctx context.Context, command *roster.Command) (response *Response, repeated bool, err error) {
+	request := &ProposeRequest{Group: roster.RootGroup, Command: rpc.Marshal(command)}
+	response, repeated, err = c.call(ctx, roster.RootGroup, proposeRoute, request, attemptTimeout)
+	c.adopt(response.GetRoster())
+	return response, repeated, err
+}
+
+// roster takes heartbeats, and answers with the news.
+func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response, error) {
+	s.relocations.hear(request.Node, s.client.Roster())
+	var view *raftgroup.View
+	var err error
+	if request.Node == nil && len(request.Alive) == 0 {
+		view, err = s.host.Read(ctx, roster.RootGroup)
+	} else {
+		view, err = s.host.Peek(roster.RootGroup)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	s.missed.heard(request.Alive...)
+	if node := request.Node; node != nil && s.applied.Load().Rival(node) == nil {
+		if s.missed.heard(node.Id); !s.applied.Load().Reflects(node) {
+			if err := s.record(ctx, node); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// The machine publishes its roster before the entries in it count as applied.
+	current := s.applied.Load()
+	if current.Version <= request.Version {
+		return &Response{}, nil
+	}
+	return current.since(request.Version), nil
+}

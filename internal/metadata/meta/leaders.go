@@ -1,0 +1,118 @@
+package meta
+
+import (
+	"slices"
+	"sync"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// Among dozens of machines one is usually unwell. As a follower it costs nothing,
+// since a quorum does without it; as a leader it is the whole cluster's p99. Its
+// clients are the judges: they also see the time before it gets to a request, and
+// can compare it with the other leaders. A node that they often find late says so
+// in its heartbeat, and leads nothing for a while.
+const (
+	// A check is bad if there were complaints of one commit in lateOdds. That takes fewestCommits to tell,
+	// and enoughCommits to rule out; until either, the commits gather from check to check. Several bad
+	// ones with no good one in between tell a sick machine from a collection or a change of leader.
+	fewestCommits, enoughCommits, badChecks = lateOdds, 5 * lateOdds, 3
+	// restChecks is how long the node then leaves the leading to others.
+	restChecks = 120
+	// At a peak the whole queue forms at one leader, however sound, and its rest would cost a share
+	// of the throughput. So one of fewMetas is judged only under a light load, in commands and queries a check.
+	fewMetas, lightLoad = 3, 1000
+)
+
+// sluggishness is what a node has been told of its own commits.
+type sluggishness struct {
+	mu            sync.Mutex
+	commits, late int
+	bad, resting  int // in checks
+}
+
+// note counts a commit, and the earlier ones that its sender found late.
+func (s *sluggishness) note(late int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.commits, s.late = s.commits+1, s.late+late
+}
+
+// check comes about once a second. It judges the commits that have gathered.
+func (s *sluggishness) check() (restBegins bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch s.resting = max(s.resting-1, 0); {
+	case s.commits >= fewestCommits && s.late*lateOdds >= s.commits:
+		s.bad++
+	case s.commits >= enoughCommits:
+		s.bad = 0
+	default:
+		return false
+	}
+	if s.bad >= badChecks {
+		restBegins, s.resting, s.bad = s.resting == 0, restChecks, 0
+	}
+	s.commits, s.late = 0, 0
+	return restBegins
+}
+
+// acquit forgets the complaints. A rest that has begun goes on.
+func (s *sluggishness) acquit() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.commits, s.late, s.bad = 0, 0, 0
+}
+
+func (s *Server) checkSluggishness() {
+	if s.load.Swap(0) > lightLoad && s.client.Roster().Count(config.Meta) <= fewMetas {
+		s.sluggishness.acquit()
+	}
+	if s.sluggishness.check() {
+		s.logger.Warn("commits are slow here, so others will lead if they can")
+	}
+}
+
+// Sluggish reports whether this node would rather not lead.
+func (s *Server) Sluggish() bool {
+	s.sluggishness.mu.Lock()
+	defer s.sluggishness.mu.Unlock()
+	return s.sluggishness.resting > 0
+}
+
+// spreadLeaders hands each group to the replica that should lead it.
+func (s *Server) spreadLeaders() {
+	current := s.client.Roster()
+	for _, status := range s.host.Status() {
+		if status.Leader != s.id || int(status.Group) >= len(current.Groups) {
+			continue
+		}
+		if next := nextLeader(current, status.Group, s.id, status.CaughtUp); next != s.id {
+			s.host.TransferLeadership(status.Group, next)
+		}
+	}
+}
+
+// nextLeader is a group's first replica, unless that is behind or excused. Then it is
+// the present leader, unless that is excused too.
+func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []uint64) uint64 {
+	metas := current.WithRole(config.Meta)
+	sluggish := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !n.Sluggish || n.Down })
+	if len(sluggish) > max(len(metas)/4, 1) {
+		sluggish = nil // It is the load, and the others could not take more.
+	}
+	excused := func(id uint64) bool {
+		return slices.ContainsFunc(sluggish, func(n *roster.Node) bool { return n.Id == id })
+	}
+	replicas := current.Groups[group].Replicas
+	fit := slices.DeleteFunc(slices.Clone(replicas), func(id uint64) bool { return excused(id) || id != leader && !slices.Contains(caughtUp, id) })
+	switch {
+	case slices.Contains(fit, replicas[0]):
+		return replicas[0]
+	case !excused(leader) || len(fit) == 0:
+		return leader
+	default:
+		return fit[int(group)/len(metas)%len(fit)] // A node's groups go to different ones.
+	}
+}

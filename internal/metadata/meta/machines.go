@@ -1,0 +1,108 @@
+package meta
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+)
+
+func (s *Server) newMachine(group uint32, stored kv.Reader) raftgroup.Machine {
+	if group != roster.RootGroup {
+		shard := catalog.NewShard(s.settings(group), stored)
+		s.caches[group].Store(shard.Cache())
+		return &shardMachine{shard: shard, watchers: &s.watchers, changedAt: &s.changedAt[group]}
+	}
+	m := &rootMachine{server: s, roster: s.loadRoster(stored)}
+	m.Applied()
+	return m
+}
+
+// shardMachine runs a catalog on a Raft group.
+type shardMachine struct {
+	shard    *catalog.Shard
+	decoder  catalog.Decoder
+	watchers *watchers
+	// changed are the files whose watchers are to be woken. If unnoted is set, the last commands may have changed more.
+	changed   []uint64
+	unnoted   bool
+	changedAt *atomic.Uint64
+}
+
+func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
+	batch, err := m.decoder.Decode(command)
+	mustDecode(err)
+	m.unnoted = true
+	// Leases are renewed even in an idle cluster, and nothing is lost with a renewal.
+	if len(batch.Commands) == 0 || slices.ContainsFunc(batch.Commands, func(c *catalog.Command) bool { return c.GetRenew() == nil }) {
+		m.changedAt.Store(index)
+	}
+	return &Response{Results: m.shard.Apply(w, index, now, batch)}
+}
+
+func (m *shardMachine) Recover(w kv.Writer, floor uint64) { m.shard.Recover(w, floor) }
+
+func (m *shardMachine) Flush(w kv.Writer) {
+	m.noteChanges()
+	m.shard.Flush(w)
+}
+
+func (m *shardMachine) Applied() {
+	m.noteChanges()
+	m.watchers.wake(m.changed)
+	m.changed = m.changed[:0]
+}
+
+func (m *shardMachine) noteChanges() {
+	if m.unnoted {
+		m.changed, m.unnoted = append(m.changed, m.shard.UnflushedFiles()...), false
+	}
+}
+
+var rosterKey = []byte("roster")
+
+// rootMachine runs the roster on a Raft group.
+type rootMachine struct {
+	server *Server
+	roster *roster.Roster
+}
+
+func (m *rootMachine) Apply(w kv.Writer, index uint64, now time.Time, encoded []byte) any {
+	var command roster.Command
+	var receipt *roster.Receipt
+	if mustDecode(command.UnmarshalVT(encoded)); command.Receipt != nil {
+		receipt = m.applyOnce(w, index, now, &command)
+	} else {
+		m.roster = m.roster.Apply(&command)
+	}
+	m.server.changedAt[roster.RootGroup].Store(index)
+	return &Response{Roster: m.roster, Receipt: receipt}
+}
+
+func (m *rootMachine) Recover(_ kv.Writer, floor uint64) { m.roster = m.roster.Recover(floor) }
+
+func (m *rootMachine) Flush(w kv.Writer) { w.Set(rosterKey, rpc.Marshal(m.roster)) }
+
+func (m *rootMachine) Applied() {
+	m.server.applied.Store(m.server.applied.Load().follow(m.roster))
+	m.server.client.adopt(m.roster)
+}
+
+func (s *Server) loadRoster(stored kv.Reader) *roster.Roster {
+	r := &roster.Roster{}
+	found := stored.Get(rosterKey, func(value []byte) {
+		if err := r.UnmarshalVT(value); err != nil {
+			panic(fmt.Sprintf("meta: the stored roster is damaged: %v", err))
+		}
+	})
+	if !found {
+		return roster.Founding(s.cluster)
+	}
+	return r
+}

@@ -1,0 +1,175 @@
+package meta
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/base/rpc"
+)
+
+// The load is that of "quarry bench appends --rate 60000" for a minute.
+const (
+	loadShards    = 16
+	loadFiles     = 100_000
+	loadRounds    = 12_000
+	roundLength   = 5 * time.Millisecond
+	roundAppends  = 300
+	repackRounds  = 20
+	slabRounds    = 200
+	loadWriter    = 1
+	appendedBytes = 1000
+)
+
+var loadBegins = time.Unix(1_800_000_000, 0)
+
+func timeOfRound(round int) time.Time { return loadBegins.Add(time.Duration(round) * roundLength) }
+
+// replica is a shard's machine without Raft. Each round is one entry of its log.
+type replica struct {
+	settings catalog.Settings
+	store    kv.Store
+	prefix   []byte
+	machine  *shardMachine
+}
+
+func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
+	store, err := kv.OpenPebble(b.TempDir(), raftgroup.SeamsAt(catalog.FirstReceiptKey()), slog.New(slog.DiscardHandler))
+	if err != nil {
+		b.Fatal(err)
+	}
+	for shard := uint32(1); shard <= loadShards; shard++ {
+		r := &replica{
+			settings: catalog.Settings{Shard: shard, Shards: loadShards, Granularity: time.Hour},
+			store:    store, prefix: binary.BigEndian.AppendUint64([]byte{'d'}, uint64(shard)<<32),
+		}
+		r.machine = &shardMachine{
+			shard: catalog.NewShard(r.settings, kv.ReaderWithin(store, r.prefix)), watchers: &watchers{}, changedAt: &atomic.Uint64{},
+		}
+		replicas = append(replicas, r)
+	}
+	return replicas, store
+}
+
+func (r *replica) apply(firstRound int, entries [][]byte) {
+	batch := r.store.NewBatch()
+	keys := kv.WriterWithin(batch, r.prefix)
+	for i, command := range entries {
+		r.machine.Apply(keys, uint64(1+firstRound+i), timeOfRound(firstRound+i), command)
+	}
+	r.machine.Flush(keys)
+	batch.Commit()
+	r.machine.Applied()
+}
+
+// repacks returns what a repacker would send about the files that are due.
+func (r *replica) repacks(round int) (commands []*catalog.Command) {
+	view := catalog.NewView(r.settings, kv.ReaderWithin(r.store, r.prefix), timeOfRound(round), timeOfRound(round))
+	view.Due(func(file, _ uint64) bool {
+		target := &catalog.Target{Pointer: &catalog.Pointer{File: file}}
+		look := &catalog.Look{Target: target, To: entry.MaxSize, Resume: true, Limit: catalog.MaxPage, Reader: loadWriter, Detail: true}
+		answer := view.Ask(look.Query())
+		e, from, to := answer.Entry, answer.From, answer.To
+		chunk := &entry.Chunk{Slab: entry.NewID(r.settings.Shard, 1<<30), Offset: int64(round*loadFiles + len(commands)), Length: to - from}
+		commands = append(commands,
+			&catalog.Command{Kind: &catalog.Command_Swap{Swap: &catalog.Swap{
+				File: file, From: from, To: to, Digest: entry.DigestOf(e, to, answer.Extents), Until: e.Horizon,
+				Writer: loadWriter, Chunks: []*catalog.NewChunk{{Chunk: chunk, End: chunk.Offset + chunk.Length}},
+			}}},
+			&catalog.Command{Kind: &catalog.Command_Review{Review: &catalog.Review{
+				File: file, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion, Tail: to,
+			}}})
+		return true
+	})
+	return commands
+}
+
+func appendTo(file uint64, round int, random *rand.Rand) *catalog.Command {
+	chunk := &entry.Chunk{
+		Slab: entry.NewID(1, uint64(1+round/slabRounds)), Offset: random.Int64N(64 << 20), Length: appendedBytes, Checksum: random.Uint32(), Staged: true,
+	}
+	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
+		Target: &catalog.Target{Name: fmt.Sprintf("default/bench/appends/%06d.log", file)}, Fingerprint: random.Uint64(),
+		Key:    binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, random.Uint64()), random.Uint64()),
+		Writer: loadWriter, Chunks: []*catalog.NewChunk{{Chunk: chunk, End: chunk.Offset + chunk.Length}},
+	}}}
+}
+
+// recordLoad returns each shard's log.
+func recordLoad(b *testing.B) (logs [loadShards][][]byte) {
+	replicas, store := openReplicas(b)
+	defer func() { _ = store.Close() }()
+	random := rand.New(rand.NewPCG(1, 1))
+	files := rand.NewZipf(random, 1.1, 1, loadFiles-1)
+	for round := range loadRounds {
+		var batches [loadShards]catalog.Batch
+		for i, r := range replicas {
+			if round == 0 {
+				renew := &catalog.Renew{Lease: &catalog.Lease{Holder: loadWriter}, Ticket: new(uint64(0))}
+				batches[i].Commands = []*catalog.Command{{Kind: &catalog.Command_Renew{Renew: renew}}}
+			} else if (round+i)%repackRounds == 0 {
+				batches[i].Commands = r.repacks(round)
+			}
+		}
+		for range roundAppends {
+			file := files.Uint64()
+			batches[file%loadShards].Commands = append(batches[file%loadShards].Commands, appendTo(file, round, random))
+		}
+		for i, r := range replicas {
+			logs[i] = append(logs[i], rpc.Marshal(&batches[i]))
+			r.apply(round, logs[i][round:])
+		}
+	}
+	return logs
+}
+
+func usedCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkApply tells what one replica pays for an append and its repack, Pebble's background work and
+// the collector included, and how much a collection costs afterwards. Run it with -benchtime 1x.
+func BenchmarkApply(b *testing.B) {
+	logs := recordLoad(b)
+	defer debug.SetGCPercent(debug.SetGCPercent(50)) // About a meta node's headroom.
+	// A leader applies each round as it comes, and a follower a run of them.
+	for _, runRounds := range []int{1, 40, 200} {
+		b.Run(fmt.Sprint("rounds=", runRounds), func(b *testing.B) {
+			replicas, store := openReplicas(b)
+			defer func() { _ = store.Close() }()
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			began := usedCPU()
+			for round := 0; round < loadRounds; round += runRounds {
+				for i, r := range replicas {
+					r.apply(round, logs[i][round:][:runRounds])
+				}
+			}
+			applied := usedCPU()
+			runtime.GC()
+			collected := usedCPU()
+			runtime.GC()
+			b.ReportMetric((usedCPU()-collected).Seconds()*1000, "ms/collection")
+			runtime.ReadMemStats(&after)
+			runtime.KeepAlive(replicas)
+			const appends = loadRounds * roundAppends
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(applied-began)/appends, "cpu-ns/append")
+			b.ReportMetric(float64(after.Mallocs-before.Mallocs)/appends, "allocs/append")
+			b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/appends, "B/append")
+		})
+	}
+}

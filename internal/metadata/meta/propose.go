@@ -1,0 +1,85 @@
+package meta
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// stragglerWait is how long a round's answers wait for each other in any case.
+const stragglerWait = 10 * time.Millisecond
+
+// proposal is a request that waits for its log entry.
+type proposal struct {
+	*ProposeRequest
+	// done is called once, and must not block.
+	done func(*Response)
+}
+
+func (s *Server) propose(ctx context.Context, request *ProposeRequest) (*Response, error) {
+	c := newCallInProgress()
+	s.start([]proposal{{request, c.finish}})
+	return c.await(ctx, s.rt), nil
+}
+
+// proposeAll answers once all proposals are done. A slow shard must not hold up the others,
+// so it waits no longer than twice what the quickest took, and leaves the rest pending.
+func (s *Server) proposeAll(ctx context.Context, request *ProposeAllRequest) (*Response, error) {
+	began, one, all := s.rt.Elapsed(), make(chan struct{}), make(chan struct{})
+	var finished atomic.Int32
+	var quickest time.Duration
+	calls, proposals := make([]*callInProgress, len(request.Proposals)), make([]proposal, len(request.Proposals))
+	for i, r := range request.Proposals {
+		calls[i] = newCallInProgress()
+		s.inProgress.keep(r.Call, calls[i], began+longestCall)
+		proposals[i] = proposal{r, func(response *Response) {
+			calls[i].finish(response)
+			count := int(finished.Add(1))
+			if count == 1 {
+				quickest = s.rt.Elapsed() - began
+				close(one)
+			}
+			if count == len(calls) {
+				close(all)
+			}
+		}}
+	}
+	s.start(proposals)
+	if len(calls) > 0 && !s.rt.Wait(ctx, all, stragglerWait) && s.rt.Wait(ctx, one, task.Forever) {
+		s.rt.Wait(ctx, all, max(began+2*quickest-s.rt.Elapsed(), 0))
+	}
+	response := &Response{Each: make([]*Response, len(calls))}
+	for i, c := range calls {
+		if response.Each[i] = c.response.Load(); response.Each[i] == nil {
+			response.Each[i] = &Response{Status: Status_STATUS_PENDING}
+		} else {
+			s.inProgress.forget(request.Proposals[i].Call)
+		}
+	}
+	return response, nil
+}
+
+// start sheds the proposals of overloaded shards, and gets the others under way.
+func (s *Server) start(proposals []proposal) {
+	admitted, bytes := proposals[:0], 0
+	for _, p := range proposals {
+		s.sluggishness.note(int(p.Late))
+		s.load.Add(int64(p.Commands))
+		if p.Group != roster.RootGroup && !p.Essential && s.host.Backlog(p.Group) >= longestWait {
+			p.done(respond(nil, raftgroup.ErrOverloaded))
+		} else {
+			admitted, bytes = append(admitted, p), bytes+len(p.Command)
+		}
+	}
+	if len(admitted) == 0 || admitted[0].Group == roster.RootGroup || s.gateways.Load() <= 1 {
+		s.host.ProposeAll(mergeByShard(admitted))
+	} else if !s.merger.Add(admitted, bytes) {
+		for _, p := range admitted {
+			p.done(respond(nil, raftgroup.ErrOverloaded))
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// Heartbeats are dealt among the meta nodes, and each relays its share to the root
+// group's leader in a few batches a second. A relay answers only with the leader's
+// answer. So a node knows that the leader has heard it, or else tells the leader itself,
+// and no fault of a relay can look like the death of its nodes.
+const (
+	relayPace = 200 * time.Millisecond
+	// beatTimeout is all that a silent relay, or a silent replica, can add to the time between two beats.
+	beatTimeout = 700 * time.Millisecond
+	maxRelayed  = 16 << 10
+
+	// Asserts that a node which waited in vain has time to find the leader, past two silent replicas of five.
+	_ = uint(silentChecks*heartbeatPause*3/4 - heartbeatPause - 3*beatTimeout)
+)
+
+var relayLimits = task.BatchLimits{
+	Workers: 1, BatchWeight: maxRelayed, QueueWeight: maxRelayed, Pace: func(int) time.Duration { return relayPace },
+}
+
+// beatThroughRelay reports whether the root group's leader has heard the beat and answered.
+func (c *Client) beatThroughRelay(ctx context.Context, account *roster.Node) bool {
+	known := c.Roster()
+	metas := known.WithRole(config.Meta)
+	relay := metas[account.Id%uint64(len(metas))]
+	// Meta nodes are few, and their beats also tell each other of new addresses.
+	return account.Role != string(config.Meta) && !relay.Down && known.Reflects(account) && c.beatThrough(ctx, relay.Target(), account)
+}
+
+// beatAround serves a node that cannot reach the leader. A leader hears most of its replicas.
+func (c *Client) beatAround(ctx context.Context, describe func() *roster.Node) {
+	if missedFor := c.missedFor(roster.RootGroup); missedFor == 0 || missedFor > patience {
+		return // After that long, there is more likely no leader.
+	}
+	known, account := c.Roster(), describe()
+	replicas := known.Groups[roster.RootGroup].Holders()
+	task.Each(c.rt, len(replicas), len(replicas), func(i int) { c.beatThrough(ctx, c.address(replicas[i]), account) })
+}
+
+func (c *Client) beatThrough(ctx context.Context, relay string, account *roster.Node) bool {
+	known := c.Roster()
+	ctx, cancel := c.rt.WithTimeout(ctx, beatTimeout)
+	defer cancel()
+	response := &Response{}
+	err := c.network.Call(ctx, relay, relayRoute, &RosterRequest{Version: known.Version, Alive: []uint64{account.Id}}, response)
+	if err != nil || response.Status != Status_STATUS_ANSWERED || !response.completeRoster(known) {
+		return false
+	}
+	c.adopt(response.Roster)
+	c.groups[roster.RootGroup].leader.Store(response.Leader)
+	c.groups[roster.RootGroup].missedAt.Store(0)
+	return true
+}
+
+// relayedBeat waits for the leader's answer to its batch.
+type relayedBeat struct {
+	request  *RosterRequest
+	done     chan struct{}
+	response *Response
+	err      error
+}
+
+func (s *Server) relay(ctx context.Context, request *RosterRequest) (*Response, error) {
+	beat := &relayedBeat{request: request, done: make(chan struct{})}
+	if !s.relayed.Add(beat, 1) || !s.rt.Wait(ctx, beat.done, beatTimeout) {
+		return nil, ErrUnavailable
+	}
+	if beat.err != nil {
+		return nil, beat.err
+	}
+	response := &Response{Leader: s.client.groups[roster.RootGroup].leader.Load()}
+	if beat.response.Roster.GetVersion() > request.Version {
+		response.Roster, response.UnchangedNodes = beat.response.Roster, beat.response.UnchangedNodes
+	}
+	return response, nil
+}
+
+// passOn asks for the news since the oldest of the senders' versions, which brings all of them up to date.
+func (s *Server) passOn(_ int, beats []*relayedBeat) {
+	request := &RosterRequest{Version: beats[0].request.Version}
+	for _, beat := range beats {
+		request.Version, request.Alive = min(request.Version, beat.request.Version), append(request.Alive, beat.request.Alive...)
+	}
+	ctx, cancel := s.rt.WithTimeout(context.Background(), beatTimeout)
+	defer cancel()
+	response, _, err := s.client.call(ctx, roster.RootGroup, rosterRoute, request, attemptTimeout)
+	for _, beat := range beats {
+		beat.response, beat.err = response, err
+		close(beat.done)
+	}
+}

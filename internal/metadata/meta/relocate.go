@@ -1,0 +1,45 @@
+package meta
+
+import (
+	"sync"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// relocations are the new addresses that meta nodes have announced and the roster
+// lacks. The root group may need such a node's vote before it can record anything.
+type relocations struct {
+	mu     sync.Mutex
+	byNode map[uint64]relocation
+}
+
+// relocation holds only as long as the roster has the old address.
+type relocation struct{ from, to string }
+
+func (r *relocations) hear(account *roster.Node, current *roster.Roster) {
+	if account.GetRole() != string(config.Meta) {
+		return
+	}
+	known := current.Node(account.Name)
+	if known == nil || current.Rival(account) != nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byNode == nil {
+		r.byNode = map[uint64]relocation{}
+	}
+	r.byNode[account.Id] = relocation{known.Target(), account.Target()}
+}
+
+// address is where this node's replicas reach a peer.
+func (s *Server) address(node uint64) string {
+	recorded := s.client.address(node)
+	s.relocations.mu.Lock()
+	defer s.relocations.mu.Unlock()
+	if moved := s.relocations.byNode[node]; moved.from == recorded {
+		return moved.to
+	}
+	return recorded
+}

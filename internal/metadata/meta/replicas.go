@@ -1,0 +1,124 @@
+package meta
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// steerPause lies between two steps of a group's move.
+	steerPause   = 250 * time.Millisecond
+	steerTimeout = 5 * time.Second
+	steersAtOnce = 8
+	// calmPause lies between two looks at the replicas, while they and the roster agree.
+	calmPause = 2 * time.Second
+)
+
+// steer follows the roster until ctx ends.
+func (s *Server) steer(ctx context.Context) {
+	var calmUnder *roster.Roster
+	var calmUntil time.Duration
+	task.Every(ctx, s.rt, steerPause, func() {
+		current, now := s.client.Roster(), s.rt.Elapsed()
+		if current == calmUnder && now < calmUntil {
+			return
+		}
+		statuses := s.host.Status()
+		if slices.ContainsFunc(statuses, func(status raftgroup.GroupStatus) bool { return !s.isInPlace(status, current.Groups) }) {
+			s.followRoster(ctx, statuses)
+		} else {
+			calmUnder, calmUntil = current, now+calmPause
+		}
+	})
+}
+
+func (s *Server) isInPlace(status raftgroup.GroupStatus, groups []*roster.Group) bool {
+	if int(status.Group) >= len(groups) {
+		return true
+	}
+	g := groups[status.Group]
+	return g.Involves(s.id) && len(g.Joining) == 0 && settled(status, g)
+}
+
+// followRoster makes this node's replicas what the roster says: it moves the groups
+// that it leads, asks to be admitted to those that it joins, and drops those that it has left.
+func (s *Server) followRoster(ctx context.Context, statuses []raftgroup.GroupStatus) {
+	known := s.client.Roster().Groups
+	astray := slices.DeleteFunc(statuses, func(status raftgroup.GroupStatus) bool {
+		return int(status.Group) >= len(known) || !s.isAstray(status, known[status.Group])
+	})
+	if len(astray) == 0 {
+		return
+	}
+	ctx, cancel := s.rt.WithTimeout(ctx, steerTimeout)
+	defer cancel()
+	// A stale roster may start this, but decides nothing.
+	current, err := s.client.RefreshRoster(ctx)
+	if err != nil {
+		return
+	}
+	task.Each(s.rt, len(astray), steersAtOnce, func(i int) {
+		if err := s.follow(ctx, astray[i], current.Groups[astray[i].Group]); err != nil {
+			s.logger.Debug("a move is held up", "group", astray[i].Group, "cause", err)
+		}
+	})
+}
+
+func (s *Server) isAstray(status raftgroup.GroupStatus, g *roster.Group) bool {
+	return s.hasLeft(status.Group, g) || s.awaitsAdmission(status, g) || !settled(status, g) && s.host.Steerable(status.Group, g.Replicas)
+}
+
+// follow takes one step for one replica. A node's drops and its requests to be admitted
+// take turns here, and a request holds for one generation of the plan. So no replica is
+// admitted for what a dropped one had, as it could be on a leader's word.
+func (s *Server) follow(ctx context.Context, status raftgroup.GroupStatus, g *roster.Group) error {
+	progress := &roster.Progress{Group: status.Group, Generation: g.Generation}
+	switch {
+	case s.hasLeft(status.Group, g):
+		s.host.Drop(status.Group)
+		return nil
+	case s.awaitsAdmission(status, g):
+		progress.CaughtUp = s.id
+	case status.Leader == s.id:
+		course := raftgroup.Course{Term: status.Term, Members: g.Replicas, Unadmitted: g.Joining}
+		if arrived, err := s.host.Steer(ctx, status.Group, course); !arrived {
+			return err
+		}
+	default:
+		return nil
+	}
+	_, err := s.client.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Progress{Progress: progress}})
+	return err
+}
+
+func (s *Server) awaitsAdmission(status raftgroup.GroupStatus, g *roster.Group) bool {
+	return status.Standing == raftgroup.Confirmed && slices.Contains(g.Joining, s.id)
+}
+
+func (s *Server) hasLeft(group uint32, g *roster.Group) bool {
+	return !g.Involves(s.id) && s.remembersLeaving(group)
+}
+
+// remembersLeaving reports whether mayVote would say no even after a crash. Until then
+// the replica must stay: an empty one in its place would vote for any candidate.
+// The memory of an earlier leaving will not do, as a write under way may replace it.
+func (s *Server) remembersLeaving(group uint32) bool {
+	kept, known := s.client.kept.Load().GetGroups(), s.client.Roster().Groups
+	return int(group) < len(kept) && !kept[group].Involves(s.id) && kept[group].Generation == known[group].Generation
+}
+
+func settled(status raftgroup.GroupStatus, g *roster.Group) bool {
+	return !g.Moving && len(status.Learners) == 0 && slices.Equal(status.Voters, slices.Sorted(slices.Values(g.Replicas)))
+}
+
+// mayVote keeps a node that has left a group, or has yet to join it, from counting
+// there as a member whose disk is old or empty.
+func (s *Server) mayVote(group uint32) bool {
+	groups := s.client.Roster().Groups
+	return int(group) < len(groups) && slices.Contains(groups[group].Holders(), s.id)
+}

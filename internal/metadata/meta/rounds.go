@@ -1,0 +1,107 @@
+package meta
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/rpc"
+)
+
+// Commands for many shards travel in rounds: one call to each meta node that leads some of
+// them. That node proposes them together, so they also share its packets to the followers
+// and everybody's fsync. A shard whose answer is not a plain success leaves the round,
+// and goes on alone.
+
+type (
+	commandQueue = queue[*catalog.Command, *catalog.Result]
+	commandBatch = batch[*catalog.Command, *catalog.Result]
+)
+
+// commit is a batch of commands on its way to becoming a log entry.
+type commit struct {
+	*commandBatch
+	request *ProposeRequest
+	began   time.Duration
+}
+
+// round is the commits that go to one node.
+type round struct {
+	node    uint64
+	commits []commit
+}
+
+// dispatch sends all that may leave some queues now.
+func (c *Client) dispatch(queues ...*commandQueue) {
+	var rounds []round
+	for _, q := range queues {
+		for b := q.take(); b != nil; b = q.take() {
+			node := c.choose(q.shard, 0)
+			at := slices.IndexFunc(rounds, func(r round) bool { return r.node == node })
+			if at < 0 {
+				at, rounds = len(rounds), append(rounds, round{node: node})
+			}
+			rounds[at].commits = append(rounds[at].commits, commit{commandBatch: b, began: c.rt.Elapsed()})
+		}
+	}
+	for _, r := range rounds {
+		c.rt.Go(func() { c.send(r) })
+	}
+}
+
+func (c *Client) send(r round) {
+	requests := make([]*ProposeRequest, len(r.commits))
+	for i := range r.commits {
+		b := r.commits[i].commandBatch
+		requests[i] = &ProposeRequest{
+			Group: b.shard, Command: rpc.Marshal(&catalog.Batch{Commands: b.requests}), Commands: uint32(len(b.requests)),
+			Call: c.newCall(), Essential: b.limits.neverSheds,
+		}
+		r.commits[i].request = requests[i]
+	}
+	requests[0].Late = c.lateness.takeComplaints(r.node)
+	if len(requests) == 1 {
+		c.dispatch(c.settle(r.commits[0], nil))
+		return
+	}
+	all := c.attempt(context.Background(), r.node, proposeAllRoute, &ProposeAllRequest{Proposals: requests, Call: c.newCall()}, attemptTimeout)
+	finished := make([]*commandQueue, 0, len(requests))
+	for i, m := range r.commits {
+		own := all
+		if own.response = (&Response{Status: Status_STATUS_UNKNOWN}); all.err == nil && i < len(all.response.Each) {
+			own.response = all.response.Each[i]
+		}
+		if own.response.Status == Status_STATUS_ANSWERED {
+			finished = append(finished, c.settle(m, &own))
+			continue
+		}
+		c.rt.Go(func() {
+			if own.response.Status == Status_STATUS_PENDING {
+				own = c.await(own, m.request.Call)
+			}
+			c.dispatch(c.settle(m, &own))
+		})
+	}
+	c.dispatch(finished...)
+}
+
+// await goes on waiting for a proposal that the rest of its round did not wait for.
+func (c *Client) await(first attempt, call uint64) attempt {
+	awaited := c.attempt(context.Background(), first.node, awaitRoute, &ProbeRequest{Call: call}, attemptTimeout)
+	if awaited.sent = first.sent; awaited.err != nil {
+		// Even if this call was never sent, the proposal was.
+		awaited.response, awaited.err = &Response{Status: Status_STATUS_UNKNOWN}, nil
+	}
+	return awaited
+}
+
+// settle makes whatever attempts a commit still needs, finishes it, and returns its queue.
+func (c *Client) settle(m commit, first *attempt) *commandQueue {
+	response, repeated, err := c.callAfter(context.Background(), first, m.shard, proposeRoute, m.request, attemptTimeout)
+	if now := c.rt.Elapsed(); err == nil {
+		c.lateness.note(c.groups[m.shard].leader.Load(), now-m.began, now)
+	}
+	m.finish(Reply[*catalog.Result]{response.GetResults(), repeated, err})
+	return m.queue
+}

@@ -1,0 +1,25 @@
+// Package meta is the metadata node and its client. The server runs the shards'
+// catalogs and the roster on Raft groups; the client finds their leaders, and
+// batches what it sends them.
+package meta
+
+import "fernhill.example/quarry/internal/base/rpc"
+
+var (
+	proposeRoute    = rpc.Route{Name: "meta.propose"}
+	proposeAllRoute = rpc.Route{Name: "meta.propose_all"}
+	awaitRoute      = rpc.Route{Name: "meta.await"}
+	askRoute        = rpc.Route{Name: "meta.ask"}
+	watchRoute      = rpc.Route{Name: "meta.watch"}
+	scanRoute       = rpc.Route{Name: "meta.scan", Lane: rpc.Bulk}
+	claimRoute      = rpc.Route{Name: "meta.claim"}
+	rosterRoute     = rpc.Route{Name: "meta.roster"}
+	probeRoute      = rpc.Route{Name: "meta.probe"}
+	relayRoute      = rpc.Route{Name: "meta.relay"}
+	barsRoute       = rpc.Route{Name: "meta.refresh_bars"}
+	successorRoute  = rpc.Route{Name: "meta.successor"}
+	backlogsRoute   = rpc.Route{Name: "meta.backlogs"}
+
+	acceptLossRoute = rpc.Route{Name: "meta.accept_loss"}
+	compareRoute    = rpc.Route{Name: "meta.compare"}
+)

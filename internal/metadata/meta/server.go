@@ -1,0 +1,193 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// Config is what a meta node runs on.
+type Config struct {
+	Node config.Node
+	// Founding is set at a cluster's first start only. At any other, an empty
+	// disk is one that lost its data.
+	Founding  bool
+	Runtime   task.Runtime
+	Network   rpc.Network
+	Log       disk.Dir
+	Store     kv.Store
+	Client    *Client
+	Witnesses Witnesses
+	Logger    *slog.Logger
+	// SegmentBytes and RetainBytes size the Raft log; zero is the default.
+	SegmentBytes, RetainBytes int64
+	// Limits must be the same on all meta nodes; zero is the default.
+	Limits catalog.Limits
+}
+
+// Server is a meta node.
+type Server struct {
+	id      uint64
+	cluster config.Cluster
+	rt      task.Runtime
+	client  *Client
+	logger  *slog.Logger
+	host    *raftgroup.Host
+	// workLimits bound each log entry of a shard.
+	workLimits catalog.Limits
+	// lifetime ends when Run does.
+	lifetime context.Context
+	stop     context.CancelFunc
+	// applied is the roster as this node's replica of the root group has it.
+	applied atomic.Pointer[news]
+
+	witnesses Witnesses
+	// changedAt holds, for each group, the log index of the last change that the stores should hear of.
+	changedAt []atomic.Uint64
+	// caches holds, for each shard, the cache of this node's replica.
+	caches [entry.MaxShards + 1]atomic.Pointer[catalog.RecordCache]
+
+	sluggishness sluggishness
+	load         atomic.Int64 // commands and queries since the last check
+	merger       *task.Batcher[[]proposal]
+	gateways     atomic.Int64
+
+	inProgress  callsInProgress
+	limits      queryLimits
+	watchers    watchers
+	scans       scans
+	claims      claims
+	relayed     *task.Batcher[*relayedBeat]
+	missed      missedBeats
+	relocations relocations
+}
+
+// Open recovers a meta node from its disk.
+func Open(c Config) (*Server, error) {
+	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, workLimits: c.Limits, rt: c.Runtime, client: c.Client, logger: c.Logger}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.limits = newQueryLimits(s.rt)
+	s.witnesses, s.changedAt = c.Witnesses, make([]atomic.Uint64, entry.MaxShards+1)
+	s.merger = s.newMerger()
+	s.relayed = task.NewBatcher(s.rt, relayLimits, s.passOn)
+	var founding map[uint32][]uint64
+	if c.Founding {
+		founding = map[uint32][]uint64{}
+		for group, members := range roster.Founding(s.cluster).Groups {
+			if slices.Contains(members.Replicas, s.id) {
+				founding[uint32(group)] = members.Replicas
+			}
+		}
+	}
+	var err error
+	s.host, err = raftgroup.Open(raftgroup.Config{
+		ID: s.id, Runtime: c.Runtime, Network: c.Network, Dir: c.Log, Store: c.Store, Logger: c.Logger,
+		Address: s.address, Name: s.client.name, NewMachine: s.newMachine, Founding: founding, MayVote: s.mayVote,
+		CheckCommand: checkCommand, CheckRecord: checkRecord, AskWitnesses: s.askWitnesses,
+		SegmentBytes: c.SegmentBytes, RetainBytes: c.RetainBytes,
+	})
+	return s, err
+}
+
+// Register adds the node's handlers.
+func (s *Server) Register(mux rpc.Mux) {
+	s.host.Register(mux)
+	handle(s, mux, proposeRoute, s.propose)
+	handle(s, mux, proposeAllRoute, s.proposeAll)
+	rpc.Handle(mux, awaitRoute, s.awaitPending)
+	handle(s, mux, askRoute, s.ask)
+	handle(s, mux, watchRoute, s.watch)
+	handle(s, mux, scanRoute, s.scan)
+	handle(s, mux, claimRoute, s.claim)
+	rpc.Handle(mux, backlogsRoute, s.backlogs)
+	handle(s, mux, rosterRoute, s.roster)
+	handle(s, mux, relayRoute, s.relay)
+	handle(s, mux, barsRoute, s.refreshBars)
+	rpc.Handle(mux, hearsayRoute, s.knownRoster)
+	rpc.Handle(mux, probeRoute, s.inProgress.answerProbe)
+	rpc.Handle(mux, successorRoute, s.successor)
+	handle(s, mux, acceptLossRoute, s.acceptLoss)
+	rpc.Handle(mux, compareRoute, s.compare)
+}
+
+// handle registers a handler whose errors come from the Raft host.
+func handle[R any, Request interface {
+	*R
+	rpc.Message
+}](s *Server, mux rpc.Mux, route rpc.Route, serve func(context.Context, Request) (*Response, error)) {
+	rpc.Handle(mux, route, func(ctx context.Context, request Request) (*Response, error) {
+		if callOf(request) != 0 {
+			ctx = s.lifetime // The work goes on if its caller times out, because the caller will ask again.
+		}
+		ctx, cancel := s.rt.WithTimeout(ctx, longestCall)
+		defer cancel()
+		return s.inProgress.once(ctx, s.rt, callOf(request), func() *Response { return respond(serve(ctx, request)) }), nil
+	})
+}
+
+// respond turns an error into the status that tells a client what to do next.
+func respond(response *Response, err error) *Response {
+	var elsewhere *raftgroup.NotLeaderError
+	switch {
+	case err == nil:
+		return response
+	case errors.As(err, &elsewhere):
+		return &Response{Status: Status_STATUS_NOT_LEADER, Leader: elsewhere.Leader}
+	case errors.Is(err, raftgroup.ErrOverloaded), errors.Is(err, flow.ErrOverloaded):
+		return &Response{Status: Status_STATUS_OVERLOADED}
+	default:
+		return &Response{Status: Status_STATUS_UNKNOWN}
+	}
+}
+
+// Run serves until ctx ends or the disk fails.
+func (s *Server) Run(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	task.All(s.rt, func() {
+		defer cancel()
+		err = s.host.Run(ctx)
+	}, func() {
+		task.Every(ctx, s.rt, time.Second, func() {
+			s.scans.closeIdle(s.rt.Elapsed())
+			s.claims.forgetLapsed(s.rt.Elapsed())
+			s.inProgress.forgetUnclaimed(s.rt.Elapsed())
+			s.countGateways()
+			s.checkSluggishness()
+			s.spreadLeaders()
+			s.markSilentNodes(ctx)
+		})
+	}, func() {
+		s.steer(ctx)
+	}, func() {
+		s.informWitnesses(ctx)
+	}, func() {
+		task.Every(ctx, s.rt, idleCommitPause, func() { s.commitInIdleGroups(ctx) })
+	})
+	s.stop()
+	s.scans.closeAll()
+	return err
+}
+
+// Leading reports whether this node leads a group, and in which term.
+func (s *Server) Leading(group uint32) (term uint64, ok bool) { return s.host.Leading(group) }
+
+// Groups describes this node's replicas.
+func (s *Server) Groups() []raftgroup.GroupStatus { return s.host.Status() }
+
+func (s *Server) settings(shard uint32) catalog.Settings {
+	return catalog.Settings{Shard: shard, Shards: s.cluster.Shards, Granularity: s.cluster.ExpiryGranularity, Limits: s.workLimits}
+}

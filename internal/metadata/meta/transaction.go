@@ -1,0 +1,46 @@
+package meta
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// Unblock finishes a link or a rename that is in someone's way, or aborts it if
+// it has stalled. It does nothing to one that is young and undecided.
+func (c *Client) Unblock(ctx context.Context, blocker *catalog.Blocker) error {
+	return c.finish(ctx, blocker, &catalog.Resolve{Transaction: blocker.Transaction})
+}
+
+// Finish ends the caller's own transaction, which has locked and frozen what
+// held says. If it has not committed by now, it never will.
+func (c *Client) Finish(ctx context.Context, held *catalog.Blocker) error {
+	return c.finish(ctx, held, &catalog.Resolve{Transaction: held.Transaction, Abandon: true})
+}
+
+func (c *Client) finish(ctx context.Context, held *catalog.Blocker, resolve *catalog.Resolve) error {
+	id := held.Transaction
+	result, err := c.Do(ctx, entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_Resolve{Resolve: resolve}})
+	if err != nil || result.Outcome == catalog.Outcome_OUTCOME_BLOCKED {
+		return err
+	}
+	thaw := &catalog.Thaw{Transaction: id, Pointer: held.Pointer}
+	unlock := &catalog.Unlock{Transaction: id, Name: held.Name}
+	committed := result.Transaction
+	if committed != nil {
+		thaw.Pointer, thaw.Committed = committed.Replaced, true
+		unlock.Name, unlock.File, unlock.Displaced = committed.Destination, committed.Source.File, committed.Displaced
+	}
+	// The replaced link is retired before its name is bound again.
+	if thaw.Pointer != nil {
+		_, err = c.Do(ctx, entry.ShardOf(thaw.Pointer.File), &catalog.Command{Kind: &catalog.Command_Thaw{Thaw: thaw}})
+	}
+	if err == nil && unlock.Name != "" {
+		_, err = c.Do(ctx, entry.ShardOfName(unlock.Name, c.Shards()), &catalog.Command{Kind: &catalog.Command_Unlock{Unlock: unlock}})
+	}
+	if err == nil && committed != nil {
+		_, err = c.Do(ctx, entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_ForgetTransaction{ForgetTransaction: id}})
+	}
+	return err
+}

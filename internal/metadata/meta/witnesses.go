@@ -1,0 +1,221 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+// The stores are the witnesses of how far each group has come (see package timeline).
+// Each second, a meta node tells a few of them about the groups that it leads. So the
+// latest point has as many copies as the data, at the same cost in a cluster of any size.
+const (
+	witnessPause     = time.Second
+	witnessesAtATime = 3
+	witnessTimeout   = time.Second
+	// idleCommitPause is how often a group commits an empty entry, so that the stores can tell an old copy even of an idle one.
+	idleCommitPause = time.Minute
+)
+
+// Witnesses calls the stores.
+type Witnesses interface {
+	// Seen returns the points that a store has.
+	Seen(ctx context.Context, address string) (*timeline.Points, error)
+	// Witness hands a store some updates, and returns all the points that it has then.
+	Witness(ctx context.Context, address string, request *timeline.Updates) (*timeline.Points, error)
+}
+
+// askWitnesses asks all stores, whether or not the roster, which may be old, has them as down.
+func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.Testimony) {
+	asking, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	stores := s.client.Roster().WithRole(config.Store)
+	t.Witnesses = make([]raftgroup.Witness, len(stores))
+	task.Each(s.rt, len(stores), len(stores), func(i int) {
+		if seen, err := s.witnesses.Seen(asking, stores[i].Target()); err == nil {
+			t.Witnesses[i] = raftgroup.Witness{Name: stores[i].Name, Seen: seen}
+		}
+	})
+	t.Witnesses = slices.DeleteFunc(t.Witnesses, func(w raftgroup.Witness) bool { return w.Seen == nil })
+	t.Enough = 2*len(t.Witnesses) > len(stores)
+	t.Outdated, t.Unheard = s.compareReplicas(ctx, furthestPoints(t.Witnesses))
+	return t
+}
+
+// furthestPoints returns the last point that any witness has seen in each timeline.
+func furthestPoints(witnesses []raftgroup.Witness) (points []*timeline.Point) {
+	at := map[uint64]int{}
+	for _, w := range witnesses {
+		for _, p := range w.Seen.Points {
+			if i, known := at[p.Timeline]; !known {
+				at[p.Timeline], points = len(points), append(points, p)
+			} else if p.Index > points[i].Index {
+				points[i] = p
+			}
+		}
+	}
+	return points
+}
+
+// compareReplicas asks the meta nodes whether some group has replicas that are behind the points, and none that holds them.
+func (s *Server) compareReplicas(ctx context.Context, points []*timeline.Point) (anyOutdated bool, unheard []uint64) {
+	known := s.client.Roster()
+	if current, _ := s.host.Compare(points); len(current) == len(known.Groups) {
+		return false, nil
+	}
+	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	metas := known.WithRole(config.Meta)
+	answers := make([]*Comparison, len(metas))
+	task.Each(s.rt, len(metas), len(metas), func(i int) {
+		if answer := (&Comparison{}); s.client.network.Call(ctx, metas[i].Target(), compareRoute, &CompareRequest{Points: points}, answer) == nil {
+			answers[i] = answer
+		}
+	})
+	var outdated []uint32
+	current := map[uint32]bool{}
+	for i, answer := range answers {
+		if answer == nil {
+			unheard = append(unheard, metas[i].Id)
+		}
+		outdated = append(outdated, answer.GetOutdated()...)
+		for _, group := range answer.GetCurrent() {
+			current[group] = true
+		}
+	}
+	return slices.ContainsFunc(outdated, func(group uint32) bool { return !current[group] }), unheard
+}
+
+func (s *Server) compare(_ context.Context, request *CompareRequest) (*Comparison, error) {
+	current, outdated := s.host.Compare(request.Points)
+	return &Comparison{Current: current, Outdated: outdated}, nil
+}
+
+// witness is what one boot of a store has last answered.
+type witness struct {
+	store  *roster.Node
+	seen   *timeline.Points
+	failed bool
+}
+
+// informWitnesses keeps the stores' points fresh, until ctx ends.
+func (s *Server) informWitnesses(ctx context.Context) {
+	known := map[string]*witness{}
+	for ; ctx.Err() == nil; s.rt.Wait(ctx, s.host.NewLead(), task.ToGrain(s.rt, witnessPause-task.Jitter(s.rt, witnessPause/4))) {
+		before, all := known, []*witness(nil)
+		known = map[string]*witness{}
+		for _, store := range s.client.Roster().WithRole(config.Store) {
+			w := before[store.Name]
+			if w == nil || w.store.Boot != store.Boot {
+				w = &witness{}
+			}
+			w.store, known[store.Name], all = store, w, append(all, w)
+		}
+		latest := s.host.LatestPoints()
+		chosen := s.chooseWitnesses(all, latest)
+		task.Each(s.rt, len(chosen), len(chosen), func(i int) { chosen[i].failed = s.inform(ctx, chosen[i], latest) != nil })
+	}
+}
+
+func (s *Server) commitInIdleGroups(ctx context.Context) {
+	ctx, cancel := s.rt.WithTimeout(ctx, patience)
+	defer cancel()
+	points := s.host.LatestPoints()
+	task.Each(s.rt, len(points), len(points), func(i int) { // At once, so that they share fsyncs.
+		_, _ = s.host.Propose(ctx, points[i].Group, nil) // The next one will do as well.
+	})
+}
+
+// chooseWitnesses returns all that are not known to be on the groups' timelines, and a
+// few of those that only lack the latest changes.
+func (s *Server) chooseWitnesses(all []*witness, latest []*timeline.Point) (chosen []*witness) {
+	var lagging []*witness
+	for _, w := range all {
+		switch {
+		case w.failed && !w.store.Serving():
+		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return !precedes(w.seen.Of(p.Group), p) }):
+			chosen = append(chosen, w)
+		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return w.seen.Of(p.Group).Index < s.changedAt[p.Group].Load() }):
+			if w.failed { // It is asked again, but takes no place from a store that would answer.
+				chosen = append(chosen, w)
+			} else {
+				lagging = append(lagging, w)
+			}
+		}
+	}
+	for range min(witnessesAtATime, len(lagging)) {
+		i := int(s.rt.Random() % uint64(len(lagging)))
+		chosen = append(chosen, lagging[i])
+		lagging = slices.Delete(lagging, i, i+1)
+	}
+	return chosen
+}
+
+// precedes reports whether a store's point, which may be nil, lies at or before another in the same timeline.
+func precedes(seen, latest *timeline.Point) bool {
+	return seen.GetTimeline() == latest.Timeline && seen.Index <= latest.Index
+}
+
+// inform tells a store the latest points. Where its own do not simply precede them, it
+// looks those up in the groups' histories, and tells the store what it has found.
+func (s *Server) inform(ctx context.Context, w *witness, latest []*timeline.Point) error {
+	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	tell := func(updates []*timeline.Update) error {
+		if len(updates) == 0 {
+			return nil
+		}
+		seen, err := s.witnesses.Witness(ctx, w.store.Target(), &timeline.Updates{Updates: updates})
+		if err == nil {
+			w.seen = seen
+		}
+		return err
+	}
+	updates := make([]*timeline.Update, len(latest))
+	for i, p := range latest {
+		updates[i] = &timeline.Update{Latest: p}
+	}
+	if err := tell(updates); err != nil {
+		return err
+	}
+	updates = slices.DeleteFunc(updates, func(u *timeline.Update) bool {
+		u.Checked = w.seen.Of(u.Latest.Group)
+		return u.Checked == nil || precedes(u.Checked, u.Latest)
+	})
+	errs := make([]error, len(updates))
+	task.Each(s.rt, len(updates), len(updates), func(i int) {
+		var contained bool
+		if contained, errs[i] = s.host.Contains(ctx, updates[i].Checked); errs[i] != nil {
+			updates[i].Checked = nil
+		}
+		updates[i].LacksChecked = !contained
+	})
+	lacking := slices.DeleteFunc(slices.Clone(updates), func(u *timeline.Update) bool { return u.Checked == nil || !u.LacksChecked })
+	if len(lacking) > 0 {
+		s.host.Dispute()
+		updates = lacking // The store is not to follow the other groups either.
+	}
+	return errors.Join(append(errs, tell(updates))...)
+}
+
+// Timeline returns the id of the timeline that this node's replica of a group is in, or zero.
+func (s *Server) Timeline(group uint32) uint64 { return s.host.Timeline(group) }
+
+func (s *Server) acceptLoss(ctx context.Context, _ *AcceptLossRequest) (*Response, error) {
+	s.host.AcceptLoss(ctx)
+	return &Response{}, nil
+}
+
+// AcceptLoss tells a meta node that its groups are to go on from what they have.
+func (c *Client) AcceptLoss(ctx context.Context, node *roster.Node) error {
+	ctx, cancel := c.rt.WithTimeout(ctx, patience)
+	defer cancel()
+	return c.network.Call(ctx, node.Target(), acceptLossRoute, &AcceptLossRequest{}, &Response{})
+}

@@ -1,0 +1,165 @@
+package raftgroup
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// followerRest is how long followers let commands gather. Nobody waits for their
+	// results, and a long run is far cheaper than many short ones: a record that several
+	// commands change is stored once.
+	followerRest = 200 * time.Millisecond
+	// All followers together would keep a core for tens of milliseconds, which a small machine cannot
+	// spare. So after each longestStretch of work, a part of the rest is taken early.
+	longestStretch, pauseFactor = time.Millisecond, 4
+	// A follower that has gathered busyRestBytes in a rest takes another, up to mostRests in a row.
+	busyRestBytes = 16 << 10
+	mostRests     = 5
+	// longRunBytes of commands take longer to apply than it takes to wake another worker.
+	longRunBytes = 2 << 10
+)
+
+// appliers runs the appliers of all groups. Waking a thread costs more than applying a few
+// commands, so one worker goes through all the groups that a round has committed in. It calls
+// in another only before a long run. A group that is slow all the same holds up the others
+// until the next round or tick, which calls one in too.
+type appliers struct {
+	host *Host
+	// wake is for the workers, and wakeResting for the goroutine that serves the resting appliers.
+	wake, wakeResting task.Signal
+
+	mu sync.Mutex
+	// ready have jobs that somebody waits for, and resting only jobs that can wait.
+	ready, resting []*applier
+	// added is set if an applier has become ready since a worker was last called.
+	added bool
+	// called is set while a worker is on its way to the ready ones.
+	called      bool
+	idleWorkers int
+}
+
+func newAppliers(h *Host) *appliers {
+	// Run starts the first worker.
+	return &appliers{host: h, wake: task.NewSignal(), wakeResting: task.NewSignal(), called: true}
+}
+
+// submit queues a job. The caller flushes the host afterwards.
+func (a *applier) submit(j job) {
+	p := a.group.host.appliers
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	a.queue = append(a.queue, j)
+	a.queuedBytes += bytesOf(j)
+	// The library hands over no more than maxApplyingBytes at a time, so a rest before each
+	// such run would cap a follower's speed below its leader's.
+	a.awaited = a.awaited || !j.canWait || a.queuedBytes >= maxApplyingBytes/4
+	p.place(a)
+}
+
+// place puts an applier on the list that its jobs call for. The caller holds the mutex.
+func (p *appliers) place(a *applier) {
+	switch {
+	case a.taken || len(a.queue) == 0 && !a.leftOpen:
+	case a.awaited:
+		a.taken, p.ready, p.added = true, append(p.ready, a), true
+	case !a.resting:
+		a.resting, p.resting = true, append(p.resting, a)
+		p.wakeResting.Notify()
+	}
+}
+
+// serveAdded calls a worker, if an applier has become ready since the last was called.
+func (p *appliers) serveAdded() {
+	p.mu.Lock()
+	added := p.added
+	if p.mu.Unlock(); added {
+		p.callWorker()
+	}
+}
+
+// callWorker starts a new one if none is idle, so there may be as many as there are groups.
+func (p *appliers) callWorker() {
+	p.mu.Lock()
+	needed, idle := len(p.ready) > 0 && !p.called, p.idleWorkers > 0
+	p.added, p.called = false, p.called || needed
+	if needed && idle {
+		p.idleWorkers--
+		p.wake.Notify()
+	}
+	if p.mu.Unlock(); needed && !idle {
+		p.host.spawn(p.work)
+	}
+}
+
+func (p *appliers) work(ctx context.Context) {
+	for woken := true; woken; woken = p.host.rt.Wait(ctx, p.wake, task.Forever) {
+		p.mu.Lock()
+		for p.called = false; len(p.ready) > 0 && ctx.Err() == nil; {
+			a := p.ready[0]
+			p.ready = p.ready[1:]
+			p.run(a)
+		}
+		p.idleWorkers++
+		p.mu.Unlock()
+	}
+}
+
+// serveResting applies what the followers have gathered, and writes open batches back, one group after another.
+func (p *appliers) serveResting(ctx context.Context) {
+	for rt := p.host.rt; rt.Wait(ctx, p.wakeResting, task.Forever) && ctx.Err() == nil; {
+		rest, began := followerRest, rt.Elapsed()
+		p.mu.Lock()
+		resting := p.resting
+		p.resting = nil
+		for _, a := range resting {
+			if a.resting = false; a.restsAgain() {
+				p.place(a)
+			} else if !a.taken && ctx.Err() == nil {
+				a.taken = true
+				a.wantWriteBack()
+				p.run(a)
+				p.mu.Unlock()
+				p.serveAdded()
+				if worked := rt.Elapsed() - began; worked >= longestStretch && rest > 0 {
+					pause := min(pauseFactor*worked, rest)
+					task.Sleep(ctx, rt, pause)
+					rest, began = rest-pause, rt.Elapsed()
+				}
+				p.mu.Lock()
+			}
+		}
+		p.mu.Unlock()
+		task.Sleep(ctx, rt, rest)
+	}
+}
+
+// restsAgain ends a rest. The caller holds the mutex.
+func (a *applier) restsAgain() bool {
+	gathered := a.queuedBytes - a.bytesBeforeRest
+	a.rests, a.bytesBeforeRest = a.rests+1, a.queuedBytes
+	return gathered >= busyRestBytes && a.rests < mostRests
+}
+
+// run does an applier's jobs. The caller holds the mutex, which is released meanwhile.
+func (p *appliers) run(a *applier) {
+	jobs, long := a.queue, a.queuedBytes >= longRunBytes
+	a.queue, a.queuedBytes, a.awaited = nil, 0, false
+	a.rests, a.bytesBeforeRest = 0, 0
+	p.mu.Unlock()
+	for _, j := range jobs {
+		long = long || len(j.entries) == 0 // It installs or deletes a whole state.
+	}
+	if long {
+		p.callWorker()
+	}
+	goesOn := a.do(jobs)
+	p.host.flushMessages()
+	p.mu.Lock()
+	if goesOn {
+		p.release(a)
+	}
+}

@@ -1,0 +1,45 @@
+package raftgroup
+
+import (
+	"context"
+	"errors"
+
+	"fernhill.example/quarry/internal/base/kv"
+)
+
+// A node changes members only through Steer. Tests also take single steps.
+
+// ErrBadChange refuses a change that the group's members do not allow.
+var ErrBadChange = errors.New("the change does not fit the group's members")
+
+// ChangeMembers commits one change, with the errors of Propose. One that has
+// already been made succeeds. While an earlier change is under way the answer
+// is ErrOverloaded.
+func (h *Host) ChangeMembers(ctx context.Context, group uint32, change Change) error {
+	var p *answer
+	var err error = &NotLeaderError{}
+	g := h.group(group)
+	if g.do(func() { p, err = g.proposeAnyChange(change) }); p == nil {
+		return err
+	}
+	_, err = h.await(ctx, p)
+	return err
+}
+
+func (g *group) proposeAnyChange(change Change) (*answer, error) {
+	_, possible := g.known.members.with(change)
+	switch {
+	case g.lead == nil:
+		return nil, g.notLeader()
+	case !g.established() || g.lead.changeIndex > g.applied.Index:
+		return nil, ErrOverloaded
+	case g.known.members.reflects(change):
+		return nil, nil
+	case !possible:
+		return nil, ErrBadChange
+	}
+	return g.proposeChange(change)
+}
+
+// WasDropped stands in for a roster that says that the node has left.
+func WasDropped(store kv.Reader, group uint32) bool { return readState(store, group).Dropped }

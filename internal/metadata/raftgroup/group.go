@@ -1,0 +1,143 @@
+package raftgroup
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+const (
+	maxAppendBytes      = 512 << 10
+	maxInflightAppends  = 512
+	maxInflightBytes    = 8 << 20
+	maxApplyingBytes    = 4 << 20
+	maxUncommittedBytes = 32 << 20
+)
+
+// group is this node's replica of one Raft group. Its methods need the mutex,
+// which do takes.
+type group struct {
+	host    *Host
+	id      uint32
+	self    uint64
+	boot    uint64 // this replica's nonce
+	logger  *slog.Logger
+	applier *applier
+	stopped atomic.Bool
+
+	mu       sync.Mutex
+	node     *raft.RawNode
+	log      *replicaLog
+	applied  *State            // replaced, never changed
+	history  *timeline.History // as of applied; replaced, never changed
+	accepted acceptance
+	disputed bool   // a witness has seen what this node lacks, since the last timeline began
+	flushed  uint64 // the store would survive a crash with this index applied
+	standing Standing
+	ticks    int
+
+	known     known
+	election  election
+	lead      *leadership // nil unless this replica leads
+	writes    writes
+	proposals []*proposal // by index
+	contacts  map[uint64]contact
+	sendingTo map[uint64]bool
+	incoming  incoming
+}
+
+// known is the library's state, as of the last drain.
+type known struct {
+	role               raft.StateType
+	leader             uint64
+	term, vote, commit uint64
+	lastIndex          uint64
+	members            members
+	// acknowledged is how much of this term's leader's log the replica has
+	// accepted since it started.
+	acknowledged uint64
+	// restored is the index of the last snapshot that the library accepted.
+	restored uint64
+}
+
+func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
+	g := &group{
+		host: h, id: id, self: h.config.ID, boot: h.rt.Random(),
+		logger:    h.config.Logger.With("group", id),
+		log:       log,
+		applied:   state,
+		known:     known{term: log.term, vote: log.vote, commit: log.commit, lastIndex: log.lastIndex(), members: membersOf(state)},
+		contacts:  map[uint64]contact{},
+		sendingTo: map[uint64]bool{},
+	}
+	if log.onceConfirmed {
+		g.standing = Unconfirmed
+	}
+	g.applier = newApplier(g, state)
+	g.election.deadline = 1 + g.randomTicks(eagerTicks)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        g.self,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             1,
+		Storage:                   storage{g},
+		Applied:                   state.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{g.logger},
+	})
+	if err != nil {
+		panic(err) // The library has no error to return here.
+	}
+	g.node = node
+	return g
+}
+
+// do runs work under the mutex, drains what it caused and sends the messages. It
+// reports false, and does nothing, if the replica has stopped or does not exist.
+func (g *group) do(work func()) bool {
+	if !g.doUnsent(work) {
+		return false
+	}
+	g.host.flush()
+	return true
+}
+
+// doUnsent is do for a caller that visits many groups, and then flushes the host.
+func (g *group) doUnsent(work func()) bool {
+	if g == nil {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.stopped.Load() {
+		return false
+	}
+	work()
+	g.drain()
+	return true
+}
+
+func (g *group) step(m *raftpb.Message) {
+	// The library refuses only what it is right to ignore, such as an answer
+	// from a node that has since been removed.
+	_ = g.node.Step(m)
+}
+
+func (g *group) stop() {
+	g.stopped.Store(true)
+	g.endLeadership()
+	g.abandonProposals(0)
+}

@@ -1,0 +1,77 @@
+package raftgroup
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+// historyKey lies among the machine's keys, so that snapshots carry it.
+var historyKey = []byte{0}
+
+// readHistory returns nil before the group's first timeline.
+func readHistory(keys kv.Reader) (history *timeline.History) {
+	keys.Get(historyKey, func(value []byte) {
+		history = &timeline.History{}
+		if err := history.UnmarshalVT(value); err != nil {
+			panic(fmt.Errorf("the store holds a damaged history: %w", err))
+		}
+	})
+	return history
+}
+
+// proposeTimeline begins a timeline, which is also a recovery if the operator has accepted a loss.
+func (g *group) proposeTimeline() {
+	recoveries := binary.LittleEndian.AppendUint32(nil, g.acceptedRecoveries())
+	// A new leader has room for it. One that is overloaded leaves the operator to ask again.
+	_ = g.node.Propose(encodePayload(timelineKind, g.host.rt.Random()|1, recoveries))
+}
+
+// beginTimeline applies that proposal.
+func (a *applier) beginTimeline(keys kv.Writer, index, id uint64, encodedRecoveries []byte) {
+	before := a.history.GetRecoveries()
+	a.history = a.history.Begin(id, index, binary.LittleEndian.Uint32(encodedRecoveries))
+	keys.Set(historyKey, rpc.Marshal(a.history))
+	if a.history.Recoveries > before {
+		a.group.logger.Warn("going on from these disks, as the operator has accepted the loss of anything later")
+		a.machine.Recover(keys, timeline.Floor(a.history.Recoveries))
+	}
+}
+
+// NewLead is notified when this node has begun to lead a group, or a timeline in it.
+func (h *Host) NewLead() task.Signal { return h.newLead }
+
+// Timeline returns the id of the timeline that this node's replica is in, or zero.
+func (h *Host) Timeline(group uint32) (id uint64) {
+	g := h.group(group)
+	g.do(func() { id = g.history.Current() })
+	return id
+}
+
+// LatestPoints returns how far the groups that this node leads have come.
+func (h *Host) LatestPoints() (points []*timeline.Point) {
+	for _, g := range h.allGroups() {
+		g.do(func() {
+			if g.established() && g.history != nil {
+				points = append(points, g.history.Point(g.id, g.applied.Index, g.applied.Term))
+			}
+		})
+	}
+	return points
+}
+
+// Contains reports whether a group has passed through a point. It asks a quorum first,
+// because a leader that has been replaced lacks later points without being outdated.
+func (h *Host) Contains(ctx context.Context, p *timeline.Point) (bool, error) {
+	view, err := h.Read(ctx, p.Group)
+	if err != nil {
+		return false, err
+	}
+	defer view.Close()
+	return readHistory(view).Contains(p, view.Index), nil
+}

@@ -1,0 +1,165 @@
+package raftgroup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// Host is one node's replicas.
+type Host struct {
+	config   Config
+	rt       task.Runtime
+	writer   *logWriter
+	outbox   *outbox
+	cadence  cadence
+	appliers *appliers
+	clocks   *clocks
+	liveness liveness
+	sendings *flow.Limit   // bounds the snapshots on their way out
+	lastSlot atomic.Uint32 // no key space is used twice in one boot
+	ticks    atomic.Int64
+
+	testimony              atomic.Pointer[datedTestimony]
+	wantTestimony, newLead task.Signal
+
+	mu      sync.RWMutex
+	groups  []*group // sorted; replaced, never changed
+	dropped map[uint32]bool
+	running context.Context // nil outside Run
+	busy    int             // goroutines and handlers that Run must wait for
+	idle    task.Signal
+	stop    context.CancelFunc // ends running
+	halted  error              // why, if a replica did not understand something
+}
+
+// Run serves until ctx ends, until the log cannot be written, or until a replica
+// meets something that it does not understand. When it returns, the host has stopped using its disk and store, for good.
+func (h *Host) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h.mu.Lock()
+	h.running, h.stop = ctx, cancel
+	h.spawnLocked(h.appliers.work)
+	h.spawnLocked(h.appliers.serveResting)
+	h.spawnLocked(h.outbox.run)
+	h.spawnLocked(h.cadence.run)
+	h.spawnLocked(h.runTicker)
+	h.spawnLocked(h.runCheckpoints)
+	h.spawnLocked(h.runTestimonies)
+	h.mu.Unlock()
+
+	err := h.writer.run(ctx)
+
+	cancel()
+	h.mu.Lock()
+	h.running = nil
+	h.mu.Unlock()
+	for _, g := range h.allGroups() {
+		g.do(g.stop)
+	}
+	for !h.isIdle() {
+		h.rt.Wait(context.WithoutCancel(ctx), h.idle, task.Forever)
+	}
+	return cmp.Or(err, h.halted, h.writer.segment.file.Close())
+}
+
+// flush sets off all that stepping the groups has queued. Whoever steps many groups
+// flushes once, so that they share an fsync, an envelope to each peer and a worker.
+func (h *Host) flush() {
+	h.appliers.serveAdded()
+	h.flushMessages()
+}
+
+// flushMessages is flush for a worker, which goes on to the ready appliers itself.
+func (h *Host) flushMessages() {
+	if h.cadence.current() > 0 {
+		h.cadence.wake.Notify()
+		return
+	}
+	h.writer.serveSubmitted()
+	h.outbox.sendPosted()
+}
+
+// spawn starts work that Run will wait for, unless the host is not running.
+func (h *Host) spawn(work func(context.Context)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.spawnLocked(work)
+}
+
+func (h *Host) spawnLocked(work func(context.Context)) {
+	ctx := h.running
+	if ctx == nil {
+		return
+	}
+	h.busy++
+	h.rt.Go(func() {
+		work(ctx)
+		h.leave()
+	})
+}
+
+// enter reports whether the host is running. If so, it stays so until leave.
+func (h *Host) enter() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.running != nil {
+		h.busy++
+	}
+	return h.running != nil
+}
+
+func (h *Host) leave() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.busy--; h.busy == 0 {
+		h.idle.Notify()
+	}
+}
+
+func (h *Host) isIdle() bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.busy == 0
+}
+
+func (h *Host) allGroups() []*group {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.groups
+}
+
+func findGroup(groups []*group, id uint32) (int, bool) {
+	return slices.BinarySearchFunc(groups, id, func(g *group, id uint32) int { return cmp.Compare(g.id, id) })
+}
+
+// group returns nil if this node has no such replica.
+func (h *Host) group(id uint32) *group {
+	groups := h.allGroups()
+	if at, found := findGroup(groups, id); found {
+		return groups[at]
+	}
+	return nil
+}
+
+// groupOrBlank creates an empty replica if there is none, and it can.
+func (h *Host) groupOrBlank(id uint32) *group {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	at, found := findGroup(h.groups, id)
+	if found {
+		return h.groups[at]
+	}
+	if h.running == nil || len(h.groups) >= maxGroups {
+		return nil
+	}
+	g := newGroup(h, id, &replicaLog{}, &State{Dropped: h.dropped[id]})
+	h.groups = slices.Insert(slices.Clone(h.groups), at, g)
+	return g
+}

@@ -1,0 +1,113 @@
+package raftgroup
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// Open recovers the replicas on a disk. Founded groups are durable when it returns.
+func Open(config Config) (*Host, error) {
+	if !isNodeID(config.ID) {
+		return nil, fmt.Errorf("%d cannot be a node's id", config.ID)
+	}
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
+	if config.CheckCommand == nil {
+		config.CheckCommand = func(uint32, []byte) error { return nil }
+	}
+	if config.CheckRecord == nil {
+		config.CheckRecord = func(uint32, []byte, []byte) error { return nil }
+	}
+	logs, lastSegment, err := readLog(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	states := readStates(config.Store)
+	for _, id := range slices.Sorted(maps.Keys(states)) {
+		if err := states[id].check(); err != nil {
+			return nil, &HaltError{Group: id, What: "the state on its disk", Cause: err}
+		}
+	}
+	if err := found(config, states); err != nil {
+		return nil, err
+	}
+	for id := range logs {
+		if states[id] == nil {
+			states[id] = &State{} // An empty replica, which may have voted.
+		}
+	}
+
+	clocks := newClocks(config.ID, config.Runtime)
+	h := &Host{
+		config:   config,
+		rt:       config.Runtime,
+		clocks:   clocks,
+		liveness: liveness{nodes: map[uint64]*heardNode{}},
+		sendings: flow.NewSemaphore(config.Runtime, maxSendings),
+		dropped:  map[uint32]bool{},
+		idle:     task.NewSignal(),
+
+		wantTestimony: task.NewSignal(),
+		newLead:       task.NewSignal(),
+	}
+	h.outbox = newOutbox(config, clocks)
+	h.cadence.host, h.cadence.wake = h, task.NewSignal()
+	h.writer, h.appliers = newLogWriter(h), newAppliers(h)
+	for _, id := range slices.Sorted(maps.Keys(states)) {
+		h.recoverGroup(id, cmp.Or(logs[id], &replicaLog{}), states[id])
+	}
+	const machinesAtOnce = 8 // A machine may have much to read before it can start.
+	task.Each(h.rt, len(h.groups), machinesAtOnce, func(i int) {
+		if a := h.groups[i].applier; a.state.Index > 0 {
+			a.startMachine()
+			a.group.history = a.history
+		}
+	})
+	sweepSlots(config.Store, states)
+	config.Store.Flush()
+	// A fresh segment records what recovery decided, and leaves any torn tail behind.
+	if h.writer.segment, err = createSegment(config.Dir, lastSegment+1, uint32(h.rt.Random()), h.image()); err != nil {
+		return nil, fmt.Errorf("start a segment of the Raft log: %w", err)
+	}
+	return h, nil
+}
+
+func (h *Host) recoverGroup(id uint32, log *replicaLog, state *State) {
+	if state.Dropped {
+		h.dropped[id] = true
+		return
+	}
+	log.reconcile(state)
+	g := newGroup(h, id, log, state)
+	g.flushed = state.Index
+	h.lastSlot.Store(max(h.lastSlot.Load(), state.Slot))
+	h.groups = append(h.groups, g)
+}
+
+// found gives each new group a state at index 1. No log holds that entry, so
+// a replica that comes later can only start from a snapshot.
+func found(config Config, states map[uint32]*State) error {
+	var founded []uint32
+	for _, id := range slices.Sorted(maps.Keys(config.Founding)) {
+		voters := slices.Sorted(slices.Values(config.Founding[id]))
+		if states[id] != nil || !slices.Contains(voters, config.ID) {
+			continue
+		}
+		if !(members{voters: voters}).valid() {
+			return fmt.Errorf("group %d cannot be founded with the voters %v", id, voters)
+		}
+		states[id] = &State{Index: 1, Term: 1, Voters: voters}
+		founded = append(founded, id)
+	}
+	batch := config.Store.NewBatch()
+	for _, id := range founded {
+		writeState(batch, id, states[id])
+	}
+	batch.Commit()
+	return nil
+}

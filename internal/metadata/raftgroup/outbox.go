@@ -1,0 +1,94 @@
+package raftgroup
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// envelopeBytes is where an envelope is closed and the next one begun.
+	envelopeBytes = 1 << 20
+	// maxOutboxBytes is where messages are dropped, which Raft makes up for.
+	maxOutboxBytes = 128 << 20
+)
+
+// outbox gathers all groups' messages into an envelope for each peer. Whoever
+// posts also flushes, so that a message waits for no other goroutine unless the host is busy.
+type outbox struct {
+	config Config
+	clocks *clocks
+	wake   task.Signal
+
+	mu        sync.Mutex
+	parcels   []parcel
+	sizeBytes int
+	sending   bool // by one goroutine at a time, which keeps the order
+}
+
+type parcel struct {
+	to        uint64
+	messages  []*Message
+	sizeBytes int
+}
+
+func newOutbox(config Config, clocks *clocks) *outbox {
+	return &outbox{config: config, clocks: clocks, wake: task.NewSignal()}
+}
+
+func (o *outbox) post(to uint64, m *Message) {
+	size := m.SizeVT()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.sizeBytes+size > maxOutboxBytes {
+		return
+	}
+	o.sizeBytes += size
+	at := slices.IndexFunc(o.parcels, func(p parcel) bool { return p.to == to && p.sizeBytes < envelopeBytes })
+	if at < 0 {
+		at, o.parcels = len(o.parcels), append(o.parcels, parcel{to: to})
+	}
+	p := &o.parcels[at]
+	p.messages, p.sizeBytes = append(p.messages, m), p.sizeBytes+size
+}
+
+// sendPosted sends what has been posted, unless somebody is at that already. It does not
+// block, and keeps its caller for one round only: what comes meanwhile is left to outbox.run.
+func (o *outbox) sendPosted() {
+	o.mu.Lock()
+	if o.sending || len(o.parcels) == 0 {
+		o.mu.Unlock()
+		return
+	}
+	parcels := o.parcels
+	o.parcels, o.sizeBytes, o.sending = nil, 0, true
+	o.mu.Unlock()
+	for _, p := range parcels {
+		o.send(p)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.sending = false; len(o.parcels) > 0 {
+		o.wake.Notify()
+	}
+}
+
+func (o *outbox) run(ctx context.Context) {
+	for o.config.Runtime.Wait(ctx, o.wake, task.Forever) && ctx.Err() == nil {
+		o.sendPosted()
+	}
+}
+
+func (o *outbox) send(p parcel) {
+	address := o.config.Address(p.to)
+	if address == "" {
+		return
+	}
+	envelope := &Envelope{From: o.config.ID, Messages: p.messages}
+	o.clocks.sign(envelope)
+	// An envelope that is refused is one more that was lost.
+	_ = o.config.Network.Send(address, rpc.Route{Name: envelopeRoute, Lane: rpc.Express}, envelope)
+}

@@ -1,0 +1,124 @@
+package raftgroup
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+// maxPendingWrites is where a replica with a slow disk stops listening.
+const maxPendingWrites = 2 * maxProposals
+
+// writes is a replica's writes that are not yet durable.
+type writes struct {
+	pending int
+	// movedTick is when the oldest of them began to wait.
+	movedTick int
+	// held starts with a write whose snapshot the applier is installing. The
+	// others keep their place behind it.
+	held []write
+}
+
+// reply is a message that waits for a write: either for a peer or for this replica.
+type reply struct {
+	to     uint64
+	remote *Message
+	local  *raftpb.Message
+}
+
+// persist turns the library's request into a write. A new commit index alone
+// is not worth one, as a leader can always tell it again.
+func (g *group) persist(m *raftpb.Message, ready *raft.Ready) {
+	job := write{group: g}
+	if ready.MustSync || m.Snapshot != nil {
+		job.record = g.newRecord()
+	}
+	if m.Snapshot != nil {
+		job.install = decodeState(m.Snapshot.Data)
+		job.record.Base = &Position{Index: job.install.Index, Term: job.install.Term}
+		g.known.restored, g.known.lastIndex = job.install.Index, job.install.Index
+		g.setMembers(membersOf(job.install))
+	}
+	if len(m.Entries) > 0 {
+		job.record.FirstIndex, job.record.Entries = m.Entries[0].GetIndex(), fromRaftEntries(m.Entries)
+		g.known.lastIndex = m.Entries[len(m.Entries)-1].GetIndex()
+	}
+	for _, response := range m.Responses {
+		switch to := response.GetTo(); {
+		case to != g.self:
+			if response.GetType() == raftpb.MsgAppResp && !response.GetReject() && response.GetTerm() == g.known.term {
+				g.known.acknowledged = max(g.known.acknowledged, response.GetIndex())
+			}
+			job.replies = append(job.replies, reply{to: to, remote: g.seal(response)})
+		case job.record != nil || response.GetType() != raftpb.MsgStorageAppendResp:
+			job.replies = append(job.replies, reply{local: response})
+		}
+	}
+	switch {
+	case job.record == nil && g.writes.pending == 0:
+		g.deliver(job.replies)
+	case job.record != nil || len(job.replies) > 0:
+		g.submit(job)
+	}
+}
+
+func (g *group) newRecord() *Record {
+	return &Record{Group: g.id, Term: g.known.term, Vote: g.known.vote, Commit: g.known.commit, OnceConfirmed: g.standing != Blank}
+}
+
+func (g *group) submit(job write) {
+	if g.writes.pending++; g.writes.pending == 1 {
+		g.writes.movedTick = g.ticks
+	}
+	g.route(job)
+}
+
+func (g *group) route(w write) {
+	switch {
+	case len(g.writes.held) > 0:
+		g.writes.held = append(g.writes.held, w)
+	case w.install != nil:
+		g.writes.held = []write{w}
+		g.applier.submit(job{install: w.install})
+	default:
+		g.host.writer.submit(w)
+	}
+}
+
+// installed lets the log follow the store, which now durably holds a snapshot.
+func (g *group) installed(state *State, history *timeline.History) {
+	g.applied, g.history = state, history
+	g.abandonProposals(0)
+	held := g.writes.held
+	g.writes.held, held[0].install = nil, nil
+	for _, w := range held {
+		g.route(w)
+	}
+}
+
+func (g *group) written(job write) {
+	if job.record != nil && !g.log.add(job.record) {
+		panic(fmt.Sprintf("group %d wrote entry %d to a log that ends at %d", g.id, job.record.FirstIndex, g.log.lastIndex()))
+	}
+	g.writes.pending--
+	g.writes.movedTick = g.ticks
+	g.deliver(job.replies)
+}
+
+func (g *group) deliver(replies []reply) {
+	for _, r := range replies {
+		switch r.local.GetType() {
+		case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+			g.gateVote(r.local, g.standing)
+		case raftpb.MsgAppResp:
+			g.gateOwnAppend(r.local)
+		case raftpb.MsgStorageAppendResp:
+			g.step(r.local)
+		default:
+			g.host.outbox.post(r.to, r.remote)
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package raftgroup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// narrowPatience is how long a reader waits for the quickest quorum before all members
+// are asked, and so the most that a follower which stalls can cost it.
+const narrowPatience = 2 * time.Millisecond
+
+// View is a group's keys at one index of its log. It must be closed.
+type View struct {
+	kv.Snapshot
+	Index uint64
+	// Now is a time that has been reached, and Latest one that has not been passed.
+	// They differ only while the leader cannot tell the time.
+	Now, Latest time.Time
+}
+
+// Read returns a view that holds every command committed before the call.
+func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
+	var round *readRound
+	var err error = &NotLeaderError{}
+	g := h.group(group)
+	if g.do(func() { round, err = g.joinRead() }); err != nil {
+		return nil, err
+	}
+	if !h.rt.Wait(ctx, round.done, narrowPatience) {
+		if g.do(func() { g.widen(round) }); !h.rt.Wait(ctx, round.done, task.Forever) {
+			return nil, fmt.Errorf("wait for a quorum of group %d: %w", group, ctx.Err())
+		}
+	}
+	if round.err != nil {
+		return nil, round.err
+	}
+	return h.view(g)
+}
+
+// Peek returns a view on a node that believes it leads, without asking the
+// others. It may be stale.
+func (h *Host) Peek(group uint32) (*View, error) {
+	var err error = &NotLeaderError{}
+	g := h.group(group)
+	g.do(func() {
+		if err = nil; g.lead == nil {
+			err = g.notLeader()
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return h.view(g)
+}
+
+func (h *Host) view(g *group) (*View, error) {
+	if !h.enter() {
+		return nil, &NotLeaderError{}
+	}
+	defer h.leave()
+	if !h.awaitWriteBack(g) {
+		return nil, &NotLeaderError{}
+	}
+	snapshot := h.config.Store.NewSnapshot()
+	state := readState(snapshot, g.id)
+	if state.Index == 0 { // Dropped a moment ago.
+		snapshot.Close()
+		return nil, &NotLeaderError{}
+	}
+	now, latest := h.clocks.tell(state.Voters)
+	return &View{
+		Snapshot: kv.SnapshotWithin(snapshot, slotPrefix(g.id, state.Slot)),
+		Index:    state.Index,
+		Now:      time.Unix(0, max(state.NowUnixNanos, now)),
+		Latest:   time.Unix(0, max(state.NowUnixNanos, latest)),
+	}, nil
+}

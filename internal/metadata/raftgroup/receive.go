@@ -1,0 +1,88 @@
+package raftgroup
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fernhill.example/quarry/internal/base/rpc"
+)
+
+const (
+	envelopeRoute = "raft.envelope"
+	pageRoute     = "raft.page"
+)
+
+// Register adds the host's handlers.
+func (h *Host) Register(mux rpc.Mux) {
+	mux[envelopeRoute] = func(ctx context.Context, request []byte) (rpc.Message, error) {
+		return nil, h.receiveEnvelope(ctx, request)
+	}
+	rpc.Handle(mux, rpc.Route{Name: pageRoute, Lane: rpc.Bulk}, h.receivePage)
+}
+
+func (h *Host) isPeer(node uint64) bool { return isNodeID(node) && node != h.config.ID }
+
+func (h *Host) receiveEnvelope(connection context.Context, request []byte) error {
+	var envelope Envelope
+	// Entries stay in memory for long, so they must not share the request's buffer.
+	if err := envelope.UnmarshalVT(request); err != nil {
+		return fmt.Errorf("decode %s: %w", envelopeRoute, err)
+	}
+	if !h.isPeer(envelope.From) {
+		return nil
+	}
+	h.clocks.hear(&envelope)
+	h.liveness.hear(connection, envelope.From, h.ticks.Load())
+	for _, m := range envelope.Messages {
+		if !m.wellFormed() {
+			continue
+		}
+		g := h.group(m.Group)
+		if g == nil && (m.kind() == raftpb.MsgHeartbeat || m.kind() == raftpb.MsgApp ||
+			m.kind() == raftpb.MsgPreVote && h.config.MayVote(m.Group)) {
+			g = h.groupOrBlank(m.Group)
+		}
+		g.doUnsent(func() { g.receive(envelope.From, m) })
+	}
+	h.flush()
+	return nil
+}
+
+// receive is the gate: every message from a peer reaches the library through it.
+func (g *group) receive(from uint64, m *Message) {
+	if g.known.members.has(from) {
+		g.contacts[from] = contact{boot: m.Boot, standing: Standing(m.Standing), tick: g.ticks}
+	}
+	switch m.kind() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		g.gateLeader(from, m)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.gateAnswer(from, m)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.gateCandidate(from, m)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		g.gateVoter(from, m)
+	default:
+		g.step(toRaftMessage(from, g.self, m))
+	}
+}
+
+func (g *group) gateLeader(from uint64, m *Message) {
+	if m.Term >= g.known.term {
+		g.postponeElection()
+	}
+	if g.writes.pending >= maxPendingWrites {
+		return
+	}
+	if m.kind() == raftpb.MsgHeartbeat {
+		// The leader may be counting on what an earlier boot acknowledged, and
+		// this disk may hold other entries there, or none.
+		m.Commit = min(m.Commit, g.known.acknowledged, g.known.lastIndex)
+		if m.Term != g.known.term {
+			m.Commit = 0
+		}
+	}
+	g.step(toRaftMessage(from, g.self, m))
+}

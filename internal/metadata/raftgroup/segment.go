@@ -1,0 +1,141 @@
+package raftgroup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"fernhill.example/quarry/internal/base/disk"
+)
+
+// A segment file is the magic, a version (4 bytes), a salt (4 bytes) and frames
+// numbered from 1. The first frame is an image of every replica's log, and is
+// durable before the file gets its name. So only the newest segment matters.
+//
+// Two files take turns. Removing one and growing another would free and allocate
+// blocks, which holds up every fsync on the disk. What a file held before has
+// another salt, and so reads as a torn tail.
+const (
+	segmentMagic       = "QUARRYRL"
+	segmentVersion     = 1
+	segmentHeaderBytes = len(segmentMagic) + 8
+
+	segmentSuffix = ".log"
+	draftName     = "segment.draft"
+
+	blockBytes = 4096
+	// headroomShare is how many times a file grows on its way to being full.
+	headroomShare = 256
+
+	// keptBufferBytes keeps one huge frame from pinning its memory.
+	keptBufferBytes = 4 << 20
+)
+
+func segmentName(number uint64) string { return fmt.Sprintf("%016x%s", number, segmentSuffix) }
+
+func segmentNumber(name string) (uint64, bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
+	return number, err == nil && name == segmentName(number)
+}
+
+func headroomBytes(segmentBytes int64) int64 {
+	return segmentBytes / headroomShare / blockBytes * blockBytes
+}
+
+// segment is the file that the log is being written to.
+type segment struct {
+	file       disk.File
+	number     uint64
+	salt       uint32
+	frames     uint64
+	sizeBytes  int64 // up to the end of the last frame
+	fileBytes  int64
+	imageBytes int64
+	buffer     []byte
+}
+
+// createSegment makes image the whole log, in a new file, and removes all others.
+func createSegment(dir disk.Dir, number uint64, salt uint32, image *Frame) (*segment, error) {
+	if err := dir.Remove(draftName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	s := &segment{number: number, salt: salt}
+	if err := s.publish(dir, image); err != nil {
+		return nil, err
+	}
+	names, err := dir.List()
+	for _, name := range names {
+		if older, ok := segmentNumber(name); ok && older < number && err == nil {
+			err = dir.Remove(name)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.file.Close())
+	}
+	return s, nil
+}
+
+// succeed makes image the whole log, in the next segment. This one's file becomes
+// the draft for the segment after that.
+func (s *segment) succeed(dir disk.Dir, image *Frame) (*segment, error) {
+	next := &segment{number: s.number + 1, salt: s.salt + 1, buffer: s.buffer}
+	if err := next.publish(dir, image); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(s.file.Close(), dir.Rename(segmentName(s.number), draftName)); err != nil {
+		return nil, errors.Join(err, next.file.Close())
+	}
+	return next, nil
+}
+
+// publish writes the image over the draft, and gives that the segment's name.
+func (s *segment) publish(dir disk.Dir, image *Frame) (err error) {
+	if info, missing := dir.Stat(draftName); missing == nil {
+		s.fileBytes = info.SizeBytes
+		s.file, err = dir.Open(draftName)
+	} else {
+		s.file, err = dir.Create(draftName)
+	}
+	if err != nil {
+		return err
+	}
+	header := binary.LittleEndian.AppendUint32(append(s.buffer[:0], segmentMagic...), segmentVersion)
+	if err = s.write(binary.LittleEndian.AppendUint32(header, s.salt), image, 0); err == nil {
+		err = dir.Rename(draftName, segmentName(s.number))
+	}
+	if err == nil {
+		err = dir.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, s.file.Close())
+	}
+	s.imageBytes = s.sizeBytes
+	return nil
+}
+
+// append makes one frame durable. If that grows the file, it adds headroom of
+// zeros: an fsync that overwrites needs no commit of the file system's journal,
+// and costs less than half as much.
+func (s *segment) append(frame *Frame, headroomBytes int64) error {
+	return s.write(s.buffer[:0], frame, headroomBytes)
+}
+
+func (s *segment) write(before []byte, frame *Frame, headroomBytes int64) error {
+	s.frames++
+	data := appendFrame(before, s.salt, s.frames, frame)
+	end := s.sizeBytes + int64(len(data))
+	if end > s.fileBytes {
+		data, s.fileBytes = append(data, make([]byte, headroomBytes)...), end+headroomBytes
+	}
+	if cap(data) <= keptBufferBytes {
+		s.buffer = data
+	}
+	if _, err := s.file.WriteAt(data, s.sizeBytes); err != nil {
+		return err
+	}
+	s.sizeBytes = end
+	return s.file.Sync()
+}

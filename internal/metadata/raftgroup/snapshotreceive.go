@@ -1,0 +1,129 @@
+package raftgroup
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fernhill.example/quarry/internal/base/kv"
+)
+
+var errPageRefused = errors.New("the replica does not expect this page of a snapshot")
+
+// incoming is the snapshot that a replica is receiving.
+type incoming struct {
+	slot     uint32 // zero if there is none
+	transfer uint64
+	nextPage uint64
+	pageTick int
+	storing  bool // a page is being written, outside the mutex
+}
+
+func (p *Page) wellFormed() bool {
+	s := p.State
+	return p.Term > 0 && p.Term <= maxCounter &&
+		(s == nil || s.Index > 0 && s.Index <= maxCounter && s.Term > 0 && s.Term <= p.Term && !s.Dropped && membersOf(s).valid())
+}
+
+func (h *Host) receivePage(_ context.Context, page *Page) (*PageReceipt, error) {
+	if !h.isPeer(page.From) || !page.wellFormed() || !h.enter() {
+		return nil, errPageRefused
+	}
+	defer h.leave()
+	var slot uint32
+	g := h.group(page.Group)
+	if g.do(func() { slot = g.expectPage(page) }); slot == 0 {
+		return nil, errPageRefused
+	}
+	if err := h.checkPage(page); err != nil {
+		h.halt(&HaltError{Group: page.Group, What: "a snapshot", Cause: err})
+		return nil, errPageRefused
+	}
+	batch := h.config.Store.NewBatch()
+	keys := kv.WriterWithin(batch, slotPrefix(g.id, slot))
+	for _, pair := range page.Pairs {
+		keys.Set(pair.Key, pair.Value)
+	}
+	batch.Commit()
+	if !g.do(func() { g.pageStored(page) }) {
+		g.applier.discard(slot)
+		return nil, errPageRefused
+	}
+	return &PageReceipt{}, nil
+}
+
+// expectPage returns the slot that the page belongs in, or zero.
+func (g *group) expectPage(page *Page) uint32 {
+	in := &g.incoming
+	if in.storing || page.Term < g.known.term || len(g.writes.held) > 0 {
+		return 0
+	}
+	if page.Number == 0 && page.Transfer != in.transfer {
+		g.abandonIncoming()
+		*in = incoming{slot: g.host.lastSlot.Add(1), transfer: page.Transfer}
+	}
+	if in.slot == 0 || page.Transfer != in.transfer || page.Number != in.nextPage {
+		return 0
+	}
+	in.storing = true
+	return in.slot
+}
+
+// pageStored offers a complete snapshot to the library, which takes it only
+// if the log does not already reach that far.
+func (g *group) pageStored(page *Page) {
+	in := &g.incoming
+	in.storing, in.nextPage, in.pageTick = false, page.Number+1, g.ticks
+	if page.State == nil {
+		return
+	}
+	page.State.Slot = in.slot
+	restored := g.known.restored
+	g.step(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(page.From), To: new(g.self), Term: new(page.Term),
+		Snapshot: toRaftSnapshot(page.State),
+	})
+	g.drain()
+	if g.known.restored != restored {
+		in.slot = 0
+	}
+	g.abandonIncoming()
+}
+
+func (g *group) expireIncoming() {
+	if !g.incoming.storing && g.ticks-g.incoming.pageTick > abandonTicks {
+		g.abandonIncoming()
+	}
+}
+
+func (g *group) abandonIncoming() {
+	if g.incoming.slot != 0 {
+		g.applier.submit(job{discard: g.incoming.slot})
+		g.incoming.slot = 0
+	}
+}
+
+func (a *applier) discard(slot uint32) {
+	batch := a.store.NewBatch()
+	deleteSlot(batch, a.group.id, slot)
+	batch.Commit()
+}
+
+// install switches to a received snapshot. The store goes first: a log that is
+// behind it can be reset at Open, but one that is ahead of it has a gap.
+func (a *applier) install(state *State) {
+	g := a.group
+	batch := a.store.NewBatch()
+	if a.state.Index > 0 {
+		deleteSlot(batch, g.id, a.state.Slot)
+	}
+	writeState(batch, g.id, state)
+	batch.Commit()
+	a.store.Flush()
+	a.state = state
+	a.storedIndex.Store(state.Index)
+	a.startMachine()
+	g.logger.Info("installed a snapshot", "index", state.Index)
+	g.do(func() { g.installed(state, a.history) })
+}

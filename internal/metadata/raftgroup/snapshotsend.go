@@ -1,0 +1,117 @@
+package raftgroup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	maxSendings = 4
+	pageBytes   = 1 << 20
+	pageTimeout = 10 * time.Second
+	// resendPause spaces out snapshots that fail.
+	resendPause = 500 * time.Millisecond
+	// retainWhileSending multiplies the log that is kept while a snapshot is on
+	// its way, since the follower will need all that came after it.
+	retainWhileSending = 16
+)
+
+var errTermOver = errors.New("the sender's term is over")
+
+func (g *group) retainBytes() int64 {
+	if len(g.sendingTo) > 0 {
+		return retainWhileSending * g.host.config.RetainBytes
+	}
+	return g.host.config.RetainBytes
+}
+
+func (g *group) startSending(to uint64) {
+	if g.sendingTo[to] {
+		g.node.ReportSnapshot(to, raft.SnapshotFailure)
+		return
+	}
+	g.sendingTo[to] = true
+	h, first := g.host, &Page{From: g.self, Group: g.id, Term: g.known.term, Transfer: g.host.rt.Random()}
+	h.spawn(func(ctx context.Context) {
+		status := raft.SnapshotFinish
+		if err := h.sendSnapshot(ctx, to, first); err != nil {
+			g.logger.Debug("a snapshot was not delivered", "to", to, "error", err)
+			status = raft.SnapshotFailure
+			task.Sleep(ctx, h.rt, resendPause)
+		}
+		g.do(func() {
+			delete(g.sendingTo, to)
+			if g.leadsIn(first.Term) {
+				g.node.ReportSnapshot(to, status)
+			}
+		})
+	})
+}
+
+// sendSnapshot sends one page at a time, reusing the one that it is given.
+func (h *Host) sendSnapshot(ctx context.Context, to uint64, page *Page) error {
+	turn, err := h.sendings.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	if !h.awaitWriteBack(h.group(page.Group)) {
+		return errTermOver
+	}
+	snapshot := h.config.Store.NewSnapshot()
+	defer snapshot.Close()
+	state := readState(snapshot, page.Group)
+	from, end := slotPrefix(page.Group, state.Slot), slotPrefix(page.Group, state.Slot+1)
+	for ; from != nil; page.Number++ {
+		if !h.leadsIn(page.Group, page.Term) {
+			return errTermOver
+		}
+		if page.Pairs, from = readPairs(snapshot, from, end); from == nil {
+			page.State = state
+		}
+		if err := h.sendPage(ctx, to, page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Host) leadsIn(group uint32, term uint64) (leads bool) {
+	g := h.group(group)
+	g.do(func() { leads = g.leadsIn(term) })
+	return leads
+}
+
+// readPairs returns a page's worth, and the key to go on from if there is more.
+func readPairs(r kv.Reader, from, end []byte) (pairs []*Pair, next []byte) {
+	size := 0
+	r.Scan(from, end, func(key, value []byte) bool {
+		if size >= pageBytes {
+			next = bytes.Clone(key)
+			return false
+		}
+		size += len(key) + len(value)
+		pairs = append(pairs, &Pair{Key: bytes.Clone(key[slotPrefixBytes:]), Value: bytes.Clone(value)})
+		return true
+	})
+	return pairs, next
+}
+
+func (h *Host) sendPage(ctx context.Context, to uint64, page *Page) error {
+	address := h.config.Address(to)
+	if address == "" {
+		return rpc.ErrNotSent
+	}
+	ctx, cancel := h.rt.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	return h.config.Network.Call(ctx, address, rpc.Route{Name: pageRoute, Lane: rpc.Bulk}, page, &PageReceipt{})
+}

@@ -1,0 +1,220 @@
+package raftgroup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+// The quorum rule bears one stale disk. If more are stale, such as all of them after a
+// restore from backups, only witnesses outside the group can tell. So a candidate whose
+// confirmed voters are not a majority is elected only if it has every entry that the
+// witnesses have seen. Outdated replicas therefore never have a leader: they answer
+// nothing and add nothing to their logs, and remain the plain old copies that they were.
+
+const (
+	// testimonyLife is how long the witnesses' answers are used for elections.
+	testimonyLife = 5 * time.Second
+	// testimonyPause is the least time between two rounds of questions.
+	testimonyPause = 250 * time.Millisecond
+	// acceptanceLife is how long a replica remembers that the operator accepts a loss.
+	// It is short, so that the acceptance cannot cover a later mistake.
+	acceptanceLife = 30 * time.Second
+)
+
+// Testimony is what the witnesses have seen of all groups.
+type Testimony struct {
+	Witnesses []Witness
+	// Enough is set if enough of them have answered.
+	Enough bool
+	// Outdated is set if, in some group, the replicas that answer are all behind the witnesses.
+	// The other groups then wait too. They may come from the same backup, and only
+	// have had no change since; if they started, the right disks would be the outdated ones.
+	Outdated bool
+	// Unheard are the hosts that were asked about their replicas, and did not answer.
+	Unheard []uint64
+}
+
+// Witness is one witness's answer.
+type Witness struct {
+	Name string
+	Seen *timeline.Points
+}
+
+// datedTestimony is a testimony, and when it was asked for.
+type datedTestimony struct {
+	Testimony
+	askedAt time.Duration
+}
+
+// Objection is why a replica that has the votes may not lead.
+type Objection struct {
+	Kind timeline.Objection
+	// Witness is the name of one that has seen what this replica lacks, if there is one.
+	Witness string
+}
+
+// acceptance is the operator's word that the group is to go on from what it has.
+type acceptance struct {
+	recoveries uint32
+	until      time.Duration
+}
+
+// runTestimonies asks the witnesses whenever an election waits for them.
+func (h *Host) runTestimonies(ctx context.Context) {
+	for h.rt.Wait(ctx, h.wantTestimony, task.Forever) && ctx.Err() == nil {
+		h.askWitnesses(ctx)
+		h.rt.Wait(ctx, h.wantTestimony, 0) // Those who came meanwhile get this answer too.
+		for _, g := range h.allGroups() {
+			g.do(g.countVotes)
+		}
+		task.Sleep(ctx, h.rt, testimonyPause)
+	}
+}
+
+func (h *Host) askWitnesses(ctx context.Context) Testimony {
+	dated := &datedTestimony{askedAt: h.rt.Elapsed()}
+	dated.Testimony = h.config.AskWitnesses(ctx)
+	h.testimony.Store(dated)
+	return dated.Testimony
+}
+
+func (h *Host) freshTestimony() *Testimony {
+	if t := h.testimony.Load(); t != nil && h.rt.Elapsed()-t.askedAt <= testimonyLife {
+		return &t.Testimony
+	}
+	return nil
+}
+
+// witnessesAllow reports whether the replica may lead. If that is not known yet, it has the witnesses asked.
+func (g *group) witnessesAllow() bool {
+	if g.acceptedRecoveries() > 0 {
+		return true
+	}
+	t := g.host.freshTestimony()
+	if t == nil || slices.ContainsFunc(g.election.grants, func(held grant) bool { return slices.Contains(t.Unheard, held.vote.GetFrom()) }) {
+		g.host.wantTestimony.Notify()
+		return false
+	}
+	objection := g.objectionIn(*t)
+	if objection.Kind != timeline.Objection_OBJECTION_NONE && objection.Witness == "" {
+		g.host.wantTestimony.Notify() // Those who are missing may be just starting.
+	}
+	if objection.Witness != "" && objection.Kind != g.election.objection.Kind {
+		g.logger.Error("this replica may not lead: " + objection.String())
+	}
+	g.election.objection = objection
+	return objection.Kind == timeline.Objection_OBJECTION_NONE
+}
+
+// objection returns the witnesses' last one, for as long as the group lacks nothing else.
+func (g *group) objection() Objection {
+	if !isQuorum(g.known.members.voters, g.inContact) {
+		return Objection{}
+	}
+	return g.election.objection
+}
+
+// objectionIn returns the gravest objection.
+func (g *group) objectionIn(t Testimony) (objection Objection) {
+	if !t.Enough {
+		objection.Kind = timeline.Objection_OBJECTION_TOO_FEW_STORES
+	}
+	if t.Outdated {
+		objection.Kind = timeline.Objection_OBJECTION_OTHER_GROUP
+	}
+	for _, witness := range t.Witnesses {
+		switch seen := witness.Seen.Of(g.id); {
+		case seen == nil || g.holds(seen):
+		case seen.Founding != g.history.GetFounding():
+			return Objection{timeline.Objection_OBJECTION_OTHER_FOUNDING, witness.Name}
+		default:
+			objection = Objection{timeline.Objection_OBJECTION_OUTDATED, witness.Name}
+		}
+	}
+	return objection
+}
+
+// holds reports whether the replica has an entry, which it may not have applied yet.
+func (g *group) holds(p *timeline.Point) bool {
+	if g.history.Contains(p, g.applied.Index) {
+		return true
+	}
+	term, logged := g.log.termAt(p.Index)
+	return p.Index > g.applied.Index && logged && term == p.Term && (g.history == nil || g.history.Founding == p.Founding)
+}
+
+// Compare returns the groups whose replicas here hold all the given points of theirs, and those
+// that are older than one of them. An empty replica, or one of another founding, is neither.
+func (h *Host) Compare(points []*timeline.Point) (current, outdated []uint32) {
+	for _, g := range h.allGroups() {
+		g.do(func() {
+			lacking := slices.IndexFunc(points, func(p *timeline.Point) bool { return p.GetGroup() == g.id && !g.holds(p) })
+			if lacking < 0 {
+				current = append(current, g.id)
+			} else if points[lacking].Founding == g.history.GetFounding() {
+				outdated = append(outdated, g.id)
+			}
+		})
+	}
+	return current, outdated
+}
+
+func (o Objection) String() string {
+	switch o.Kind {
+	case timeline.Objection_OBJECTION_OUTDATED:
+		return o.Witness + " has seen later changes than the meta nodes' folders hold"
+	case timeline.Objection_OBJECTION_OTHER_FOUNDING:
+		return o.Witness + " holds data that the meta nodes' folders know nothing of"
+	case timeline.Objection_OBJECTION_OTHER_GROUP:
+		return "in another group, all replicas that answer are behind the stores"
+	default:
+		return "no majority of the stores answers, so it cannot tell whether the meta nodes' folders are current"
+	}
+}
+
+// Dispute says that a witness, which was away when the groups started, has seen what one of them
+// lacks. They stop, and this node's replicas lead again only with the witnesses' consent.
+func (h *Host) Dispute() {
+	h.testimony.Store(nil)
+	for _, g := range h.allGroups() {
+		g.do(func() {
+			if g.disputed = true; g.lead != nil {
+				g.resign("a store has seen changes that the metadata lacks", raftpb.MsgHeartbeatResp)
+			}
+		})
+	}
+}
+
+// AcceptLoss has each group go on from what it has, whatever the witnesses have seen
+// beyond that. A group that was never founded, or by another founding than theirs, stays as it is.
+func (h *Host) AcceptLoss(ctx context.Context) {
+	t := h.askWitnesses(ctx)
+	for _, g := range h.allGroups() {
+		g.do(func() {
+			recoveries := g.history.GetRecoveries()
+			for _, witness := range t.Witnesses {
+				recoveries = max(recoveries, witness.Seen.Of(g.id).GetRecoveries())
+			}
+			if g.history == nil || recoveries >= timeline.MaxRecoveries || g.objectionIn(t).Kind == timeline.Objection_OBJECTION_OTHER_FOUNDING {
+				return
+			}
+			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + acceptanceLife}); g.lead != nil {
+				g.proposeTimeline()
+			}
+		})
+	}
+}
+
+// acceptedRecoveries returns the number of a recovery that is still to be made, or zero.
+func (g *group) acceptedRecoveries() uint32 {
+	if g.accepted.recoveries <= g.history.GetRecoveries() || g.host.rt.Elapsed() > g.accepted.until {
+		return 0
+	}
+	return g.accepted.recoveries
+}

@@ -1,0 +1,72 @@
+package roster
+
+import (
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// Apply returns the roster after a command. A command that cannot be carried
+// out, such as a node claiming another's name, changes nothing.
+func (r *Roster) Apply(command *Command) *Roster {
+	next := r.WithNodes(r.Nodes)
+	next.Version++
+	if !next.change(command) {
+		return r
+	}
+	return next
+}
+
+// Recover returns the roster with which a cluster goes on from old metadata. Its versions skip
+// those that the lost part of the log may have given out, so that every node and shard adopts it.
+func (r *Roster) Recover(floor uint64) *Roster {
+	next := r.WithNodes(r.Nodes)
+	next.Version = max(r.Version, floor) + 1
+	next.DrainsChangedAt = next.Version
+	next.Rulebook = &entry.Rulebook{Revision: max(r.Rulebook.GetRevision(), floor) + 1, Rules: r.Rulebook.GetRules()}
+	return next
+}
+
+// change carries out a command on a roster that is not shared yet, though its lists
+// are. If it reports false, the roster is thrown away.
+func (r *Roster) change(command *Command) bool {
+	switch c := command.GetKind().(type) {
+	case *Command_Node:
+		return r.record(c.Node)
+	case *Command_Drain:
+		return r.CheckDrain(c.Drain) == nil && r.Node(c.Drain).InService() && r.setDrainedAt(c.Drain, r.Version)
+	case *Command_Undrain:
+		return r.Node(c.Undrain).Draining() && r.setDrainedAt(c.Undrain, 0)
+	case *Command_Remove:
+		return r.remove(c.Remove)
+	case *Command_Replicas:
+		r.Replicas = c.Replicas
+		return r.CheckReplicas(int(c.Replicas)) == nil
+	case *Command_Moves:
+		moved := false
+		for _, m := range c.Moves.GetMoves() {
+			moved = r.move(m) || moved
+		}
+		return moved
+	case *Command_Progress:
+		return r.progress(c.Progress)
+	case *Command_Rebalance:
+		follows := c.Rebalance.GetRound() == r.Rebalance.GetRound()+1
+		r.Rebalance = c.Rebalance
+		return follows
+	case *Command_PutBucket:
+		return r.putBucket(c.PutBucket)
+	case *Command_DoomBucket:
+		return r.doom(c.DoomBucket)
+	case *Command_SpareBucket:
+		return r.spare(c.SpareBucket)
+	case *Command_DeleteBucket:
+		return r.deleteBucket(c.DeleteBucket)
+	case *Command_AddKey:
+		return r.addKey(c.AddKey)
+	case *Command_SetClusterKey:
+		return r.setClusterKey(c.SetClusterKey)
+	case *Command_RevokeKey:
+		return r.revokeKey(c.RevokeKey)
+	default:
+		return false
+	}
+}

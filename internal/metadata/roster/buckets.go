@@ -1,0 +1,39 @@
+package roster
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// CheckBucketName says why no bucket can have a name.
+func CheckBucketName(bucket string) error {
+	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_"
+	if len(bucket) > 63 || strings.Trim(bucket, ".") == "" || strings.Trim(bucket, allowed) != "" {
+		return errors.New("a bucket's name is 1 to 63 letters, digits, dots, hyphens and underscores")
+	}
+	return nil
+}
+
+// HasBucket reports whether a bucket exists.
+func (r *Roster) HasBucket(name string) bool {
+	_, known := slices.BinarySearch(r.Buckets, name)
+	return known
+}
+
+func (r *Roster) putBucket(c *PutBucket) bool {
+	i, known := slices.BinarySearch(r.Buckets, c.GetBucket())
+	switch {
+	case known && c.Expected == Expected_EXPECTED_ABSENT,
+		!known && (c.Expected == Expected_EXPECTED_PRESENT || len(r.Buckets) >= MaxBuckets):
+		return false
+	case !known:
+		r.Buckets = slices.Insert(slices.Clone(r.Buckets), i, c.Bucket)
+	}
+	if c.Rules != nil && !slices.EqualFunc(r.Rulebook.In(c.Bucket), c.Rules.Rules, (*entry.Rule).EqualVT) {
+		r.Rulebook = r.Rulebook.With(c.Bucket, c.Rules.Rules)
+	}
+	return len(r.Rulebook.GetRules()) <= entry.MaxRules
+}

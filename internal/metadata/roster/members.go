@@ -1,0 +1,91 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/config"
+)
+
+var (
+	// ErrNoSuchNode means that the roster has no node of that name.
+	ErrNoSuchNode = errors.New("no such node")
+	// ErrRefused wraps the reason why the cluster cannot do without a node, or
+	// cannot have so many replicas.
+	ErrRefused = errors.New("refused")
+)
+
+// CheckDrain says why the other nodes could not keep the redundancy that the
+// cluster has. Those that are down or draining do not count.
+func (r *Roster) CheckDrain(name string) error {
+	node := r.Node(name)
+	if node == nil {
+		return fmt.Errorf("%w: %s", ErrNoSuchNode, name)
+	}
+	role := config.Role(node.Role)
+	before := r.Able(role)
+	left := slices.DeleteFunc(slices.Clone(before), func(n *Node) bool { return n == node })
+	needed := map[config.Role]int{config.Meta: r.WantedReplicas(), config.Store: config.MinStores, config.Gateway: 1}[role]
+	switch {
+	case node.Draining():
+		return nil
+	case len(left) < needed:
+		return fmt.Errorf("%w: without %s, %d %s nodes would be up and in service, and %d are needed: add one first",
+			ErrRefused, name, len(left), role, needed)
+	case Racks(left) < min(Racks(before), needed, config.MinStores):
+		return fmt.Errorf("%w: %s is the last %s node of rack %s, and the %d racks left could not each be lost without harm: add one there first",
+			ErrRefused, name, role, node.Rack, Racks(left))
+	}
+	return nil
+}
+
+// CheckReplicas says why the groups cannot have so many replicas.
+func (r *Roster) CheckReplicas(count int) error {
+	if count != 3 && count != 5 {
+		return fmt.Errorf("%w: a group has 3 replicas or 5, not %d", ErrRefused, count)
+	}
+	if able := len(r.Able(config.Meta)); able < count {
+		return fmt.Errorf("%w: %d replicas need as many meta nodes, and %d are up and in service: add some first", ErrRefused, count, able)
+	}
+	return nil
+}
+
+func (r *Roster) setDrainedAt(name string, version uint64) bool {
+	i, known := r.find(name)
+	if known {
+		r.Nodes = slices.Clone(r.Nodes)
+		r.Nodes[i] = r.Nodes[i].CloneVT()
+		r.Nodes[i].DrainedAt, r.DrainsChangedAt = version, r.Version
+	}
+	return known
+}
+
+func (r *Roster) remove(c *Remove) bool {
+	i, known := r.find(c.Name)
+	if !known || c.DrainedAt == 0 || r.Nodes[i].DrainedAt != c.DrainedAt || r.GroupsOn(r.Nodes[i].Id) > 0 {
+		return false
+	}
+	gone := r.Nodes[i]
+	r.Removed = append(slices.Clone(r.Removed), &Node{
+		Id: gone.Id, Name: gone.Name, Serial: gone.Serial, Role: gone.Role, Address: gone.Address, HttpListen: gone.HttpListen,
+	})
+	r.Nodes = slices.Delete(slices.Clone(r.Nodes), i, i+1)
+	return true
+}
+
+// BarredStores returns, sorted, the stores that may never get another copy.
+func (r *Roster) BarredStores() (names []string) {
+	for _, n := range r.Removed {
+		if n.Role == string(config.Store) {
+			names = append(names, n.Name)
+		}
+	}
+	for _, n := range r.Nodes {
+		if n.Role == string(config.Store) && n.Draining() {
+			names = append(names, n.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

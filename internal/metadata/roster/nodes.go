@@ -1,0 +1,86 @@
+package roster
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/rpc"
+)
+
+// InService reports whether a node is a member that is not being drained.
+func (n *Node) InService() bool { return n != nil && n.DrainedAt == 0 }
+
+// Draining reports whether a node is a member that should come to hold nothing.
+func (n *Node) Draining() bool { return n.GetDrainedAt() != 0 }
+
+// TakesCopies reports whether a store may be given a new copy, if it answers.
+func (n *Node) TakesCopies() bool { return n.InService() && n.Disk == Disk_DISK_FINE }
+
+// Target is what a call to the node is addressed to, or "" if there is no such node.
+func (n *Node) Target() string {
+	if n == nil {
+		return ""
+	}
+	return rpc.Target{Role: n.Role, Name: n.Name, RevivedAt: n.RevivedAt, Address: n.Address}.String()
+}
+
+// WasRemoved reports whether a node of that name has left for good.
+func (r *Roster) WasRemoved(name string) bool {
+	return slices.ContainsFunc(r.Removed, func(n *Node) bool { return n.Name == name })
+}
+
+// Rival returns the node, present or removed, whose name or id an account claims
+// without being that node, or nil. An old copy of the authority issues such identities.
+// A node that was revived is also the rival of its former self.
+func (r *Roster) Rival(account *Node) *Node {
+	if known := r.Node(account.Name); known != nil {
+		if known.Id == account.Id && known.Serial == account.Serial && known.RevivedAt <= account.RevivedAt {
+			return nil
+		}
+		return known
+	}
+	if i := slices.IndexFunc(r.Removed, func(n *Node) bool { return n.Name == account.Name || n.Id == account.Id }); i >= 0 {
+		return r.Removed[i]
+	}
+	return r.NodeByID(account.Id)
+}
+
+// Reflects reports whether a node's account of itself would change nothing.
+func (r *Roster) Reflects(account *Node) bool {
+	known := r.Node(account.Name)
+	return r.Rival(account) != nil || known != nil && asRecorded(account, known).EqualVT(known)
+}
+
+// record takes in a node's account of itself, which may be its first.
+func (r *Roster) record(account *Node) bool {
+	if account.GetId() == 0 || r.Rival(account) != nil {
+		return false
+	}
+	r.Nodes = slices.Clone(r.Nodes)
+	if i, known := r.find(account.Name); known {
+		r.Nodes[i] = asRecorded(account, r.Nodes[i])
+	} else {
+		r.Nodes = slices.Insert(r.Nodes, i, account)
+	}
+	return true
+}
+
+// asRecorded adds to a node's account of itself what only the operator may say.
+func asRecorded(account, known *Node) *Node {
+	if account.DrainedAt != known.DrainedAt {
+		account = account.CloneVT()
+		account.DrainedAt = known.DrainedAt
+	}
+	return account
+}
+
+// Able returns the nodes of a role that are in service and up.
+func (r *Roster) Able(role config.Role) []*Node {
+	return slices.DeleteFunc(r.WithRole(role), func(n *Node) bool { return !n.InService() || !n.Serving() })
+}
+
+// Serving reports whether a store is believed to answer and to have its disk.
+func (n *Node) Serving() bool { return n != nil && !n.Down && !n.Disk.OutOfService() }
+
+// OutOfService reports whether a store refuses every request for its copies.
+func (d Disk) OutOfService() bool { return d == Disk_DISK_FAILED || d == Disk_DISK_FOREIGN }

@@ -1,0 +1,256 @@
+package policy_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/node/policy"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/test/rig"
+)
+
+var garbageSeeds = flag.Int("garbage", 2, "how many seeds of garbage each role sends")
+
+// A replica halts at what it does not understand, so that must never reach a log.
+func TestWhatNoReplicaWouldUnderstandIsNotProposed(t *testing.T) {
+	unknown := protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)
+	field := func(number protowire.Number, body []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), body)
+	}
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		for what, request := range map[string]*meta.ProposeRequest{
+			"no message":            {Group: 1, Command: []byte("\xffgarbage")},
+			"an unknown command":    {Group: 1, Commands: 1, Command: field(1, unknown)},
+			"an unknown field":      {Group: 1, Commands: 1, Command: field(1, field(1, unknown))},
+			"an unknown verb":       proposal(&catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{Verb: 99}}}),
+			"an unknown change":     {Command: unknown},
+			"a key's unknown right": {Command: rpc.Marshal(&roster.Command{Kind: &roster.Command_AddKey{AddKey: &roster.AddKey{Key: &roster.Key{Id: "key", Right: 99}}}})},
+		} {
+			err := stealing(c, "gateway-2").call("meta-1", "meta.propose", request)
+			c.Check(rpc.ReasonOf(err) == rpc.Forbidden, "%s: %v", what, err)
+			// The script's own calls pass the policy unchecked. The Raft host checks again.
+			response := &meta.Response{}
+			c.Must(c.Network.Call(context.Background(), "meta-1", rpc.Route{Name: "meta.propose"}, request, response))
+			c.Check(response.Status != meta.Status_STATUS_ANSWERED, "%s was committed", what)
+		}
+		c.Must(c.Append("default/file", []byte("bytes")))
+	})
+}
+
+// Each role sends requests that fit their schemas and make no sense. It may harm what
+// its rights let it harm, but no node may panic or end.
+func TestNonsenseEndsNoNode(t *testing.T) {
+	for _, name := range []string{"store-1", "repacker-1", "gateway-2"} {
+		for seed := range uint64(*garbageSeeds) {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+					v := newVandal(stealing(c, name), seed)
+					for range 30 {
+						v.refresh()
+						for range 100 {
+							v.strike()
+						}
+						c.Sleep(3 * time.Second)
+					}
+					c.Sleep(3 * time.Minute) // Reclamation, repair and repacks meet what it has left.
+					_, _ = c.Inspector.Fsck(context.Background())
+					for _, name := range v.names {
+						v.readAnyhow(name)
+					}
+				})
+			})
+		}
+	}
+}
+
+// vandal fills messages with numbers that are extreme, or that mean something in the cluster.
+type vandal struct {
+	thief
+	*rand.Rand
+	names    []string
+	numbers  []uint64
+	sequence uint64
+	// sound are commands that would be carried out. Spoilt a little, they get furthest.
+	sound []*catalog.Command
+}
+
+func newVandal(t thief, seed uint64) *vandal {
+	v := &vandal{thief: t, Rand: rand.New(rand.NewPCG(seed, 0)), names: []string{"default/a", "default/b", "default/c"}}
+	v.numbers = []uint64{0, 1, 1, 2, 3, 10, 1 << 20, 1 << 30, math.MaxInt32, math.MaxUint32, math.MaxInt64, 1 << 63, math.MaxUint64, math.MaxUint64 - 9, t.holder()}
+	return v
+}
+
+func pick[T any](v *vandal, choices []T) T { return choices[v.IntN(len(choices))] }
+
+// refresh writes to the files, keeps the vandal's lease, and prepares sound commands.
+func (v *vandal) refresh() {
+	ctx := context.Background()
+	v.sequence += 1 << 32
+	renewal := &catalog.Renew{Lease: &catalog.Lease{Holder: v.holder(), Sequence: v.sequence}}
+	renew := &catalog.Command{Kind: &catalog.Command_Renew{Renew: renewal}}
+	result, err := v.Meta.Do(ctx, 1, renew)
+	v.Must(err)
+	renewal.Ticket = &result.Ticket
+	_, err = v.Meta.Do(ctx, 1, renew)
+	v.Must(err)
+	const serial = math.MaxUint64
+	wanted := &catalog.Slab{Kind: catalog.SlabKind_SLAB_KIND_PACK, Writer: v.holder(), Serial: serial, Copies: []*catalog.Copy{{Store: "store-1"}, {Store: "store-2"}, {Store: "store-3"}}}
+	v.sound = []*catalog.Command{renew, {Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}}}
+	created, err := v.Meta.Do(ctx, 1, v.sound[1])
+	v.Must(err)
+	for _, name := range v.names {
+		_ = v.Append(name, []byte("0123456789")) // The vandal may have spoilt the file.
+		seen, err := v.Meta.Ask(ctx, 1, (&catalog.Look{Target: &catalog.Target{Name: name}, Reader: v.holder(), Limit: 100, To: math.MaxInt64, Detail: true}).Query())
+		if v.Must(err); len(seen.Extents) == 0 {
+			continue
+		}
+		e, x := seen.Entry, pick(v, seen.Extents)
+		chunks := []*catalog.NewChunk{{Chunk: &entry.Chunk{Slab: created.Slab.GetId(), Length: x.Length}, Serial: serial, End: x.Length + 16}}
+		swap := &catalog.Swap{
+			File: e.Id, From: x.Offset, To: x.End(), Digest: entry.DigestOf(e, x.End(), []*entry.Extent{x}),
+			Writer: v.holder(), Chunks: chunks, Until: entry.Never, Requested: true,
+		}
+		change := &catalog.Change{Target: &catalog.Target{Name: name, Roster: math.MaxUint64}, Writer: v.holder(), Chunks: chunks}
+		v.numbers = append(v.numbers, e.Id, x.Chunk.Slab)
+		v.sound = append(v.sound,
+			&catalog.Command{Kind: &catalog.Command_Swap{Swap: swap}},
+			&catalog.Command{Kind: &catalog.Command_Review{Review: &catalog.Review{File: e.Id, Round: e.Progress.Round}}},
+			&catalog.Command{Kind: &catalog.Command_Change{Change: change}})
+		v.beginLink(name, e.Id)
+	}
+}
+
+// beginLink leaves a transaction for the vandal to go on with.
+func (v *vandal) beginLink(name string, file uint64) {
+	destination := pick(v, v.names)
+	link := &catalog.Change{Verb: catalog.Verb_VERB_LINK, Key: v.newKey(), Target: &catalog.Target{Name: name}, Destination: destination}
+	begun, err := v.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_Change{Change: link}})
+	v.Must(err)
+	id, pointer := begun.Transaction.GetId(), &catalog.Pointer{File: file, Generation: file}
+	v.sound = append(v.sound,
+		&catalog.Command{Kind: &catalog.Command_Lock{Lock: &catalog.Lock{Transaction: id, Name: destination}}},
+		&catalog.Command{Kind: &catalog.Command_Freeze{Freeze: &catalog.Freeze{Transaction: id, Pointer: pointer}}},
+		&catalog.Command{Kind: &catalog.Command_Decide{Decide: &catalog.Decide{Transaction: id, MayReplace: true, Replaced: pointer}}},
+		&catalog.Command{Kind: &catalog.Command_Unlock{Unlock: &catalog.Unlock{Transaction: id, Name: destination, File: file, Displaced: file}}})
+}
+
+func (v *vandal) newKey() []byte { return fmt.Appendf(nil, "%0*d", catalog.KeyBytes, v.Int32()) }
+
+func (v *vandal) strike() {
+	switch v.IntN(5) {
+	case 0:
+		route := pick(v, policy.RuledRoutes())
+		request := policy.NewRequest(route)
+		v.fill(request.ProtoReflect(), 4)
+		server := "meta-1"
+		if strings.HasPrefix(route, "store.") {
+			server = "store-2"
+		}
+		_ = v.call(server, route, request.(rpc.Message))
+	case 1:
+		query := &catalog.Query{}
+		v.fill(query.ProtoReflect(), 4)
+		_ = v.ask(query)
+	case 2:
+		command := &catalog.Command{}
+		v.fill(command.ProtoReflect(), 4)
+		_ = v.propose(command)
+	default:
+		command := pick(v, v.sound).CloneVT()
+		if change := command.GetChange(); change != nil {
+			change.Key = v.newKey()
+		}
+		for range 1 + v.IntN(2) {
+			command.ProtoReflect().Range(func(_ protoreflect.FieldDescriptor, kind protoreflect.Value) bool {
+				v.spoil(kind.Message())
+				return false
+			})
+		}
+		_ = v.propose(command)
+	}
+}
+
+func (v *vandal) readAnyhow(name string) {
+	if reader, err := v.Files.Open(context.Background(), name, files.Range{To: 1 << 20}); err == nil {
+		_, _ = reader.WriteTo(io.Discard)
+		reader.Close()
+	}
+}
+
+// fill sets about half of a message's fields, and one of each oneof.
+func (v *vandal) fill(m protoreflect.Message, depth int) {
+	fields := m.Descriptor().Fields()
+	for _, i := range v.Perm(fields.Len()) {
+		if depth > 0 && v.IntN(2) == 0 {
+			v.set(m, fields.Get(i), depth)
+		}
+	}
+}
+
+// spoil changes one field, at any depth.
+func (v *vandal) spoil(m protoreflect.Message) {
+	fields := m.Descriptor().Fields()
+	switch field := fields.Get(v.IntN(fields.Len())); {
+	case field.Message() == nil || !m.Has(field) || v.IntN(4) == 0:
+		m.Clear(field)
+		v.set(m, field, 2)
+	case field.IsList():
+		v.spoil(m.Get(field).List().Get(0).Message())
+	default:
+		v.spoil(m.Get(field).Message())
+	}
+}
+
+func (v *vandal) set(m protoreflect.Message, field protoreflect.FieldDescriptor, depth int) {
+	switch {
+	case field.IsMap():
+	case field.IsList():
+		for list, count := m.Mutable(field).List(), v.IntN(4); list.Len() < count; {
+			list.Append(v.value(field, list.NewElement(), depth))
+		}
+	default:
+		m.Set(field, v.value(field, m.NewField(field), depth))
+	}
+}
+
+func (v *vandal) value(field protoreflect.FieldDescriptor, zero protoreflect.Value, depth int) protoreflect.Value {
+	number := pick(v, v.numbers[:min(len(v.numbers), 15+v.IntN(2)*len(v.numbers))])
+	switch zero.Interface().(type) {
+	case protoreflect.Message:
+		v.fill(zero.Message(), depth-1)
+		return zero
+	case protoreflect.EnumNumber:
+		return protoreflect.ValueOfEnum(field.Enum().Values().Get(v.IntN(field.Enum().Values().Len())).Number())
+	case bool:
+		return protoreflect.ValueOf(v.IntN(2) == 0)
+	case string:
+		return protoreflect.ValueOf(pick(v, append([]string{"", "/", "\xff", "store-1", "meta-1", "default"}, v.names...)))
+	case []byte:
+		return protoreflect.ValueOf(fmt.Appendf(nil, "%040d", v.Int32())[40-pick(v, []int{0, 1, catalog.KeyBytes, catalog.KeyBytes, 40}):])
+	case int32:
+		return protoreflect.ValueOf(int32(number))
+	case uint32:
+		return protoreflect.ValueOf(uint32(number))
+	case int64:
+		return protoreflect.ValueOf(int64(number))
+	case uint64:
+		return protoreflect.ValueOf(number)
+	}
+	return zero
+}

@@ -1,0 +1,132 @@
+package policy
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// startupWait is how long after its start a store makes callers wait for its first
+// roster, since one of them may have been removed while the store was down. After that
+// it goes by the roster that it kept, so that reads and writes do not need the root group.
+const startupWait = time.Second
+
+// Members is a node's knowledge of its cluster.
+type Members interface {
+	Roster() *roster.Roster
+	// Informed is closed once the roster is newer than the start of this process.
+	Informed() <-chan struct{}
+}
+
+// Guard holds one node's peers to the rules.
+type Guard struct {
+	// Members must be set before the first call arrives, and on a store Granted too.
+	Members Members
+	Granted func(reader string, id *store.CopyID) bool
+
+	rt        task.Runtime
+	self      config.Node
+	waitUntil time.Duration
+	refusals  refusals
+	dismissal atomic.Pointer[rpc.Refusal]
+}
+
+// NewGuard returns the guard of a node that is starting.
+func NewGuard(rt task.Runtime, self config.Node, logger *slog.Logger) *Guard {
+	return &Guard{rt: rt, self: self, waitUntil: rt.Elapsed() + startupWait, refusals: refusals{rt: rt, logger: logger}}
+}
+
+// Protect returns handlers that first check each call. They do so every time, so a
+// connection that was opened before its node's removal is of no use after it.
+func (g *Guard) Protect(mux rpc.Mux) rpc.Mux {
+	protected := rpc.Mux{}
+	for name, serve := range mux {
+		rule, ruled := routes[name]
+		if !ruled {
+			rule.check = func(*call, protocol.Field) error { return lacksRule(name) }
+		}
+		protected[name] = func(ctx context.Context, request []byte) (rpc.Message, error) {
+			caller := rpc.CallerOf(ctx)
+			c := &call{Guard: g, caller: caller, role: roleOf(caller)}
+			if !rule.immediate {
+				g.awaitRoster(ctx)
+			}
+			if refusal := c.judge(name, rule, request); refusal != nil {
+				g.refusals.note("refused a call from another node", caller.Name, refusal)
+				return nil, refusal
+			}
+			response, err := serve(ctx, request)
+			c.withholdKeys(response)
+			return response, err
+		}
+	}
+	return protected
+}
+
+func (g *Guard) awaitRoster(ctx context.Context) {
+	if g.self.Role != config.Store {
+		return
+	}
+	if left := g.waitUntil - g.rt.Elapsed(); left > 0 {
+		g.rt.Wait(ctx, g.Members.Informed(), left)
+	}
+}
+
+func (c *call) judge(name string, rule route, request []byte) *rpc.Refusal {
+	if c.caller.Protocol != protocol.Version {
+		return refuse(rpc.Incompatible, "%s speaks version %d of the protocol between nodes, and %s speaks version %d",
+			c.caller.Name, c.caller.Protocol, c.self.Name, protocol.Version)
+	}
+	if refusal := c.checkMembership(c.caller.Identity); refusal != nil && !rule.open {
+		return refusal
+	}
+	var err error
+	if rule.schema != nil {
+		err = rule.schema.Check(request)
+	}
+	if err == nil {
+		err = rule.check(c, protocol.Field{Bytes: request})
+	}
+	if err != nil {
+		return refuse(rpc.Forbidden, "%s refuses %s from %s: %v", c.self.Name, name, c.caller.Name, err)
+	}
+	return nil
+}
+
+// checkMembership lets a node pass that the roster has never heard of. The authority has
+// certified it, and it may have joined a moment ago.
+func (g *Guard) checkMembership(who rpc.Identity) *rpc.Refusal {
+	current := g.Members.Roster()
+	switch rival := current.Rival(&roster.Node{Id: who.ID, Name: who.Name, Serial: who.Serial, RevivedAt: who.RevivedAt}); {
+	case rival == nil:
+		return nil
+	case current.WasRemoved(who.Name):
+		return refuse(rpc.Removed, "%s is no longer a member", who.Name)
+	case rival.Name == who.Name && rival.RevivedAt > who.RevivedAt:
+		return refuse(rpc.Removed, "%s was revived at %s", rival.Name, rival.Address)
+	default:
+		return refuse(rpc.Duplicate, "the cluster gave this node's name or id to %s at %s", rival.Name, rival.Address)
+	}
+}
+
+// withholdKeys takes the lists of keys out of a roster for a node that serves no users.
+func (c *call) withholdKeys(message rpc.Message) {
+	if response, ok := message.(*meta.Response); ok && c.role&(stores|repackers) != 0 && response.GetRoster() != nil {
+		response.Roster = response.Roster.WithNodes(response.Roster.Nodes)
+		response.Roster.Keys, response.Roster.ClusterKeys = nil, nil
+	}
+}
+
+func refuse(reason rpc.Reason, format string, args ...any) *rpc.Refusal {
+	return &rpc.Refusal{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}

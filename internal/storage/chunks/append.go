@@ -1,0 +1,65 @@
+package chunks
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/storage/store"
+)
+
+// Pace says how a write presses on the disks.
+type Pace int
+
+const (
+	// Full syncs once, at the end.
+	Full Pace = iota
+	// Yielding syncs small slices one by one. Users' fsyncs queue behind whatever the
+	// disk has been given, and so are never behind much.
+	Yielding
+	// Freeing is Full, and goes on into the reserves of full stores.
+	Freeing
+)
+
+// warmCopy is the copy of a slab that readers ask first, and the only one that stays
+// in its store's memory: three of a kind would cut the cluster's cache to a third.
+// Staging slabs are exempt, being read all over and soon gone. Of a striped slab
+// the data fragments stay, and the parity does not.
+const warmCopy = 0
+
+// append sends frames to one copy in slices, so that network and disk work at the same time.
+func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset int64, frames []byte, pace Pace) error {
+	record := to.record
+	held, synced := record.Copies[copyIndex], store.Durability_DURABILITY_SYNCED
+	if copyIndex >= warmCopy+record.Code.Needed() && record.Kind != catalog.SlabKind_SLAB_KIND_STAGING {
+		synced = store.Durability_DURABILITY_SHELVED
+	}
+	sliceBytes, durability := 2<<20, store.Durability_DURABILITY_DEFERRED
+	if pace == Yielding {
+		sliceBytes, durability = 512<<10, synced
+	}
+	for len(frames) > 0 {
+		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: held.Id}, Offset: offset, Durability: durability, Room: roomFor(record, pace)}
+		if offset == 0 {
+			request.ExpectedBytes = to.expectedBytes
+		}
+		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
+			request.Durability = synced
+		}
+		if err := c.stores.Append(ctx, c.address(held.Store), request); err != nil {
+			return err
+		}
+		offset += int64(len(request.Frames))
+	}
+	return nil
+}
+
+func roomFor(record *catalog.Slab, pace Pace) store.Room {
+	switch {
+	case pace == Freeing:
+		return store.Room_ROOM_RESERVE
+	case record.Kind == catalog.SlabKind_SLAB_KIND_STAGING:
+		return store.Room_ROOM_TWICE
+	}
+	return store.Room_ROOM_ONCE
+}

@@ -1,0 +1,87 @@
+// Package chunks moves bytes to and from the stores, for gateways and repackers
+// alike. It writes three fsynced copies and reads any one, or does the like with
+// stripes, and in both directions goes around a store that is slow, dead or wrong.
+package chunks
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// MaxLength is the length of the chunks that large writes and repacks make.
+	MaxLength = 8 << 20
+
+	// patience bounds all attempts at one write or read.
+	patience       = 20 * time.Second
+	cachedSlabs    = 1 << 16
+	recentSuspects = 1024
+	recentlyGone   = 64
+)
+
+var (
+	// ErrNoSpace means that fewer than three stores have room.
+	ErrNoSpace = errors.New("too few stores have free space")
+	// ErrUnavailable means that too few stores answered in time.
+	ErrUnavailable = errors.New("too few stores answered")
+	// ErrGone means that a slab has been deleted: the read had lost its lease.
+	ErrGone = errors.New("the data of this version has been reclaimed")
+)
+
+// Client is one process's access to the slabs.
+type Client struct {
+	rt       task.Runtime
+	meta     *meta.Client
+	session  *lease.Session
+	stores   store.Client
+	picker   *placement.Picker
+	coder    *slab.Coder
+	rebuilds *flow.Limit
+	logger   *slog.Logger
+	buffers  rpc.BufferPool
+
+	places *lru.Cache[uint64, []*catalog.Copy]
+	// suspected holds when each slab was last reported to repair.
+	suspected *lru.Cache[uint64, time.Duration]
+	// refreshed holds when each slab that reads go around a store of was last looked up.
+	refreshed *lru.Cache[uint64, time.Duration]
+	gone      *lru.Cache[uint64, struct{}]
+}
+
+// NewClient returns a Client that writes under the session's leases.
+func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, stores store.Client, logger *slog.Logger) *Client {
+	// These fail only for a size of zero.
+	places, _ := lru.New[uint64, []*catalog.Copy](cachedSlabs)
+	suspected, _ := lru.New[uint64, time.Duration](recentSuspects)
+	refreshed, _ := lru.New[uint64, time.Duration](recentSuspects)
+	gone, _ := lru.New[uint64, struct{}](recentlyGone)
+	return &Client{
+		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
+		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
+		places: places, suspected: suspected, refreshed: refreshed, gone: gone,
+	}
+}
+
+func (c *Client) address(store string) string { return c.meta.Roster().Node(store).Target() }
+
+// slowAfter is how long a store may take over so many bytes before another is tried.
+func slowAfter(bytes int) time.Duration {
+	const slowBytesPerSecond = 25 << 20
+	return 40*time.Millisecond + time.Duration(bytes)*time.Second/slowBytesPerSecond
+}
+
+// silentAfter is how long a read waits for all of a slab's stores before it looks the slab up again.
+func silentAfter(bytes int) time.Duration { return 100 * slowAfter(bytes) }

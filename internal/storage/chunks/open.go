@@ -1,0 +1,124 @@
+package chunks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// openSlab is a slab that this process may still name in a commit.
+type openSlab struct {
+	record *catalog.Slab
+	client *Client
+	// expectedBytes is the length of the slab that its lane wrote before.
+	expectedBytes int64
+	// length and chunks belong to the lane that writes the slab.
+	length int64
+	chunks int
+	// users counts the lane, and the writes whose commit is not over.
+	users atomic.Int64
+}
+
+// release has the slab fenced once its last user is done.
+func (s *openSlab) release() {
+	if s.users.Add(-1) != 0 {
+		return
+	}
+	s.client.session.CloseSerial(s.record.Serial)
+	if s.record.Kind != catalog.SlabKind_SLAB_KIND_PACK {
+		s.client.rt.Go(s.reportLength)
+	}
+}
+
+// reportLength lets a slab that many shards may name be closed while one of them is down.
+func (s *openSlab) reportLength() {
+	ctx, cancel := s.client.rt.WithTimeout(context.Background(), patience)
+	defer cancel()
+	leave := &catalog.LeaveSlab{Slab: s.record.Id, Writer: s.record.Writer, Length: s.length}
+	// If this is lost, the slab closes once all those shards have answered.
+	_, _ = s.client.meta.Do(ctx, entry.ShardOf(leave.Slab), &catalog.Command{Kind: &catalog.Command_LeaveSlab{LeaveSlab: leave}})
+}
+
+// open records a new slab in its home shard, before any byte of it is written.
+// With home zero any shard will do, and the first to answer decides. One that is late may be
+// electing a leader, so another is asked; but it is not given up, as all may be as slow.
+func (l *Lane) open(ctx context.Context, stores []string) (slab *openSlab, err error) {
+	c := l.client
+	if l.home != 0 {
+		return l.openIn(ctx, l.home, stores)
+	}
+	const shortestWait, longestWait = 50 * time.Millisecond, 2 * time.Second
+	ctx, end := c.rt.WithTimeout(ctx, patience)
+	defer end()
+	var tries []*task.Future[*openSlab]
+	shards := c.meta.Shards()
+	first := int(c.rt.Random() % uint64(shards))
+	for wait := max(2*c.meta.LateCommit(), shortestWait); len(tries) < shards; wait = wait * 3 / 2 {
+		shard := uint32((first+len(tries))%shards) + 1
+		tries = append(tries, task.Start(c.rt, func() (*openSlab, error) {
+			defer end()
+			return l.openIn(ctx, shard, stores)
+		}))
+		if !task.Sleep(ctx, c.rt, min(wait, longestWait)) {
+			break
+		}
+	}
+	for _, try := range tries {
+		switch opened, failure := try.Result(); {
+		case failure != nil:
+			err = errors.Join(err, failure)
+		case slab == nil:
+			slab = opened
+		default:
+			opened.release()
+		}
+	}
+	if slab == nil {
+		return nil, err
+	}
+	return slab, nil
+}
+
+func (l *Lane) openIn(ctx context.Context, home uint32, stores []string) (*openSlab, error) {
+	c := l.client
+	if err := c.session.Ensure(ctx, home); err != nil {
+		return nil, err
+	}
+	wanted := &catalog.Slab{Kind: l.kind, Code: l.code, Writer: c.session.Holder(), Serial: c.session.OpenSerial(), ExcludedShards: l.excludedShards()}
+	for _, name := range stores {
+		wanted.Copies = append(wanted.Copies, &catalog.Copy{Store: name})
+	}
+	result, err := c.meta.Do(ctx, home, &catalog.Command{Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}})
+	if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CONDITION_FAILED {
+		c.agreeOnBars(ctx, home)
+		err = fmt.Errorf("%w: one of %v is being drained", meta.ErrUnavailable, stores)
+	} else if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
+		if err = c.session.Refresh(ctx, home); err == nil {
+			err = fmt.Errorf("%w: the lease in shard %d had lapsed", meta.ErrUnavailable, home)
+		}
+	}
+	if err != nil {
+		c.session.CloseSerial(wanted.Serial)
+		return nil, err
+	}
+	slab := &openSlab{record: result.Slab.CloneVT(), client: c}
+	slab.users.Store(1)
+	c.places.Add(slab.record.Id, slab.record.Copies)
+	return slab, nil
+}
+
+// agreeOnBars brings up to date whichever is behind, this process or the shard, so
+// that a write need not wait for the next heartbeat of either.
+func (c *Client) agreeOnBars(ctx context.Context, shard uint32) {
+	refreshing, cancel := c.rt.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	_, _ = c.meta.RefreshRoster(refreshing) // Or the next heartbeat does.
+	_ = c.meta.RefreshBars(ctx, shard)      // Or the shard's leader does, within a second.
+}

@@ -1,0 +1,102 @@
+package chunks
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/storage/store"
+)
+
+func (c *Client) locate(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
+	if copies, ok := c.places.Get(id); ok {
+		return copies, nil
+	}
+	return c.lookUp(ctx, id)
+}
+
+func (c *Client) lookUp(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
+	records, err := c.meta.Slabs(ctx, []uint64{id})
+	if err != nil {
+		return nil, err
+	}
+	record := records.Found[id]
+	if record == nil || record.State == catalog.SlabState_SLAB_STATE_CONDEMNED {
+		c.NoteGone(id)
+		return nil, ErrGone
+	}
+	copies := record.CloneVT().Copies
+	c.places.Add(id, copies)
+	return copies, nil
+}
+
+// NoteGone remembers that a slab was wanted, and found deleted.
+func (c *Client) NoteGone(id uint64) { c.gone.Add(id, struct{}{}) }
+
+// Gone returns the last few such slabs. It is no harm if no file needs them.
+func (c *Client) Gone() []uint64 { return c.gone.Keys() }
+
+// due reports whether a pause has passed since something was last done for a slab, and if so starts the next.
+func (c *Client) due(done *lru.Cache[uint64, time.Duration], id uint64, pause time.Duration) bool {
+	now := c.rt.Elapsed()
+	if last, ok := done.Get(id); ok && now-last < pause {
+		return false
+	}
+	done.Add(id, now)
+	return true
+}
+
+// refresh looks a slab up again now and then, in the background. Reads that succeed
+// by rebuilding would otherwise never learn that repair has made the fragment anew.
+func (c *Client) refresh(id uint64) {
+	const pause = 10 * time.Second
+	if !c.due(c.refreshed, id, pause) {
+		return
+	}
+	c.rt.Go(func() {
+		ctx, cancel := c.rt.WithTimeout(context.Background(), pause)
+		defer cancel()
+		_, _ = c.lookUp(ctx, id) // The places that are known still serve.
+	})
+}
+
+// byPreference goes round the copies from the first, and leaves troubled stores for last.
+func (c *Client) byPreference(copies []*catalog.Copy, first int) []*catalog.Copy {
+	var good, troubled []*catalog.Copy
+	for i := range copies {
+		if held := copies[(first+i)%len(copies)]; c.picker.Responsive(held.Store) {
+			good = append(good, held)
+		} else {
+			troubled = append(troubled, held)
+		}
+	}
+	return append(good, troubled...)
+}
+
+// complain avoids a store that did not answer, and tells repair about a copy
+// that is missing or damaged.
+func (c *Client) complain(id uint64, name string, cause error) {
+	if !errors.Is(cause, store.ErrMissing) && !errors.Is(cause, store.ErrDamaged) {
+		c.picker.Avoid(name)
+		return
+	}
+	c.places.Remove(id)
+	if !c.due(c.suspected, id, time.Minute) {
+		return
+	}
+	c.rt.Go(func() {
+		there := func(held *catalog.Copy) bool { return held.Store == name }
+		if copies, err := c.lookUp(context.Background(), id); err == nil && !slices.ContainsFunc(copies, there) {
+			c.suspected.Remove(id) // It has only been moved.
+			return
+		}
+		c.logger.Warn("a copy could not be read", "slab", id, "store", name, "cause", cause)
+		// If this is lost, the scrub finds the copy.
+		_, _ = c.meta.Do(context.Background(), entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: id}})
+	})
+}

@@ -1,0 +1,76 @@
+package chunks
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// readCopies asks one copy after another, the next as soon as the last has failed
+// or is slow. It returns the parts that none of them had intact.
+func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts []Part) (_ []Part, err error) {
+	id, bytes := parts[0].Chunk.Slab, 0
+	offsets, lengths := make([]int64, len(parts)), make([]int64, len(parts))
+	for i, part := range parts {
+		offsets[i], lengths[i], _ = part.frames()
+		bytes += int(lengths[i])
+	}
+	ctx, cancel := c.rt.WithTimeout(ctx, silentAfter(bytes))
+	defer cancel()
+	first := warmCopy
+	if parts[0].Chunk.Staged {
+		first = int(c.rt.Random() % uint64(len(copies)))
+	}
+	copies = c.byPreference(copies, first)
+	q := newInquiry(id, offsets, lengths, len(copies))
+	filled := make([]bool, len(parts))
+	for asked, answered := 0, 0; answered < len(copies) && ctx.Err() == nil; {
+		timeout := task.Forever
+		if asked < len(copies) {
+			c.ask(ctx, q, copies[asked])
+			asked, timeout = asked+1, slowAfter(bytes)
+		}
+		if !c.rt.Wait(ctx, q.arrived, timeout) {
+			if ctx.Err() == nil {
+				c.picker.Avoid(copies[asked-1].Store)
+			}
+			continue
+		}
+		answered++
+		r := <-q.replies
+		complete := r.err == nil && fillAll(parts, filled, r.Frames, lengths)
+		if r.Return(); complete {
+			return nil, nil
+		}
+		if err = cmp.Or(r.err, store.ErrDamaged); ctx.Err() == nil {
+			c.complain(id, r.from, err)
+		}
+	}
+	var missing []Part
+	for i, part := range parts {
+		if !filled[i] {
+			missing = append(missing, part)
+		}
+	}
+	return missing, cmp.Or(err, ctx.Err())
+}
+
+func fillAll(parts []Part, filled []bool, frames []byte, lengths []int64) bool {
+	for i, part := range parts {
+		filled[i] = filled[i] || part.fill(frames[:lengths[i]])
+		frames = frames[lengths[i]:]
+	}
+	return !slices.Contains(filled, false)
+}
+
+// fill verifies the part's frames, and for a whole chunk also the checksum that
+// was committed with it.
+func (p Part) fill(frames []byte) bool {
+	offset, _, skip := p.frames()
+	return slab.Decode(p.Into, p.Chunk.Slab, offset, frames, skip) == nil && p.matchesCommit()
+}

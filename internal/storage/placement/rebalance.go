@@ -1,0 +1,168 @@
+package placement
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+const (
+	// Rebalancing begins when a store is this far from its fair share, and that is
+	// worth a part of its disk; or when it has next to nothing. Young slabs come
+	// and go, and are not worth chasing.
+	beginAtTilt       = 0.25
+	beginAtPartOfDisk = 0.01
+	nearlyEmptyAtTilt = 0.9
+	// It goes on until all are much nearer, or a round has achieved too little.
+	endAtTilt     = 0.08
+	leastProgress = 0.05
+	// leastTiltBytes is not worth a move, however small the cluster.
+	leastTiltBytes = 1 << 20
+)
+
+// Usage is how full a store is.
+type Usage struct {
+	Store, Rack            string
+	StoredBytes, FreeBytes int64
+}
+
+// PlanRebalance returns the round that follows the last, for stores sorted by name.
+// It has no tilts if they are all about equally full.
+func PlanRebalance(last *roster.Rebalance, stores []Usage) *roster.Rebalance {
+	next := &roster.Rebalance{Round: last.GetRound() + 1}
+	var begin, goOn bool
+	for i, fair := range fairShares(stores) {
+		s, share := stores[i], float64(fair)
+		surplus := s.StoredBytes - fair
+		off := math.Abs(float64(surplus))
+		if off > leastTiltBytes {
+			begin = begin || off > max(beginAtTilt*share, beginAtPartOfDisk*float64(s.StoredBytes+s.FreeBytes)) ||
+				surplus < 0 && off > nearlyEmptyAtTilt*share
+			goOn = goOn || off > endAtTilt*share
+		}
+		// What one store lacks may be a small surplus on each of the others.
+		if off > endAtTilt*share/float64(max(len(stores), 8)) {
+			next.Tilts = append(next.Tilts, &roster.Tilt{Store: s.Store, StoredBytes: s.StoredBytes, SurplusBytes: surplus})
+		}
+	}
+	if !begin && (!goOn || !Progressed(last, next)) {
+		next.Tilts = nil
+	}
+	return next
+}
+
+// Progressed reports whether a round left clearly less to move than it found.
+func Progressed(last, next *roster.Rebalance) bool {
+	return float64(Surplus(next)) < (1-leastProgress)*float64(Surplus(last))
+}
+
+// Surplus is how many bytes a round sets out to move.
+func Surplus(round *roster.Rebalance) (bytes int64) {
+	for _, tilt := range round.GetTilts() {
+		bytes += max(tilt.SurplusBytes, 0)
+	}
+	return bytes
+}
+
+// fairShares divides what is stored by capacity; but no rack's share is more than
+// one copy of everything, if there are racks enough for that.
+func fairShares(stores []Usage) []int64 {
+	var stored, capacity float64
+	var racks []string
+	ofRack := map[string]float64{}
+	for _, s := range stores {
+		if _, seen := ofRack[s.Rack]; !seen {
+			racks = append(racks, s.Rack)
+		}
+		room := float64(s.StoredBytes + s.FreeBytes + 1)
+		stored, capacity, ofRack[s.Rack] = stored+float64(s.StoredBytes), capacity+room, ofRack[s.Rack]+room
+	}
+	slices.SortStableFunc(racks, func(a, b string) int { return cmp.Compare(ofRack[b], ofRack[a]) })
+	most, fullness := stored, map[string]float64{}
+	if len(racks) >= Copies {
+		most = stored / Copies
+	}
+	for _, rack := range racks {
+		share := min(most, stored*ofRack[rack]/max(capacity, 1))
+		fullness[rack], stored, capacity = share/ofRack[rack], stored-share, capacity-ofRack[rack]
+	}
+	shares := make([]int64, len(stores))
+	for i, s := range stores {
+		shares[i] = int64(fullness[s.Rack] * float64(s.StoredBytes+s.FreeBytes+1))
+	}
+	return shares
+}
+
+// Round is a plan of rebalancing, as one shard reads it.
+type Round struct {
+	plan *roster.Rebalance
+	// neediest is the greatest lack of any store.
+	neediest int64
+}
+
+// NewRound reads a plan, which may be nil.
+func NewRound(plan *roster.Rebalance) Round {
+	r := Round{plan: plan}
+	for _, tilt := range plan.GetTilts() {
+		r.neediest = max(r.neediest, -tilt.SurplusBytes)
+	}
+	return r
+}
+
+// HasSurplus reports whether a store is one of those that give.
+func (r Round) HasSurplus(store string) bool { return r.tilt(store).GetSurplusBytes() > 0 }
+
+// Gives reports whether a store gives up its copy of a slab. The copies drawn add
+// up to about its surplus, with no word between the shards; and as the lot is a
+// hash, a new leader draws exactly those that its predecessor has not yet moved.
+func (r Round) Gives(store string, slab uint64, length int64) bool {
+	tilt := r.tilt(store)
+	return r.HasSurplus(store) && length < tilt.SurplusBytes+r.neediest &&
+		float64(r.turn(store, entry.ShardOf(slab), entry.BinOf(slab)))+r.lot(store, slab) < binsToGive(tilt)
+}
+
+// GivingBins returns the bins that have all of a shard's slabs that a store gives.
+// It gives bin after bin, so that a small surplus is found without a look at the rest.
+func (r Round) GivingBins(store string, shard uint32) (bins entry.BinSet) {
+	if r.HasSurplus(store) {
+		for bin := range bins {
+			bins[bin] = float64(r.turn(store, shard, bin)) < binsToGive(r.tilt(store))
+		}
+	}
+	return bins
+}
+
+func binsToGive(tilt *roster.Tilt) float64 {
+	return entry.Bins * float64(tilt.SurplusBytes) / float64(tilt.StoredBytes)
+}
+
+// turn is how many bins a store gives before this one.
+func (r Round) turn(store string, shard uint32, bin int) int {
+	return (bin + int(entry.Bins*r.lot(store, entry.NewID(shard, 0)))) % entry.Bins
+}
+
+// Takes reports whether a store may be given a copy of a slab: the more it lacks, the likelier.
+func (r Round) Takes(store string, slab uint64, length int64) bool {
+	lack := -r.tilt(store).GetSurplusBytes()
+	return length < 2*lack && r.lot(store, slab) < float64(lack)/float64(r.neediest)
+}
+
+func (r Round) tilt(store string) *roster.Tilt {
+	tilts := r.plan.GetTilts()
+	if i, found := slices.BinarySearchFunc(tilts, store, func(t *roster.Tilt, name string) int { return cmp.Compare(t.Store, name) }); found {
+		return tilts[i]
+	}
+	return nil
+}
+
+// lot is a number from 0 to 1.
+func (r Round) lot(store string, slab uint64) float64 {
+	key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(store), slab), r.plan.GetRound())
+	return float64(xxhash.Sum64(key)) / math.MaxUint64
+}

@@ -1,0 +1,40 @@
+package placement_test
+
+import (
+	"fmt"
+	"testing"
+
+	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// usages are of disks of 1,000 GB, in the racks of these letters.
+func usages(racks string, gigabytes ...int64) (all []placement.Usage) {
+	for i, stored := range gigabytes {
+		all = append(all, placement.Usage{Store: fmt.Sprint("store-", i), Rack: racks[i : i+1], StoredBytes: stored << 30, FreeBytes: (1000 - stored) << 30})
+	}
+	return all
+}
+
+func TestWhenStoresAreEvenedOut(t *testing.T) {
+	begun := placement.PlanRebalance(nil, usages("abcde", 500, 500, 500, 500, 0))
+	nearly := placement.PlanRebalance(begun, usages("abcde", 415, 415, 415, 415, 340))
+	for _, test := range []struct {
+		why    string
+		last   *roster.Rebalance
+		stores []placement.Usage
+		want   bool
+	}{
+		{"one is new", nil, usages("abcde", 4, 4, 4, 4, 0), true},
+		{"they are far apart", nil, usages("abcde", 600, 400, 400, 400, 400), true},
+		{"far apart, but all nearly empty", nil, usages("abcde", 6, 2, 4, 4, 4), false},
+		{"a little apart", nil, usages("abcde", 415, 415, 415, 415, 340), false},
+		{"a little apart, and coming nearer", begun, usages("abcde", 415, 415, 415, 415, 340), true},
+		{"a little apart, and coming no nearer", nearly, usages("abcde", 415, 415, 415, 415, 340), false},
+		{"each of three racks must have a copy", nil, usages("aabc", 200, 200, 400, 400), false},
+	} {
+		if round := placement.PlanRebalance(test.last, test.stores); len(round.Tilts) > 0 != test.want {
+			t.Errorf("%s: %v", test.why, round)
+		}
+	}
+}

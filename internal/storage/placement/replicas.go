@@ -1,0 +1,184 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+const (
+	// joinsPerNode bounds the snapshots that one meta node takes in at once.
+	joinsPerNode = 3
+	// leastMoves groups may move at once for the sake of balance, or one for each
+	// meta node if that is more.
+	leastMoves = 4
+)
+
+// PlanGroups returns the next moves towards groups that have the wanted number of
+// replicas, none on a node that is draining or lost, over as many racks as can be,
+// and with replicas and leaders spread evenly. A move changes one replica. An
+// empty plan means that there is nothing to do, or nothing more just now.
+func PlanGroups(r *roster.Roster, lost func(*roster.Node) bool) []*roster.Move {
+	p := newGroupPlan(r, lost)
+	for _, improve := range []func(*roster.Group) []uint64{p.restore, p.even} {
+		for group, g := range r.Groups {
+			if p.planned[group] == nil && p.hasMajority(g) {
+				p.adopt(group, improve(g))
+			}
+		}
+	}
+	p.spreadLeaders()
+	return slices.DeleteFunc(p.planned, func(m *roster.Move) bool { return m == nil })
+}
+
+// groupPlan is a plan in the making. Its counts include the moves made so far.
+type groupPlan struct {
+	roster *roster.Roster
+	nodes  map[uint64]*roster.Node
+	// able nodes can take a replica, and unfit ones must give theirs up.
+	able  []*roster.Node
+	unfit map[uint64]bool
+
+	planned        []*roster.Move
+	holds, joining map[uint64]int
+	moving         int
+}
+
+func newGroupPlan(r *roster.Roster, lost func(*roster.Node) bool) *groupPlan {
+	p := &groupPlan{
+		roster: r, nodes: map[uint64]*roster.Node{}, able: r.Able(config.Meta), unfit: map[uint64]bool{},
+		planned: make([]*roster.Move, len(r.Groups)), holds: map[uint64]int{}, joining: map[uint64]int{},
+	}
+	for _, n := range r.WithRole(config.Meta) {
+		p.nodes[n.Id], p.unfit[n.Id] = n, n.Draining() || lost(n)
+	}
+	for _, g := range r.Groups {
+		for _, id := range g.Replicas {
+			p.holds[id]++
+		}
+		if g.Moving && p.hasMajority(g) { // One that is stuck must not hold up the others.
+			p.moving++
+			for _, id := range g.Joining {
+				p.joining[id]++
+			}
+		}
+	}
+	return p
+}
+
+func (p *groupPlan) isDown(id uint64) bool  { return !p.nodes[id].Serving() }
+func (p *groupPlan) isUnfit(id uint64) bool { return p.unfit[id] }
+
+func (p *groupPlan) hasMajority(g *roster.Group) bool {
+	holders := g.Holders()
+	return 2*len(slices.DeleteFunc(slices.Clone(holders), p.isDown)) >= len(holders)
+}
+
+func (p *groupPlan) adopt(group int, replicas []uint64) {
+	if replicas == nil {
+		return
+	}
+	g := p.roster.Groups[group]
+	p.planned[group] = &roster.Move{Group: uint32(group), Generation: g.Generation, Replicas: replicas}
+	p.moving++
+	for _, id := range g.Replicas {
+		p.holds[id]--
+	}
+	for _, id := range replicas {
+		if p.holds[id]++; !slices.Contains(g.Replicas, id) {
+			p.joining[id]++
+		}
+	}
+}
+
+// restore returns better replicas for a group that has too few, too many or an unfit one.
+func (p *groupPlan) restore(g *roster.Group) []uint64 {
+	gone := func(id uint64) bool { return p.isUnfit(id) && p.isDown(id) }
+	switch wanted := p.roster.WantedReplicas(); {
+	case slices.ContainsFunc(g.Joining, p.isUnfit):
+		return g.Holders() // The move is called off, and the next one chooses anew.
+	case g.Moving && (len(g.Joining) > 0 || !slices.ContainsFunc(g.Replicas, gone)):
+		return nil // But one that died between catching up and its first vote would be awaited for ever.
+	case len(g.Replicas) > wanted:
+		return p.best(p.reductions(g.Replicas))
+	case len(g.Replicas) < wanted:
+		return p.best(p.additions(g.Replicas, g))
+	case slices.ContainsFunc(g.Replicas, p.isUnfit):
+		return p.best(p.additions(p.best(p.reductions(g.Replicas)), g))
+	}
+	return nil
+}
+
+// even returns replicas that crowd racks or nodes less, if the throttle allows.
+func (p *groupPlan) even(g *roster.Group) []uint64 {
+	if g.Moving || p.moving >= max(leastMoves, len(p.able)) || slices.ContainsFunc(g.Replicas, p.isDown) {
+		return nil
+	}
+	var choices [][]uint64
+	for _, fewer := range p.reductions(g.Replicas) {
+		choices = append(choices, p.additions(fewer, g)...)
+	}
+	best := p.best(choices)
+	// The newcomer's count lacks this group. If it is only one lower, the move would be undone.
+	if best == nil || cmp.Or(cmp.Compare(p.crowding(best), p.crowding(g.Replicas)), cmp.Compare(p.load(best)+1, p.load(g.Replicas))) >= 0 {
+		return nil
+	}
+	return best
+}
+
+func (p *groupPlan) reductions(replicas []uint64) (choices [][]uint64) {
+	for i := range replicas {
+		choices = append(choices, slices.Delete(slices.Clone(replicas), i, i+1))
+	}
+	return choices
+}
+
+// additions leaves out busy nodes only after the choice among racks, so that the
+// throttle delays a move, and never makes it a worse one.
+func (p *groupPlan) additions(replicas []uint64, g *roster.Group) (choices [][]uint64) {
+	for _, n := range p.able {
+		if !slices.Contains(g.Replicas, n.Id) {
+			choices = append(choices, append(slices.Clone(replicas), n.Id))
+		}
+	}
+	best := p.best(choices)
+	return slices.DeleteFunc(choices, func(choice []uint64) bool {
+		return p.joining[choice[len(choice)-1]] >= joinsPerNode || p.crowding(choice) > p.crowding(best)
+	})
+}
+
+func (p *groupPlan) best(choices [][]uint64) []uint64 {
+	if len(choices) == 0 {
+		return nil
+	}
+	return slices.MinFunc(choices, func(a, b []uint64) int {
+		return cmp.Or(cmp.Compare(count(a, p.isUnfit), count(b, p.isUnfit)), cmp.Compare(count(a, p.isDown), count(b, p.isDown)),
+			cmp.Compare(p.crowding(a), p.crowding(b)), cmp.Compare(p.load(a), p.load(b)))
+	})
+}
+
+// crowding counts the pairs of replicas that share a rack.
+func (p *groupPlan) crowding(replicas []uint64) (pairs int) {
+	for i, id := range replicas {
+		pairs += count(replicas[:i], func(other uint64) bool { return p.nodes[other].GetRack() == p.nodes[id].GetRack() })
+	}
+	return pairs
+}
+
+func (p *groupPlan) load(replicas []uint64) (sum int) {
+	for _, id := range replicas {
+		sum += p.holds[id]
+	}
+	return sum
+}
+
+func count(ids []uint64, matches func(uint64) bool) (matching int) {
+	for _, id := range ids {
+		if matches(id) {
+			matching++
+		}
+	}
+	return matching
+}

@@ -1,0 +1,111 @@
+package slab
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"fernhill.example/quarry/internal/base/disk"
+)
+
+// Durability says what an append's success promises.
+type Durability int
+
+const (
+	// Synced promises that the copy survives a crash, up to the append's end.
+	Synced Durability = iota
+	// Deferred leaves that to a later append.
+	Deferred
+	// Shelved is Synced for a copy that is not expected to be read, and so leaves
+	// the page cache to those that are.
+	Shelved
+)
+
+// Addition is whole frames for the end of a copy.
+type Addition struct {
+	Offset     int64
+	Frames     []byte
+	Durability Durability
+	Room       Room
+	// ExpectedBytes guesses how long a new staging copy will get, to choose a file to reuse.
+	ExpectedBytes int64
+}
+
+// Append adds frames at the exact end of a copy; offset zero creates it.
+// A copy takes appends until it is sealed or deleted, or the engine restarts.
+func (e *Engine) Append(ctx context.Context, id ID, add Addition) error {
+	if sound := len(SoundPrefix(id.Salt(), add.Offset, add.Frames)); sound < len(add.Frames) {
+		return damagedAt(id.Slab, add.Offset+int64(sound))
+	}
+	return e.handles.inTurn(ctx, id, func(h *handle) error {
+		if err := e.openForAppend(h, add); err != nil {
+			return err
+		}
+		if err := e.write(h, add.Offset, add.Frames); err != nil {
+			return err
+		}
+		if add.Room == Twice {
+			e.ledger.book(id, int64(len(add.Frames)))
+		}
+		return e.persist(h, add.Offset, add.Frames, add.Durability)
+	})
+}
+
+// persist does what a durability promises for frames that were just written.
+func (e *Engine) persist(h *handle, offset int64, frames []byte, durability Durability) error {
+	if durability == Deferred {
+		startWriting(h.file, offset, frames)
+		return nil
+	}
+	err := e.flush(h)
+	if cached, ok := h.file.(disk.Cached); ok && err == nil && durability == Shelved {
+		cached.Evict(offset + int64(len(frames)))
+	}
+	return err
+}
+
+func (e *Engine) openForAppend(h *handle, add Addition) (err error) {
+	if err := e.hasRoom(add.Room); err != nil {
+		return err
+	}
+	switch accepted, fresh := e.ledger.appendable(h.id, add.Offset); {
+	case !accepted, fresh && h.file != nil:
+		return ErrClosed
+	case !fresh:
+		return h.open(e.dir.Open)
+	case add.Room == Twice:
+		err = e.createPadded(h, add.ExpectedBytes)
+	default:
+		err = h.open(e.dir.Create)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return ErrClosed
+	}
+	if err != nil {
+		return writeError(err)
+	}
+	e.ledger.grow(h.id, 0)
+	return nil
+}
+
+// write leaves the copy ending either after the frames or where it did before,
+// or else closed.
+func (e *Engine) write(h *handle, offset int64, frames []byte) error {
+	h.dirty = true
+	if _, err := h.file.WriteAt(frames, offset); err != nil {
+		if h.file.Truncate(offset) != nil {
+			e.ledger.close(h.id)
+		}
+		return writeError(err)
+	}
+	end := offset + int64(len(frames))
+	h.pad(offset, end)
+	e.ledger.grow(h.id, end)
+	return nil
+}
+
+func startWriting(file disk.File, offset int64, frames []byte) {
+	if early, ok := file.(disk.EarlyWriter); ok && len(frames) > 0 {
+		early.StartWriting(offset, int64(len(frames)))
+	}
+}

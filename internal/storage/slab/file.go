@@ -1,0 +1,34 @@
+package slab
+
+import (
+	"errors"
+	"io/fs"
+
+	"fernhill.example/quarry/internal/base/disk"
+)
+
+// ReadFile returns a small file that the store keeps beside its copies.
+func (e *Engine) ReadFile(name string) ([]byte, error) { return disk.ReadFile(e.dir, name) }
+
+// WriteFile replaces such a file, durably and atomically. Calls for one name must take turns.
+// Its fsyncs are the engine's, so one that fails takes the disk out of service.
+func (e *Engine) WriteFile(name string, content []byte) error {
+	draft := name + draftSuffix
+	if err := e.dir.Remove(draft); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := e.dir.Create(draft)
+	if err != nil {
+		return writeError(err)
+	}
+	if _, err = file.WriteAt(content, 0); err == nil {
+		err = e.sync(file)
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = e.dir.Rename(draft, name)
+	}
+	if err != nil {
+		return writeError(err)
+	}
+	return e.syncDirectory()
+}

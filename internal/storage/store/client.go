@@ -1,0 +1,160 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+// Client talks to stores. It tries each request once.
+type Client struct {
+	Network rpc.Network
+	// Timeline returns the timeline of a shard whose orders this client carries: to
+	// seal, fetch or delete. It is nil in a process that gives none.
+	Timeline func(shard uint32) uint64
+}
+
+func (c Client) timelineOf(id *CopyID) uint64 {
+	if c.Timeline == nil {
+		return 0
+	}
+	return c.Timeline(entry.ShardOf(id.GetSlab()))
+}
+
+// Append adds whole frames at the exact end of a copy. A store that has
+// restarted since the copy was created answers ErrClosed.
+func (c Client) Append(ctx context.Context, address string, request *AppendRequest) error {
+	return c.call(ctx, address, routeForSize(appendRoute, int64(len(request.Frames))), request, &Ack{})
+}
+
+// Read returns the requested ranges one after another. The caller verifies them.
+func (c Client) Read(ctx context.Context, address string, request *ReadRequest) ([]byte, error) {
+	loan, err := c.Borrow(ctx, address, request)
+	return loan.GetFrames(), err
+}
+
+// Loan is what a store has read, in memory that can serve another read.
+type Loan struct {
+	ReadResponse
+	giveBack func()
+}
+
+// Borrow implements rpc.Borrower.
+func (l *Loan) Borrow(giveBack func()) { l.giveBack = giveBack }
+
+// Return ends the use of the frames.
+func (l *Loan) Return() {
+	if l.giveBack != nil {
+		l.giveBack()
+	}
+	l.Frames, l.giveBack = nil, nil
+}
+
+// Borrow is Read for a caller that is soon done with the bytes. After an error
+// the loan is empty.
+func (c Client) Borrow(ctx context.Context, address string, request *ReadRequest) (*Loan, error) {
+	total, err := request.totalBytes()
+	if err != nil {
+		return &Loan{}, err
+	}
+	response := &Loan{}
+	if err := c.call(ctx, address, routeForSize(readRoute, total), request, response); err != nil {
+		return &Loan{}, err
+	}
+	if int64(len(response.Frames)) != total {
+		return &Loan{}, fmt.Errorf("store %s sent %d bytes for %d: %w", address, len(response.Frames), total, ErrDamaged)
+	}
+	return response, nil
+}
+
+// Seal ends a copy's appends and makes it durable in the given shape.
+func (c Client) Seal(ctx context.Context, address string, request *ShapeRequest) error {
+	request.Timeline = c.timelineOf(request.Id)
+	return c.call(ctx, address, sealRoute, request, &Ack{})
+}
+
+// Verify has the store check every frame of a copy.
+func (c Client) Verify(ctx context.Context, address string, request *ShapeRequest) error {
+	return c.call(ctx, address, verifyRoute, request, &Ack{})
+}
+
+// Fetch has the store make a durable, verified copy out of other stores'.
+// ErrMissing and ErrDamaged mean that every source answered, and none had some frame.
+func (c Client) Fetch(ctx context.Context, address string, request *FetchRequest) error {
+	request.Timeline = c.timelineOf(request.Id)
+	return c.call(ctx, address, fetchRoute, request, &Ack{})
+}
+
+// Delete durably removes up to MaxCopies copies of one home shard, whether or not they are there.
+func (c Client) Delete(ctx context.Context, address string, ids []*CopyID) error {
+	request := &CopyList{Ids: ids}
+	if len(ids) > 0 {
+		request.Timeline = c.timelineOf(ids[0])
+	}
+	return c.call(ctx, address, deleteRoute, request, &Ack{})
+}
+
+// Stat describes up to MaxCopies copies, in the order asked.
+func (c Client) Stat(ctx context.Context, address string, ids []*CopyID) ([]*CopyInfo, error) {
+	var response CopyInfoList
+	if err := c.call(ctx, address, statRoute, &CopyList{Ids: ids}, &response); err != nil {
+		return nil, err
+	}
+	if len(response.Copies) != len(ids) {
+		return nil, fmt.Errorf("store %s described %d copies for %d", address, len(response.Copies), len(ids))
+	}
+	return response.Copies, nil
+}
+
+// List returns a page of a store's copies. The limit is at most MaxCopies,
+// which zero also stands for; a shorter page is the last.
+func (c Client) List(ctx context.Context, address string, request *ListRequest) ([]*CopyInfo, error) {
+	var response CopyInfoList
+	if err := c.call(ctx, address, listRoute, request, &response); err != nil {
+		return nil, err
+	}
+	return response.Copies, nil
+}
+
+// Tally sums up the copies that a store has of one shard's slabs.
+func (c Client) Tally(ctx context.Context, address string, shard uint32) (*TallyResponse, error) {
+	response := &TallyResponse{}
+	return response, c.call(ctx, address, tallyRoute, &TallyRequest{Shard: shard}, response)
+}
+
+// Witness tells a store how far some groups have come, and returns all the points that it has then.
+func (c Client) Witness(ctx context.Context, address string, request *timeline.Updates) (*timeline.Points, error) {
+	return c.points(ctx, address, witnessRoute, request)
+}
+
+// Seen returns the latest point of each group that a store has heard of.
+func (c Client) Seen(ctx context.Context, address string) (*timeline.Points, error) {
+	return c.points(ctx, address, seenRoute, &SeenRequest{})
+}
+
+func (c Client) points(ctx context.Context, address string, route rpc.Route, request rpc.Message) (*timeline.Points, error) {
+	seen := &timeline.Points{}
+	if err := c.Network.Call(ctx, address, route, request, seen); err != nil {
+		return nil, fmt.Errorf("%s at %s: %w", route.Name, address, err)
+	}
+	return seen, nil
+}
+
+type refusable interface {
+	rpc.Message
+	GetRefusal() Refusal
+}
+
+func (c Client) call(ctx context.Context, address string, route rpc.Route, request rpc.Message, response refusable) error {
+	err := c.Network.Call(ctx, address, route, request, response)
+	if err == nil {
+		err = response.GetRefusal().asError()
+	}
+	if err != nil {
+		return fmt.Errorf("%s at %s: %w", route.Name, address, err)
+	}
+	return nil
+}

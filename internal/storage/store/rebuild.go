@@ -1,0 +1,92 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// rebuilder makes one copy of a striped slab out of the others, frame by frame,
+// so that copies which are damaged in different places still cover for each other.
+type rebuilder struct {
+	server   *Server
+	id       slab.ID
+	code     entry.Code
+	fragment int
+	// sources are tried in order. One that fails goes to the end.
+	sources []*Source
+}
+
+func (s *Server) newRebuilder(id slab.ID, request *FetchRequest) (*rebuilder, error) {
+	r := &rebuilder{server: s, id: id, code: request.Code, fragment: entry.FragmentOf(id.Copy)}
+	belongs := func(fragment int) bool { return r.code.Known() && fragment >= 0 && fragment < r.code.Width() }
+	if !belongs(r.fragment) {
+		return nil, fmt.Errorf("copy %x is no fragment of %v", id.Copy, r.code)
+	}
+	for _, source := range request.Sources {
+		switch fragment := entry.FragmentOf(source.GetCopy()); {
+		case !belongs(fragment):
+			return nil, fmt.Errorf("source %x is no fragment of %v", source.GetCopy(), r.code)
+		case fragment == r.fragment: // It is being moved, and one read may do.
+			r.sources = append([]*Source{source}, r.sources...)
+		default:
+			r.sources = append(r.sources, source)
+		}
+	}
+	return r, nil
+}
+
+// gather reads from as few sources as yield a frame. It calls the frames damaged
+// only if every source has answered.
+func (r *rebuilder) gather(ctx context.Context, block slab.Span, read readFrom) ([]byte, error) {
+	stripe, blocks := r.server.coder.Stripe(r.code, r.id.Slab), make([][]byte, r.code.Width())
+	var useful, useless []*Source
+	unread, verdict := r.sources, ErrDamaged
+	defer func() { r.sources = append(append(useful, unread...), useless...) }()
+	for len(unread) > 0 && ctx.Err() == nil {
+		count := min(max(r.code.Needed()-len(useful), 1), len(unread))
+		if entry.FragmentOf(unread[0].Copy) == r.fragment {
+			count = 1
+		}
+		answers, errs := make([][]byte, count), make([]error, count)
+		task.Each(r.server.rt, count, count, func(i int) { answers[i], errs[i] = read(unread[i]) })
+		for i, source := range unread[:count] {
+			if fragment := entry.FragmentOf(source.Copy); stripe.Payload(fragment, block.Offset, answers[i]) != nil {
+				blocks[fragment], useful = answers[i], append(useful, source)
+				continue
+			}
+			useless = append(useless, source)
+			if err := errs[i]; err != nil && !errors.Is(err, ErrMissing) && !errors.Is(err, ErrDamaged) {
+				verdict = unanswered(err)
+			}
+		}
+		unread = unread[count:]
+		if frames := r.recover(stripe, block.Offset, blocks); len(frames) > 0 {
+			return frames, nil
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return nil, verdict
+}
+
+// recover returns as many of the new copy's frames as the blocks yield.
+func (r *rebuilder) recover(stripe slab.Stripe, offset int64, blocks [][]byte) (frames []byte) {
+	rest := make([][]byte, len(blocks))
+	for {
+		for i, block := range blocks {
+			rest[i] = block[min(len(frames), len(block)):]
+		}
+		at := offset + int64(len(frames))
+		payload := stripe.Recover(r.fragment, at, rest)
+		if payload == nil {
+			return frames
+		}
+		frames = slab.AppendChunk(frames, r.id.Salt(), at, payload)
+	}
+}

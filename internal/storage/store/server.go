@@ -1,0 +1,136 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// Usage is the state of a store's disk.
+type Usage = slab.Usage
+
+// Server is a store.
+type Server struct {
+	rt      task.Runtime
+	engine  *slab.Engine
+	witness *witness
+	peers   Client
+	logger  *slog.Logger
+	buffers rpc.BufferPool
+	pacer   *pacer
+	coder   *slab.Coder
+	grants  grants
+
+	// Each kind of work has a limit of its own, so that none can crowd out another. Each call
+	// that waits for the disk takes a thread, so a stalled disk must not be handed every request.
+	appends, reads, seals, deletes, surveys, fetches, verifies *flow.Limit
+}
+
+// Open starts a store on a directory. It uses the network to fetch from other stores.
+func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logger) (*Server, error) {
+	engine, err := slab.Open(rt, dir, logger)
+	if err != nil {
+		return nil, err
+	}
+	witness, err := openWitness(rt, engine, logger)
+	if err != nil {
+		return nil, err
+	}
+	const (
+		// A caller that has waited this long has usually gone elsewhere.
+		patience = 10 * time.Second
+		// Waiting fetches and verifies take up bulk calls, which users need too.
+		backgroundQueue = 32
+		queue           = 4096
+	)
+	return &Server{
+		rt: rt, engine: engine, witness: witness, peers: Client{Network: network}, logger: logger,
+		pacer:    &pacer{rt: rt},
+		coder:    slab.NewCoder(),
+		appends:  flow.NewLimit(rt, flow.Config{Capacity: 256, Queue: queue, Wait: patience}),
+		reads:    flow.NewLimit(rt, flow.Config{Capacity: 128, Queue: queue, Wait: patience}),
+		seals:    flow.NewLimit(rt, flow.Config{Capacity: 16, Queue: queue, Wait: patience}),
+		deletes:  flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: queue, Wait: patience}),
+		surveys:  flow.NewLimit(rt, flow.Config{Capacity: 4, Queue: queue, Wait: patience}),
+		fetches:  flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: backgroundQueue, Wait: task.Forever}),
+		verifies: flow.NewLimit(rt, flow.Config{Capacity: 1, Queue: backgroundQueue, Wait: task.Forever}),
+	}, nil
+}
+
+// Register adds the store's routes.
+func (s *Server) Register(mux rpc.Mux) {
+	rpc.Handle(mux, appendRoute, keepingNothing(acknowledged(s.appends, s.append)))
+	rpc.Handle(mux, sealRoute, acknowledged(s.seals, s.seal))
+	rpc.Handle(mux, deleteRoute, acknowledged(s.deletes, s.delete))
+	rpc.Handle(mux, fetchRoute, acknowledged(s.fetches, s.fetch))
+	rpc.Handle(mux, verifyRoute, acknowledged(s.verifies, s.verify))
+	rpc.Handle(mux, statRoute, surveyed(s.surveys, s.stat))
+	rpc.Handle(mux, listRoute, surveyed(s.surveys, s.list))
+	rpc.Handle(mux, tallyRoute, s.tally)
+	rpc.Handle(mux, witnessRoute, s.witness.record)
+	rpc.Handle(mux, seenRoute, s.witness.testify)
+	rpc.Handle(mux, readRoute, s.read)
+	rpc.Handle(mux, grantRoute, s.grant)
+}
+
+// Usage makes one cheap call to the disk.
+func (s *Server) Usage() Usage { return s.engine.Usage() }
+
+var errBusy = errors.New("the store has too much work of this kind; try again later")
+
+// within does work once its limit has room for it.
+func within(ctx context.Context, limit *flow.Limit, work func() error) error {
+	turn, err := limit.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return cmp.Or(ctx.Err(), errBusy)
+	}
+	defer turn.Release()
+	return work()
+}
+
+// acknowledged makes a handler of work that yields only success or a refusal.
+func acknowledged[Request any](limit *flow.Limit, work func(context.Context, Request) error) func(context.Context, Request) (*Ack, error) {
+	return func(ctx context.Context, request Request) (*Ack, error) {
+		refusal, err := asRefusal(within(ctx, limit, func() error { return work(ctx, request) }))
+		return &Ack{Refusal: refusal}, err
+	}
+}
+
+// finalAck acknowledges a request whose bytes are no longer needed.
+type finalAck struct{ *Ack }
+
+func (finalAck) ReturnsRequest() {}
+
+func keepingNothing[Request any](serve func(context.Context, Request) (*Ack, error)) func(context.Context, Request) (finalAck, error) {
+	return func(ctx context.Context, request Request) (finalAck, error) {
+		ack, err := serve(ctx, request)
+		return finalAck{ack}, err
+	}
+}
+
+// surveyed makes a handler of work that describes copies.
+func surveyed[Request any](limit *flow.Limit, work func(Request) ([]slab.Info, error)) func(context.Context, Request) (*CopyInfoList, error) {
+	return func(ctx context.Context, request Request) (*CopyInfoList, error) {
+		var found []slab.Info
+		refusal, err := asRefusal(within(ctx, limit, func() (err error) {
+			found, err = work(request)
+			return err
+		}))
+		response := &CopyInfoList{Refusal: refusal, Copies: make([]*CopyInfo, len(found))}
+		for i, info := range found {
+			response.Copies[i] = &CopyInfo{
+				Id:      &CopyID{Slab: info.ID.Slab, Copy: info.ID.Copy},
+				Present: info.Present, SizeBytes: info.SizeBytes, ModifiedUnix: info.ModifiedUnix, Growing: info.Growing,
+			}
+		}
+		return response, err
+	}
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"fernhill.example/quarry/internal/storage/slab"
+)
+
+func (id *CopyID) parse() (slab.ID, error) {
+	if id == nil {
+		return slab.ID{}, errors.New("the request names no copy")
+	}
+	return slab.ID{Slab: id.Slab, Copy: id.Copy}, nil
+}
+
+func (l *CopyList) parse() ([]slab.ID, error) {
+	if len(l.Ids) > MaxCopies {
+		return nil, fmt.Errorf("%d copies are more than the %d allowed", len(l.Ids), MaxCopies)
+	}
+	ids := make([]slab.ID, len(l.Ids))
+	for i, id := range l.Ids {
+		ids[i] = slab.ID{Slab: id.GetSlab(), Copy: id.GetCopy()}
+	}
+	return ids, nil
+}
+
+// parseShaped insists on a shape: taking none for an empty one would seal a
+// copy to nothing.
+func parseShaped(copyID *CopyID, shape *Shape) (slab.ID, slab.Shape, error) {
+	id, err := copyID.parse()
+	if err != nil {
+		return id, slab.Shape{}, err
+	}
+	if shape == nil {
+		return id, slab.Shape{}, errors.New("the request has no shape")
+	}
+	gaps := make([]slab.Span, len(shape.Gaps))
+	for i, gap := range shape.Gaps {
+		gaps[i] = slab.Span{Offset: gap.GetOffset(), Length: gap.GetLength()}
+	}
+	parsed, err := slab.NewShape(shape.Length, gaps)
+	return id, parsed, err
+}
+
+func (d Durability) parse() (slab.Durability, error) {
+	switch d {
+	case Durability_DURABILITY_SYNCED:
+		return slab.Synced, nil
+	case Durability_DURABILITY_DEFERRED:
+		return slab.Deferred, nil
+	case Durability_DURABILITY_SHELVED:
+		return slab.Shelved, nil
+	default:
+		return 0, fmt.Errorf("unknown durability %d", d)
+	}
+}
+
+func (r Room) parse() (slab.Room, error) {
+	switch r {
+	case Room_ROOM_ONCE:
+		return slab.Once, nil
+	case Room_ROOM_TWICE:
+		return slab.Twice, nil
+	case Room_ROOM_RESERVE:
+		return slab.Reserve, nil
+	default:
+		return 0, fmt.Errorf("unknown room %d", r)
+	}
+}
+
+// totalBytes checks a read's ranges, and sums them.
+func (r *ReadRequest) totalBytes() (int64, error) {
+	if len(r.Offsets) != len(r.Lengths) || len(r.Offsets) > MaxReadRanges {
+		return 0, fmt.Errorf("a read has %d offsets and %d lengths; it may have up to %d pairs",
+			len(r.Offsets), len(r.Lengths), MaxReadRanges)
+	}
+	var total int64
+	for i, length := range r.Lengths {
+		if err := (slab.Span{Offset: r.Offsets[i], Length: length}).Validate(); err != nil {
+			return 0, err
+		}
+		total += length
+	}
+	if total > MaxReadBytes {
+		return 0, fmt.Errorf("a read of %d bytes is larger than the %d allowed", total, MaxReadBytes)
+	}
+	return total, nil
+}

@@ -1,0 +1,135 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+// WitnessFile lies beside the slabs, and says which metadata they belong to.
+const WitnessFile = "WITNESS"
+
+// witness remembers how far each metadata group has come (see package timeline). With
+// that the store keeps outdated metadata from starting, and from changing its copies.
+type witness struct {
+	engine *slab.Engine
+	logger *slog.Logger
+	// saving lets one request at a time write the file.
+	saving *flow.Limit
+
+	mu      sync.Mutex
+	seen    *timeline.Points
+	unsaved bool
+	// disputed holds the groups whose leaders lack the point that the store has seen.
+	// While there are any, the store's copies belong to other metadata, and it serves nobody.
+	disputed map[uint32]bool
+}
+
+func openWitness(rt task.Runtime, engine *slab.Engine, logger *slog.Logger) (*witness, error) {
+	w := &witness{engine: engine, logger: logger, saving: flow.NewSemaphore(rt, 1), seen: &timeline.Points{}, disputed: map[uint32]bool{}}
+	content, err := engine.ReadFile(WitnessFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return w, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("read %s: %w", WitnessFile, err)
+	}
+	if encoded, intact := disk.CutChecksum(content); !intact || w.seen.UnmarshalVT(encoded) != nil {
+		// The other stores are witnesses too, and this one learns the points again within seconds.
+		logger.Warn("the record of how far the metadata had come is damaged, and is begun anew", "file", WitnessFile)
+		w.seen = &timeline.Points{}
+	}
+	return w, nil
+}
+
+func (w *witness) testify(context.Context, *SeenRequest) (*timeline.Points, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.seen.CloneVT(), nil
+}
+
+// record takes in a leader's updates, and answers with all that the store has seen.
+func (w *witness) record(ctx context.Context, request *timeline.Updates) (*timeline.Points, error) {
+	for _, update := range request.Updates {
+		if update.GetLatest().GetTimeline() == 0 || update.Latest.Group > entry.MaxShards {
+			return nil, errors.New("an update names no timeline of a group")
+		}
+	}
+	w.mu.Lock()
+	for _, update := range request.Updates {
+		w.update(update.CloneVT())
+	}
+	seen := w.seen.CloneVT()
+	w.mu.Unlock()
+	return seen, w.save(ctx)
+}
+
+// update moves forward within a timeline on any leader's word. To change timelines, the
+// leader must have checked the very point that the store has.
+func (w *witness) update(u *timeline.Update) {
+	group, wasDisputed := u.Latest.Group, len(w.disputed) > 0
+	seen := w.seen.Of(group)
+	sameTimeline, checked := seen.GetTimeline() == u.Latest.Timeline, seen != nil && seen.EqualVT(u.Checked)
+	later := cmp.Or(cmp.Compare(u.Latest.Recoveries, seen.GetRecoveries()), cmp.Compare(u.Latest.Index, seen.GetIndex())) > 0
+	switch {
+	case checked && u.LacksChecked:
+		w.disputed[group] = true
+	case seen == nil, later && checked && !sameTimeline, later && sameTimeline && !w.disputed[group]:
+		w.seen.Set(u.Latest)
+		w.unsaved = true
+		delete(w.disputed, group)
+	}
+	if disputed := len(w.disputed) > 0; disputed != wasDisputed {
+		if w.engine.Suspend(disputed); disputed {
+			w.logger.Error("this store's folder belongs to other metadata than the cluster runs on, so it is left untouched and serves nothing", "group", group)
+		}
+	}
+}
+
+// save may fail on a full disk. The store then goes by what it has in memory, so that it
+// can still delete, and after a restart by an earlier point of the same history.
+func (w *witness) save(ctx context.Context) error {
+	turn, err := w.saving.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	w.mu.Lock()
+	encoded, wanted := rpc.Marshal(w.seen), w.unsaved && len(w.disputed) == 0
+	w.unsaved = w.unsaved && !wanted
+	w.mu.Unlock()
+	if !wanted {
+		return nil
+	}
+	err = w.engine.WriteFile(WitnessFile, disk.WithChecksum(encoded))
+	if err != nil {
+		w.mu.Lock()
+		w.unsaved = true
+		w.mu.Unlock()
+	}
+	return err
+}
+
+// admit refuses an order to change copies, unless it comes from the timeline that the
+// store has seen of their home shard.
+func (w *witness) admit(timelineID uint64, ids ...slab.ID) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, id := range ids {
+		if seen := w.seen.Of(entry.ShardOf(id.Slab)); seen != nil && seen.Timeline != timelineID {
+			return ErrOtherTimeline
+		}
+	}
+	return nil
+}
