@@ -13,14 +13,14 @@ import (
 // sendBatch gives each entry its result. It repeats those that are undecided,
 // together and in order, and returns the error that it gave up on them with.
 func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp error) {
-	patience := c.patience()
-	defer patience.end()
+	backoff := c.newBackoff()
+	defer backoff.end()
 	for {
 		var undecided []*batchEntry
 		var failure error
 		for i, attempt := range c.attemptBatch(ctx, entries) {
 			e := entries[i]
-			if e.inDoubt = e.inDoubt || attempt.inDoubt; attempt.passing {
+			if e.inDoubt = e.inDoubt || attempt.inDoubt; attempt.transient {
 				undecided, failure = append(undecided, e), attempt.err
 			}
 			e.fail(attempt.err)
@@ -28,7 +28,7 @@ func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp e
 		if entries = undecided; len(entries) == 0 {
 			return nil
 		}
-		if err := patience.wait(ctx, failure); err != nil {
+		if err := backoff.wait(ctx, failure); err != nil {
 			for _, e := range entries {
 				e.fail(err)
 			}
@@ -64,7 +64,7 @@ func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outc
 	var results []batchResult
 	if whole.err == nil {
 		if results, whole.err = readResults(whole.response, len(entries)); whole.err != nil {
-			whole.passing, whole.inDoubt, whole.sign = true, true, silence
+			whole.transient, whole.inDoubt, whole.signal = true, true, silence
 		}
 	}
 	outcomes := make([]outcome, len(entries))
@@ -76,12 +76,12 @@ func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outc
 			e.Appended = results[i].Appended
 		default:
 			refusal := &Error{Status: results[i].Status, Code: results[i].Code, Message: results[i].Message, retryAfter: time.Second}
-			outcomes[i] = outcome{err: refusal, passing: refusal.passing(), inDoubt: refusal.Status >= http.StatusInternalServerError}
+			outcomes[i] = outcome{err: refusal, transient: refusal.transient(), inDoubt: refusal.Status >= http.StatusInternalServerError}
 		}
 	}
 	// An append that fails among others that land is a sign of its shard's trouble, not of the gateway's.
-	if whole.err == nil && !slices.ContainsFunc(outcomes, func(o outcome) bool { return !o.passing }) {
-		whole.sign = refusing
+	if whole.err == nil && !slices.ContainsFunc(outcomes, func(o outcome) bool { return !o.transient }) {
+		whole.signal = refusing
 	}
 	whole.report(gateway, time.Since(began))
 	return outcomes

@@ -33,9 +33,9 @@ const (
 	idleConnections     = 256
 	idleTimeout         = 30 * time.Second
 
-	// maxPatience keeps every repeat inside the ten minutes for which a cluster
+	// maxRetryFor keeps every repeat inside the ten minutes for which a cluster
 	// remembers an idempotency key.
-	maxPatience = 9 * time.Minute
+	maxRetryFor = 9 * time.Minute
 )
 
 // Options tune a client. The zero value suits most programs.
@@ -59,16 +59,16 @@ type Client struct {
 	balancer *balance.Balancer
 	// repeats says that the client or its owner makes a failed request again.
 	repeats bool
-	// insisting is the semaphore of maxInsisting.
-	insisting chan struct{}
+	// retrySlots is the semaphore of maxConcurrentRetries.
+	retrySlots chan struct{}
 }
 
 // New returns a client. It does not contact the cluster.
 func New(cluster Cluster, options Options) (*Client, error) {
 	options.RetryFor = cmp.Or(options.RetryFor, defaultRetryFor)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
-	if options.RetryFor+2*options.StallTimeout > maxPatience {
-		return nil, fmt.Errorf("RetryFor and twice StallTimeout exceed %s, so a write could be applied twice", maxPatience)
+	if options.RetryFor+2*options.StallTimeout > maxRetryFor {
+		return nil, fmt.Errorf("RetryFor and twice StallTimeout exceed %s, so a write could be applied twice", maxRetryFor)
 	}
 	if options.Transport == nil {
 		tlsConfig, err := cluster.TLSConfig()
@@ -83,7 +83,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 			DisableCompression:  true,
 		}
 	}
-	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, insisting: make(chan struct{}, maxInsisting)}
+	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries)}
 	for _, gateway := range cluster.Gateways {
 		parsed, err := url.Parse(gateway)
 		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {

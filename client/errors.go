@@ -78,8 +78,8 @@ func (e *Error) Is(target error) bool {
 	}
 }
 
-// passing reports whether the same request may succeed a moment later.
-func (e *Error) passing() bool {
+// transient reports whether the same request may succeed a moment later.
+func (e *Error) transient() bool {
 	if e.Status == http.StatusNotImplemented || e.Status == http.StatusInsufficientStorage {
 		return false
 	}

@@ -88,7 +88,7 @@ func TestAppendsAndAFollowerOutliveEachGateway(t *testing.T) {
 	const writers, linesEach = 8, 20
 	cluster := testcluster.Start(t, testcluster.Options{Gateways: 2})
 	description := must(client.LoadCluster(filepath.Join(cluster.Dir, "cluster.json")))
-	ctx, c := t.Context(), connect(t, description, client.Options{RetryFor: testcluster.Patience, StallTimeout: time.Minute})
+	ctx, c := t.Context(), connect(t, description, client.Options{RetryFor: testcluster.Timeout, StallTimeout: time.Minute})
 	file := c.File(client.DefaultBucket, "log")
 	must(file.Put(ctx, strings.NewReader("")))
 	follower := must(file.Follow(ctx, 0))

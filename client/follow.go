@@ -44,7 +44,7 @@ func (f File) Follow(ctx context.Context, offset int64) (*Follower, error) {
 
 // Read implements [io.Reader]. It blocks until there are bytes.
 func (f *Follower) Read(buffer []byte) (int, error) {
-	patience := f.file.client.patience()
+	backoff := f.file.client.newBackoff()
 	for f.ended == nil {
 		began := time.Now()
 		n, err := f.receive(buffer)
@@ -57,9 +57,9 @@ func (f *Follower) Read(buffer []byte) (int, error) {
 		if f.ended == nil {
 			// A quiet file may outlast many gateways: a stream that lasted was progress.
 			if time.Since(began) > maxPause {
-				patience = f.file.client.patience()
+				backoff = f.file.client.newBackoff()
 			}
-			f.ended = f.resume(&patience, err)
+			f.ended = f.resume(&backoff, err)
 		}
 	}
 	f.disconnect()
@@ -89,9 +89,9 @@ func (f *Follower) receive(buffer []byte) (int, error) {
 	return n, io.ErrUnexpectedEOF
 }
 
-func (f *Follower) resume(patience *patience, failure error) error {
+func (f *Follower) resume(backoff *backoff, failure error) error {
 	for {
-		if err := patience.wait(f.ctx, failure); err != nil {
+		if err := backoff.wait(f.ctx, failure); err != nil {
 			return err
 		}
 		if err := f.connect(); errors.Is(err, ErrRangeNotSatisfiable) {

@@ -82,7 +82,7 @@ func TestAppendsSpreadOverTheGatewaysAndLeaveAFrozenOne(t *testing.T) {
 		}
 	}
 	awaitShare := func(gateway *testcluster.Node) {
-		testcluster.Eventually(t, testcluster.Patience, func() error {
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			if sent := network.sentDuring(gateway, round); sent < linesInRound/8 {
 				return fmt.Errorf("%s got %d requests", gateway.Name, sent)
 			}

@@ -80,7 +80,7 @@ func (r *Reader) readBefore(end int64, buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	buffer = buffer[:min(int64(len(buffer)), end-r.position)]
-	for patience := r.file.client.patience(); ; {
+	for backoff := r.file.client.newBackoff(); ; {
 		if r.stream == nil || r.streamPosition != r.position {
 			if err := r.reopen(end); err != nil {
 				return 0, err
@@ -98,7 +98,7 @@ func (r *Reader) readBefore(end int64, buffer []byte) (int, error) {
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
-		if err := patience.wait(r.ctx, err); err != nil {
+		if err := backoff.wait(r.ctx, err); err != nil {
 			return 0, err
 		}
 	}

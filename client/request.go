@@ -43,18 +43,18 @@ type request struct {
 type outcome struct {
 	response *http.Response
 	err      error
-	// passing says that another attempt could succeed, and inDoubt that the
+	// transient says that another attempt could succeed, and inDoubt that the
 	// cluster may have acted on this one.
-	passing, inDoubt bool
-	sign             sign
+	transient, inDoubt bool
+	signal             healthSignal
 }
 
-// sign is what an attempt says about its gateway. The zero value says nothing.
-type sign int
+// healthSignal is what an attempt says about its gateway. The zero value says nothing.
+type healthSignal int
 
 const (
 	// timedAnswer is a success whose time can be compared with others'.
-	timedAnswer sign = iota + 1
+	timedAnswer healthSignal = iota + 1
 	otherAnswer
 	refusing
 	silence
@@ -62,7 +62,7 @@ const (
 
 // report ends the attempt's use of its gateway.
 func (o outcome) report(gateway *balance.Gateway, took time.Duration) {
-	switch gateway.Done(); o.sign {
+	switch gateway.Done(); o.signal {
 	case timedAnswer:
 		gateway.Succeeded()
 		gateway.Took(took)
@@ -80,21 +80,21 @@ func (r *request) small() bool {
 	return !r.slowAnswer && r.body.size != unknownSize && r.body.size <= maxBatchBytes
 }
 
-// harmlessTwice tells whether a request is a read, or is applied at most once.
-func (r *request) harmlessTwice() bool {
+// idempotent tells whether a request is a read, or is applied at most once.
+func (r *request) idempotent() bool {
 	return r.method == http.MethodGet || r.method == http.MethodHead || r.path == batchPath || r.header.Get(idempotencyHeader) != ""
 }
 
 func (c *Client) attempt(parent context.Context, gateway *balance.Gateway, r *request) outcome {
 	var connected atomic.Bool
 	ctx, watch := startWatchdog(parent, c.options.StallTimeout)
-	if c.repeats && len(c.gateways) > 1 && r.small() && r.harmlessTwice() {
+	if c.repeats && len(c.gateways) > 1 && r.small() && r.idempotent() {
 		watch.alsoAsk(ctx, gateway.Frozen)
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
 		connected.Store(true)
 		if r.slowAnswer {
-			watch.rest()
+			watch.pause()
 		}
 	}})
 	target := url.URL{Path: r.path, RawQuery: r.query}
@@ -116,21 +116,21 @@ func (c *Client) attempt(parent context.Context, gateway *balance.Gateway, r *re
 	repeatable := r.body.size != unknownSize || !connected.Load()
 	if err != nil {
 		watch.end()
-		if parent.Err() != nil || hopeless(err) {
+		if parent.Err() != nil || isLocalFailure(err) {
 			return outcome{err: err, inDoubt: connected.Load()}
 		}
-		return outcome{err: err, passing: repeatable, inDoubt: connected.Load(), sign: silence}
+		return outcome{err: err, transient: repeatable, inDoubt: connected.Load(), signal: silence}
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		refusal := readError(response)
 		watch.end()
 		inDoubt := refusal.Status >= http.StatusInternalServerError && refusal.Status != http.StatusNotImplemented
-		if !refusal.passing() {
-			return outcome{err: refusal, inDoubt: inDoubt, sign: otherAnswer}
+		if !refusal.transient() {
+			return outcome{err: refusal, inDoubt: inDoubt, signal: otherAnswer}
 		}
-		return outcome{err: refusal, passing: repeatable, inDoubt: inDoubt, sign: refusing}
+		return outcome{err: refusal, transient: repeatable, inDoubt: inDoubt, signal: refusing}
 	}
-	watch.rest()
+	watch.pause()
 	response.Body = &receivedBody{body: response.Body, watch: watch, quiet: r.quietBody}
 	if r.wholeAnswer {
 		defer response.Body.Close()
@@ -138,16 +138,16 @@ func (c *Client) attempt(parent context.Context, gateway *balance.Gateway, r *re
 		if err != nil {
 			broken := outcome{err: fmt.Errorf("read the answer to %s: %w", r.path, err), inDoubt: true}
 			if parent.Err() == nil {
-				broken.passing, broken.sign = true, silence
+				broken.transient, broken.signal = true, silence
 			}
 			return broken
 		}
 		response.Body = io.NopCloser(bytes.NewReader(answer))
 	}
 	if r.small() {
-		return outcome{response: response, sign: timedAnswer}
+		return outcome{response: response, signal: timedAnswer}
 	}
-	return outcome{response: response, sign: otherAnswer}
+	return outcome{response: response, signal: otherAnswer}
 }
 
 // headers refuses what HTTP cannot carry, which would otherwise pass for a gateway's failure.
@@ -164,8 +164,8 @@ func (r *request) headers() (http.Header, error) {
 	return header, nil
 }
 
-// hopeless reports whether a failure lies on this side, where no repeat helps.
-func hopeless(err error) bool {
+// isLocalFailure reports whether a failure lies on this side, where no repeat helps.
+func isLocalFailure(err error) bool {
 	_, unreadable := errors.AsType[*sourceError](err)
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return unreadable || untrusted

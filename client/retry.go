@@ -12,8 +12,8 @@ import (
 // do repeats a request until it succeeds, is refused for good, or the client's
 // patience ends. The caller closes the response's body.
 func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
-	patience, inDoubt := c.patience(), false
-	defer patience.end()
+	backoff, inDoubt := c.newBackoff(), false
+	defer backoff.end()
 	for {
 		gateway, began := c.balancer.Pick(), time.Now()
 		attempt := c.attempt(ctx, gateway, r)
@@ -23,8 +23,8 @@ func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
 		}
 		inDoubt = inDoubt || attempt.inDoubt
 		err := attempt.err
-		if attempt.passing {
-			if err = patience.wait(ctx, err); err == nil {
+		if attempt.transient {
+			if err = backoff.wait(ctx, err); err == nil {
 				continue
 			}
 		}

@@ -15,7 +15,7 @@ import (
 const (
 	// trustKeyFor is how long a Shipper relies on an idempotency key. It leaves the
 	// last attempt time to arrive within the ten minutes for which a cluster remembers one.
-	trustKeyFor = maxPatience - time.Minute
+	trustKeyFor = maxRetryFor - time.Minute
 	// maxKnownEnds bounds a Shipper's memory. It looks the files that it forgot up again.
 	maxKnownEnds  = 1 << 16
 	lookupsAtOnce = 32
@@ -81,7 +81,7 @@ func (s *Shipper) AppendAll(ctx context.Context, appends []Append) []Shipped {
 		}
 	}
 	all, began := slices.Clone(pending), time.Now()
-	for pauses := (patience{limit: math.MaxInt64}); ; {
+	for pauses := (backoff{limit: math.MaxInt64}); ; {
 		s.lookUp(ctx, pending)
 		s.send(ctx, pending)
 		if pending = slices.DeleteFunc(pending, func(p *shipment) bool { return p.finished }); len(pending) == 0 {
@@ -168,7 +168,7 @@ func (s *Shipper) conclude(p *shipment) {
 // so that the same request may succeed later.
 func Temporary(err error) bool {
 	if refusal, refused := errors.AsType[*Error](err); refused {
-		return refusal.passing() || refusal.Status == http.StatusInsufficientStorage
+		return refusal.transient() || refusal.Status == http.StatusInsufficientStorage
 	}
 	return errors.Is(err, ErrUnavailable)
 }

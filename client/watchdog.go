@@ -53,7 +53,7 @@ func (w *watchdog) suspect(after time.Duration) {
 	}
 }
 
-func (w *watchdog) rest() {
+func (w *watchdog) pause() {
 	if w.timer.Stop(); w.suspicion != nil {
 		w.waiting.Store(false)
 		w.suspicion.Stop()
@@ -66,7 +66,7 @@ func (w *watchdog) watch() {
 }
 
 func (w *watchdog) end() {
-	w.rest()
+	w.pause()
 	w.cancel(nil)
 }
 
@@ -84,7 +84,7 @@ type sentBody struct {
 }
 
 func (b *sentBody) Read(buffer []byte) (int, error) {
-	b.watch.rest()
+	b.watch.pause()
 	defer b.watch.watch()
 	n, err := b.source.Read(buffer)
 	if b.sent += int64(n); b.progress != nil {
@@ -111,7 +111,7 @@ func (b *receivedBody) Read(buffer []byte) (int, error) {
 	} else {
 		b.watch.watch()
 	}
-	defer b.watch.rest()
+	defer b.watch.pause()
 	return b.body.Read(buffer)
 }
 

@@ -42,7 +42,7 @@
 
 /* Standings. ABSENT is that of an answer which has not come. */
 #define ABSENT 0
-#define BLANK 1
+#define EMPTY 1
 #define UNCONFIRMED 2
 #define CONFIRMED 3
 
@@ -61,7 +61,7 @@ Disk disk[N + 1];
 byte backupOf = NOBODY;
 
 typedef Memory {
-	byte standing = CONFIRMED;
+	byte recoveryState = CONFIRMED;
 	byte role;
 	byte commit;
 	byte answered[N];	/* The standing in each vote, or in each acknowledgement. */
@@ -76,7 +76,7 @@ byte history[ENTRIES], committed;	/* The terms of the entries that anyone has ap
 #ifdef WITHOUT_ONE_VOTE_A_TERM
 byte votedFor[N];
 #endif
-#ifdef WITHOUT_VOTES_FOR_ONE_BOOT
+#ifdef WITHOUT_VOTES_FOR_ONE_INCARNATION
 byte underWay[N], underWayTo, underWayTerm;
 #endif
 
@@ -110,7 +110,7 @@ inline apply(i, index) {
 inline campaign(i) {
 	follow(i);
 	disk[i].term++; memory[i].role = CANDIDATE;
-#ifdef WITHOUT_VOTES_FOR_ONE_BOOT
+#ifdef WITHOUT_VOTES_FOR_ONE_INCARNATION
 	if
 	:: underWayTo == i && underWayTerm == disk[i].term -> EACH(k, N) { memory[i].answered[k] = underWay[k] }
 	:: else
@@ -119,7 +119,7 @@ inline campaign(i) {
 #ifdef WITHOUT_ONE_VOTE_A_TERM
 	votedFor[i] = i;
 #endif
-	memory[i].answered[i] = memory[i].standing
+	memory[i].answered[i] = memory[i].recoveryState
 }
 
 /*
@@ -144,7 +144,7 @@ inline askForVote(i, j) {
 #ifdef WITHOUT_ONE_VOTE_A_TERM
 		votedFor[j] = i;
 #endif
-		memory[i].answered[j] = memory[j].standing
+		memory[i].answered[j] = memory[j].recoveryState
 	:: else
 	fi
 }
@@ -168,7 +168,7 @@ inline countVotes(i) {
 /* The entry carries every nonce that is waited for; nobody need notice. */
 inline propose(i) {
 	m = disk[i].term << N;
-	EACH(k, N) { m = m | (memory[k].standing != CONFIRMED) << k };
+	EACH(k, N) { m = m | (memory[k].recoveryState != CONFIRMED) << k };
 	disk[i].log[disk[i].length] = m; disk[i].length++
 }
 
@@ -195,7 +195,7 @@ inline replicate(i, j) {
 		:: else -> EACH(k, ENTRIES) { disk[j].log[k] = disk[i].log[k] }; disk[j].length = disk[i].length
 		fi;
 		apply(j, memory[i].commit);
-		memory[i].match[j] = disk[i].length; memory[i].answered[j] = memory[j].standing
+		memory[i].match[j] = disk[i].length; memory[i].answered[j] = memory[j].recoveryState
 	fi
 }
 
@@ -203,7 +203,7 @@ inline advanceCommit(i) {
 	EACH(m, disk[i].length) {
 		countFromZero();
 		EACH(k, N) {
-			counted[(k == i -> memory[i].standing : (memory[i].match[k] > m -> memory[i].answered[k] : ABSENT))]++
+			counted[(k == i -> memory[i].recoveryState : (memory[i].match[k] > m -> memory[i].answered[k] : ABSENT))]++
 		};
 		if
 #ifdef WITHOUT_RULE_FOR_APPENDS
@@ -219,7 +219,7 @@ inline advanceCommit(i) {
 /* Whoever knows no later term would acknowledge a read. It must miss nothing. */
 inline read(i) {
 	countFromZero();
-	EACH(k, N) { counted[(disk[k].term <= disk[i].term -> memory[k].standing : ABSENT)]++ };
+	EACH(k, N) { counted[(disk[k].term <= disk[i].term -> memory[k].recoveryState : ABSENT)]++ };
 #ifdef WITHOUT_RULE_FOR_READS
 	assert(!PLAIN_MAJORITY || memory[i].commit == committed)
 #else
@@ -235,7 +235,7 @@ inline confirm(i) {
 #else
 		:: HAS(disk[i].log[k], i) ->
 #endif
-			memory[i].standing = CONFIRMED; stale = stale & ~BIT(i)
+			memory[i].recoveryState = CONFIRMED; stale = stale & ~BIT(i)
 #ifndef WITHOUT_NONCE
 		:: else
 #endif
@@ -243,8 +243,8 @@ inline confirm(i) {
 	}
 }
 
-inline boot(i, newStanding) {
-#ifdef WITHOUT_VOTES_FOR_ONE_BOOT
+inline boot(i, newRecoveryState) {
+#ifdef WITHOUT_VOTES_FOR_ONE_INCARNATION
 	if
 	:: memory[i].role == CANDIDATE ->
 		underWayTo = i; underWayTerm = campaigned;
@@ -253,7 +253,7 @@ inline boot(i, newStanding) {
 	fi;
 #endif
 	follow(i);
-	memory[i].commit = 0; memory[i].standing = newStanding;
+	memory[i].commit = 0; memory[i].recoveryState = newRecoveryState;
 	EACH(m, N + 1) { EACH(k, ENTRIES) { disk[m].log[k] = disk[m].log[k] & ~BIT(i) } };
 	EACH(m, N) {
 		if
@@ -284,7 +284,7 @@ inline erase(i, newTerm) {
 	:: d_step { j != i && memory[i].role == LEADER && disk[j].term <= disk[i].term -> replicate(i, j) }
 
 proctype Replica(byte i) {
-#ifdef WITHOUT_VOTES_FOR_ONE_BOOT
+#ifdef WITHOUT_VOTES_FOR_ONE_INCARNATION
 	byte campaigned;
 #define REMEMBER campaigned = disk[i].term
 #else
@@ -301,11 +301,11 @@ end:	do
 	:: d_step { memory[i].role == LEADER -> advanceCommit(i); skip }
 	:: d_step { memory[i].role == LEADER && memory[i].commit > 0 &&
 	            TERM(disk[i].log[memory[i].commit - 1]) == disk[i].term -> read(i) }
-	:: d_step { memory[i].standing != CONFIRMED && memory[i].commit > 0 -> confirm(i); skip }
+	:: d_step { memory[i].recoveryState != CONFIRMED && memory[i].commit > 0 -> confirm(i); skip }
 	/* A blank replica stays blank when it restarts. */
-	:: d_step { restarts < RESTARTS && memory[i].standing != BLANK -> restarts++; boot(i, UNCONFIRMED); skip }
+	:: d_step { restarts < RESTARTS && memory[i].recoveryState != EMPTY -> restarts++; boot(i, UNCONFIRMED); skip }
 	/* Until the backup is first taken, it is the disk that all began with. */
-	:: d_step { backupOf == NOBODY && rollbacks < ROLLBACKS && memory[i].standing != BLANK ->
+	:: d_step { backupOf == NOBODY && rollbacks < ROLLBACKS && memory[i].recoveryState != EMPTY ->
 		backupOf = i; copyDisk(i, BACKUP); skip
 	}
 	:: d_step { MAY_ROLL_BACK(i) && (backupOf == i || backupOf == NOBODY) ->
@@ -313,9 +313,9 @@ end:	do
 		copyDisk(BACKUP, i); erase(BACKUP, 1); backupOf = NOBODY; boot(i, UNCONFIRMED); skip
 	}
 	:: d_step { MAY_ROLL_BACK(i) && backupOf == NOBODY ->
-		rollbacks++; stale = stale | BIT(i); erase(i, 0); boot(i, BLANK); skip
+		rollbacks++; stale = stale | BIT(i); erase(i, 0); boot(i, EMPTY); skip
 	}
-	:: d_step { wipes < WIPES -> wipes++; erase(i, 0); boot(i, BLANK); skip }
+	:: d_step { wipes < WIPES -> wipes++; erase(i, 0); boot(i, EMPTY); skip }
 	od
 }
 

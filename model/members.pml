@@ -66,13 +66,13 @@ typedef Disk { byte term = 1; byte last; byte log[ENTRIES + 1] };
 Disk disk[N];
 
 typedef Memory {
-	byte standing = CONFIRMED;
+	byte recoveryState = CONFIRMED;
 	byte role;
 	byte voters;		/* As a candidate or leader has applied them. */
 	byte commit;		/* The last entry that it committed in its own term. */
 	byte answered[N];	/* The standing in each vote, or in each acknowledgement beyond that entry. */
 	byte match[N];
-	byte strangers		/* Who has started anew since it campaigned. */
+	byte unknownIncarnations		/* Who has started anew since it campaigned. */
 };
 Memory memory[N];
 
@@ -88,28 +88,28 @@ byte history[ENTRIES + 1], committed;	/* What clients were told is saved. */
 hidden byte k, m, counted[3], changes, confirms;
 
 /* What j's vote or answer is worth to i. */
-#define UNLESS_STRANGER(j, i, worth) (HAS(memory[i].strangers, j) -> VOTELESS : worth)
-#ifdef WITHOUT_STRANGERS_VOTES
-#define VOTE(j, i) memory[j].standing
+#define UNLESS_UNKNOWN_INCARNATION(j, i, worth) (HAS(memory[i].unknownIncarnations, j) -> VOTELESS : worth)
+#ifdef WITHOUT_UNKNOWN_INCARNATIONS_VOTES
+#define VOTE(j, i) memory[j].recoveryState
 #else
-#define VOTE(j, i) UNLESS_STRANGER(j, i, memory[j].standing)
+#define VOTE(j, i) UNLESS_UNKNOWN_INCARNATION(j, i, memory[j].recoveryState)
 #endif
 #ifdef WITHOUT_VOTELESS_ANSWERS
 #define WORTH(j) OWN(j)
 #else
-#define WORTH(j) memory[j].standing
+#define WORTH(j) memory[j].recoveryState
 #endif
-#ifdef WITHOUT_STRANGERS_ANSWERS
+#ifdef WITHOUT_UNKNOWN_INCARNATIONS_ANSWERS
 #define ANSWER(j, i) WORTH(j)
 #else
-#define ANSWER(j, i) UNLESS_STRANGER(j, i, WORTH(j))
+#define ANSWER(j, i) UNLESS_UNKNOWN_INCARNATION(j, i, WORTH(j))
 #endif
 
 /* A leader counts itself even if it is voteless. The others' standing is an expression in k. */
-#define OWN(i) (memory[i].standing == VOTELESS -> UNCONFIRMED : memory[i].standing)
-#define COUNT(i, standingOfK) \
+#define OWN(i) (memory[i].recoveryState == VOTELESS -> UNCONFIRMED : memory[i].recoveryState)
+#define COUNT(i, recoveryStateOfK) \
 	EACH(k, 3) { counted[k] = 0 }; \
-	EACH(k, N) { if :: HAS(memory[i].voters, k) -> counted[(k == i -> OWN(i) : standingOfK)]++ :: else fi }
+	EACH(k, N) { if :: HAS(memory[i].voters, k) -> counted[(k == i -> OWN(i) : recoveryStateOfK)]++ :: else fi }
 #define MAJORITY(i) (SIZE(memory[i].voters) / 2 + 1)
 #define QUORUM(i) (counted[CONFIRMED] >= MAJORITY(i) || \
 	counted[CONFIRMED] + counted[UNCONFIRMED] > MAJORITY(i) || counted[VOTELESS] == 0)
@@ -118,11 +118,11 @@ inline forgetAnswer(i, j) { memory[i].answered[j] = VOTELESS; memory[i].match[j]
 inline forgetNonce(i) { EACH(k, TERMS * ENTRIES) { nonces[k] = nonces[k] & ~BIT(i) } }
 
 inline follow(i) {
-	memory[i].role = FOLLOWER; memory[i].voters = 0; memory[i].commit = 0; memory[i].strangers = 0;
+	memory[i].role = FOLLOWER; memory[i].voters = 0; memory[i].commit = 0; memory[i].unknownIncarnations = 0;
 	EACH(k, N) { forgetAnswer(i, k) }
 }
 
-#define WOULD_VOTE(j, i, inTerm) (memory[j].standing != VOTELESS && disk[j].term < inTerm && \
+#define WOULD_VOTE(j, i, inTerm) (memory[j].recoveryState != VOTELESS && disk[j].term < inTerm && \
 	(TERM(LAST(i)) > TERM(LAST(j)) || TERM(LAST(i)) == TERM(LAST(j)) && disk[i].last >= disk[j].last))
 
 inline vote(j, i) {
@@ -134,7 +134,7 @@ inline vote(j, i) {
 #ifdef WITHOUT_VOTELESS_CANDIDATES
 	:: QUORUM(i) ->
 #else
-	:: QUORUM(i) && memory[i].standing != VOTELESS ->
+	:: QUORUM(i) && memory[i].recoveryState != VOTELESS ->
 #endif
 		assert(!HAS(elected, disk[i].term));	/* One leader a term. */
 		elected = elected | BIT(disk[i].term);
@@ -173,7 +173,7 @@ inline propose(i, newVoters) {
 	disk[i].last++; LAST(i) = m;
 	printf("%d proposes entry %d, after which the voters are %x\n", i, disk[i].last, VOTERS(m));
 	m = 0;
-	EACH(k, N) { m = m | (memory[k].standing != CONFIRMED) << k };
+	EACH(k, N) { m = m | (memory[k].recoveryState != CONFIRMED) << k };
 	NONCES(disk[i].term, disk[i].last) = m
 }
 
@@ -185,7 +185,7 @@ inline propose(i, newVoters) {
 #define NO_CHANGE_PENDING(i) (memory[i].voters == VOTERS(LAST(i)))
 #endif
 #define MAY_CHANGE(i, j) (ESTABLISHED(i) && NO_CHANGE_PENDING(i) && disk[i].last < ENTRIES && \
-	(HAS(LAST(i), j) -> SIZE(VOTERS(LAST(i))) > FEWEST : memory[j].standing != VOTELESS))
+	(HAS(LAST(i), j) -> SIZE(VOTERS(LAST(i))) > FEWEST : memory[j].recoveryState != VOTELESS))
 
 /* A node that had left has the roster admit it once it is confirmed. */
 inline confirmAll() {
@@ -194,8 +194,8 @@ inline confirmAll() {
 		for (k : 1 .. disk[m].last) { confirms = confirms || HOLDS_COMMITTED(m, k) && HAS(NONCES(TERM(history[k]), k), m) };
 		if
 		:: confirms ->
-			printf("%d is confirmed\n", m); memory[m].standing = CONFIRMED; stale = stale & ~BIT(m); forgetNonce(m);
-			EACH(k, N) { memory[k].strangers = memory[k].strangers & ~BIT(m) }
+			printf("%d is confirmed\n", m); memory[m].recoveryState = CONFIRMED; stale = stale & ~BIT(m); forgetNonce(m);
+			EACH(k, N) { memory[k].unknownIncarnations = memory[k].unknownIncarnations & ~BIT(m) }
 		:: else
 		fi
 	}
@@ -245,11 +245,11 @@ inline read(i) {
 }
 
 /* The replica starts anew with the beginning of its log, and the lowest term that goes with that. */
-inline goBack(i, index, newStanding) {
-	printf("%d goes back to entry %d, with standing %d\n", i, index, newStanding);
+inline goBack(i, index, newRecoveryState) {
+	printf("%d goes back to entry %d, with standing %d\n", i, index, newRecoveryState);
 	follow(i); forgetNonce(i);
-	memory[i].standing = newStanding;
-	EACH(k, N) { memory[k].strangers = memory[k].strangers | (memory[k].role != FOLLOWER) << i };
+	memory[i].recoveryState = newRecoveryState;
+	EACH(k, N) { memory[k].unknownIncarnations = memory[k].unknownIncarnations | (memory[k].role != FOLLOWER) << i };
 	disk[i].last = index; disk[i].term = TERM(LAST(i));
 	for (k : index + 1 .. ENTRIES) { disk[i].log[k] = 0 }
 }
@@ -292,12 +292,12 @@ end:	do
 	:: d_step { memory[i].role == LEADER && disk[i].last < ENTRIES -> propose(i, VOTERS(LAST(i))) }
 	:: d_step { ESTABLISHED(i) && memory[i].voters != COMMITTED_VOTERS(i) -> applyChange(i); skip }
 	:: d_step { ESTABLISHED(i) && memory[i].commit < committed -> read(i) }
-	:: atomic { MAY_ROLL_BACK(i) && memory[i].standing != VOTELESS ->
+	:: atomic { MAY_ROLL_BACK(i) && memory[i].recoveryState != VOTELESS ->
 		select (someIndex : 0 .. disk[i].last);
 		d_step { rollBack(i, someIndex); someIndex = 0 }
 	}
 	/* It notes that it has left, and runs on; or is dropped, or rolled back. */
-	:: d_step { MAY_LEAVE(i) && HAS(stale, i) -> leave(i); memory[i].standing = VOTELESS }
+	:: d_step { MAY_LEAVE(i) && HAS(stale, i) -> leave(i); memory[i].recoveryState = VOTELESS }
 	:: atomic { MAY_LEAVE(i) ->
 		select (someIndex : 0 .. disk[i].last);
 		d_step { leave(i); goBack(i, someIndex, FORMER(someIndex)); someIndex = 0 }
@@ -308,7 +308,7 @@ end:	do
 #endif
 #ifdef WITHOUT_OWN_ADMISSION
 	/* It is admitted on a leader's word, which may be about a replica that has since been dropped. */
-	:: d_step { memory[i].standing == VOTELESS -> printf("%d is admitted\n", i); memory[i].standing = UNCONFIRMED }
+	:: d_step { memory[i].recoveryState == VOTELESS -> printf("%d is admitted\n", i); memory[i].recoveryState = UNCONFIRMED }
 #endif
 	od
 }

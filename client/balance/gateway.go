@@ -15,10 +15,10 @@ const (
 	// SuspectAfter is how long to wait for a gateway before asking whether it is [Gateway.Frozen].
 	SuspectAfter = 500 * time.Millisecond
 	probeTimeout = time.Second
-	// A gateway that fails is left out for firstRest, and for twice as long each time that it fails again.
-	// It rests for at least restPerWaste times what its failure took, so that trying it again costs little.
-	firstRest, longestRest = time.Second, 2 * time.Minute
-	restPerWaste           = 10
+	// A gateway that fails is left out for firstCooldown, and for twice as long each time that it fails again.
+	// It rests for at least cooldownPerWaste times what its failure took, so that trying it again costs little.
+	firstCooldown, longestCooldown = time.Second, 2 * time.Minute
+	cooldownPerWaste               = 10
 )
 
 // health is the state of a gateway's circuit breaker. Less is better.
@@ -42,10 +42,10 @@ type Gateway struct {
 	answeredAt, probedAt atomic.Int64
 	checks               singleflight.Group
 
-	mu         sync.Mutex
-	rest       time.Duration
-	restsUntil time.Duration
-	failedAt   time.Duration
+	mu            sync.Mutex
+	cooldown      time.Duration
+	cooldownUntil time.Duration
+	failedAt      time.Duration
 }
 
 // now counts from the Balancer's start, as do all of a Gateway's moments. That makes them monotonic.
@@ -76,10 +76,10 @@ func (g *Gateway) leaveOut(reason health, wasted time.Duration) {
 		return
 	}
 	if time.Duration(g.answeredAt.Load()) > g.failedAt {
-		g.rest = 0
+		g.cooldown = 0
 	}
-	g.failedAt, g.rest = g.now(), min(max(2*g.rest, firstRest, restPerWaste*wasted), longestRest)
-	g.restsUntil = g.failedAt + g.rest
+	g.failedAt, g.cooldown = g.now(), min(max(2*g.cooldown, firstCooldown, cooldownPerWaste*wasted), longestCooldown)
+	g.cooldownUntil = g.failedAt + g.cooldown
 }
 
 // currentHealth has a gateway probed whose rest is over. It comes back once it answers that,
@@ -91,8 +91,8 @@ func (g *Gateway) currentHealth() health {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if now := g.now(); now > g.restsUntil {
-		g.restsUntil = now + probeTimeout + firstRest
+	if now := g.now(); now > g.cooldownUntil {
+		g.cooldownUntil = now + probeTimeout + firstCooldown
 		go func() {
 			if g.answersProbe() {
 				g.health.Store(int32(sound))

@@ -84,7 +84,7 @@ func openStream(ctx context.Context, number int) (s stream, err error) {
 	}
 	s.name = fmt.Sprint("s", number)
 	s.api, err = jetstream.New(connection,
-		jetstream.WithPublishAsyncMaxPending(1<<20), jetstream.WithPublishAsyncTimeout(load.Patience))
+		jetstream.WithPublishAsyncMaxPending(1<<20), jetstream.WithPublishAsyncTimeout(load.Timeout))
 	if err == nil {
 		err = servers.Await(ctx, func(ctx context.Context) error { return s.createOn(ctx, serverName(leader)) })
 	}

@@ -12,8 +12,8 @@ import (
 const (
 	// warmUp is the start of each load, which is not measured.
 	warmUp = time.Second
-	// Patience is how long an answer may take before the comparison fails.
-	Patience = 30 * time.Second
+	// Timeout is how long an answer may take before the comparison fails.
+	Timeout = 30 * time.Second
 )
 
 // AppendFunc starts an append. It calls done once, from any goroutine, when the data is durable

@@ -45,7 +45,7 @@ func drawFile() int {
 // AtRate appends single records to the shared files, at random moments that do not depend
 // on the answers.
 func (d *Driver) AtRate(ctx context.Context, rate float64) (Result, error) {
-	return d.openLoop(ctx, rate, Patience)
+	return d.openLoop(ctx, rate, Timeout)
 }
 
 // HighestRate returns the result of the highest rate whose p99 is under bound. A rate that fails

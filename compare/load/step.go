@@ -31,7 +31,7 @@ type step struct {
 	slow       int
 }
 
-func (d *Driver) newStep() *step { return &step{Driver: d, bound: Patience} }
+func (d *Driver) newStep() *step { return &step{Driver: d, bound: Timeout} }
 
 // run measures while offer sends appends. Offer must return at the end of the measured
 // time, or sooner if its context ends.
@@ -83,9 +83,9 @@ func (s *step) watch(ctx context.Context) (Result, error) {
 }
 
 func (s *step) awaitAnswers(ctx context.Context) error {
-	for end := time.Now().Add(Patience); s.unanswered.Load() > 0; {
+	for end := time.Now().Add(Timeout); s.unanswered.Load() > 0; {
 		if time.Now().After(end) {
-			return fmt.Errorf("%d appends have no answer after %v", s.unanswered.Load(), Patience)
+			return fmt.Errorf("%d appends have no answer after %v", s.unanswered.Load(), Timeout)
 		}
 		if err := sleep(ctx, time.Millisecond); err != nil {
 			return err

@@ -53,7 +53,7 @@ func (d *Driver) sample(acknowledged map[int]int) (files []int) {
 }
 
 func (d *Driver) verifyFile(ctx context.Context, file, acknowledged int) (records int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*Patience)
+	ctx, cancel := context.WithTimeout(ctx, 2*Timeout)
 	defer cancel()
 	content, err := d.client.Read(ctx, file)
 	if err != nil {

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	startPatience = time.Minute
-	stopPatience  = 15 * time.Second
+	startTimeout = time.Minute
+	stopTimeout  = 15 * time.Second
 )
 
 // Group is the servers of one cluster, and the folder that they keep their data in.
@@ -68,7 +68,7 @@ func (g *Group) Stop() {
 		_ = server.Process.Signal(syscall.SIGTERM) // It fails only if the server has ended.
 	}
 	for _, server := range g.started {
-		overdue := time.AfterFunc(stopPatience, func() { _ = server.Process.Kill() })
+		overdue := time.AfterFunc(stopTimeout, func() { _ = server.Process.Kill() })
 		_ = server.Wait()
 		overdue.Stop()
 	}
@@ -89,7 +89,7 @@ func (g *Group) LastWords() string {
 
 // Await repeats attempt until it succeeds, for as long as a cluster may take to start.
 func Await(ctx context.Context, attempt func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
 		err := attempt(ctx)

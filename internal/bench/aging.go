@@ -45,17 +45,17 @@ func (a Aging) run(ctx context.Context, s *session) error {
 		records, _ := log.Length()
 		return records == 0
 	})
-	return surveyLogs(ctx, s, logs)
+	return inspectLogs(ctx, s, logs)
 }
 
-// surveyLogs counts each log's pieces, and times a whole read of it, one at a time.
-func surveyLogs(ctx context.Context, s *session, logs []*archivedLog) error {
+// inspectLogs counts each log's pieces, and times a whole read of it, one at a time.
+func inspectLogs(ctx context.Context, s *session, logs []*archivedLog) error {
 	var times []time.Duration
 	var all, mostOver int64
 	for _, log := range logs {
 		pieces, err := s.pieces(ctx, log.path)
 		start := time.Now()
-		_, readErr := s.insist(ctx, &wire.Request{Method: http.MethodGet, Path: log.path}, func(body io.Reader) error {
+		_, readErr := s.retry(ctx, &wire.Request{Method: http.MethodGet, Path: log.path}, func(body io.Reader) error {
 			_, err := io.Copy(io.Discard, body)
 			return err
 		})

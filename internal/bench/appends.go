@@ -67,7 +67,7 @@ func (a Appends) run(ctx context.Context, s *session) error {
 	} else {
 		s.prepareFor(requestRate)
 	}
-	keeper := &archivist{archive: files, settle: a.Settle}
+	keeper := &logVerifier{archive: files, settle: a.Settle}
 	stopMonitor := s.monitor(ctx)
 	defer stopMonitor()
 	appends, reads := newMeter(s.observe), newMeter(s.observe)

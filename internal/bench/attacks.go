@@ -138,7 +138,7 @@ func (a *attacker) fetchLayout(c *mob.Client) {
 }
 
 func (a *attacker) put(ctx context.Context, content []byte, headers ...string) error {
-	_, err := a.insist(ctx, &wire.Request{Method: http.MethodPut, Path: a.target, Body: content, Headers: headers}, nil)
+	_, err := a.retry(ctx, &wire.Request{Method: http.MethodPut, Path: a.target, Body: content, Headers: headers}, nil)
 	return err
 }
 
@@ -165,7 +165,7 @@ func makeLongFile(ctx context.Context, a *attacker) error {
 			a.Progress("overwriting: %d of %d", i, a.Pieces)
 		}
 		request := wire.Request{Method: http.MethodPatch, Path: a.target, Query: fmt.Sprint("?offset=", int64(i)*apart), Body: filler[:1]}
-		_, err := a.insist(ctx, &request, nil)
+		_, err := a.retry(ctx, &request, nil)
 		return err
 	})
 }

@@ -54,7 +54,7 @@ func (s *session) appendBatch(ctx context.Context, count int, repeatAfter func(b
 		}
 	}()
 	failure := s.attemptBatch(*body, records)
-	for err, giveUp := failure, time.Now().Add(retryPatience); err != nil; err = s.attemptBatch(*body, records) {
+	for err, giveUp := failure, time.Now().Add(retryTimeout); err != nil; err = s.attemptBatch(*body, records) {
 		if !slices.ContainsFunc(records, repeatAfter) || errors.Is(err, ledger.ErrWrong) || time.Now().After(giveUp) || sleep(ctx, retryPause) != nil {
 			return time.Time{}, err
 		}
@@ -130,7 +130,7 @@ func (s *session) fill(ctx context.Context, files int, begin func(number int) *a
 
 // mustBatch repeats a batch until all its appends are acknowledged.
 func (s *session) mustBatch(ctx context.Context, body []byte) error {
-	_, err := s.insist(ctx, &wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body}, func(from io.Reader) error {
+	_, err := s.retry(ctx, &wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body}, func(from io.Reader) error {
 		var answer batchAnswer
 		err := decodeInto(&answer)(from)
 		for _, result := range answer.Results {

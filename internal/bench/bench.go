@@ -14,8 +14,8 @@ import (
 	"fernhill.example/quarry/client"
 )
 
-// cleanupPatience bounds the cleaning up, which goes on after an interrupt.
-const cleanupPatience = 5 * time.Minute
+// cleanupTimeout bounds the cleaning up, which goes on after an interrupt.
+const cleanupTimeout = 5 * time.Minute
 
 // Scenario is one shape of traffic with its settings.
 type Scenario interface {
@@ -66,7 +66,7 @@ func (b Bench) Run(ctx context.Context, scenario Scenario) (*Report, error) {
 	}
 	s.conclude(err)
 
-	afterwards, cancel := context.WithTimeout(connections, cleanupPatience)
+	afterwards, cancel := context.WithTimeout(connections, cleanupTimeout)
 	defer cancel()
 	if failure := errors.Join(s.restoreRepacking(), s.removeAll(afterwards)); failure != nil {
 		err = errors.Join(err, fmt.Errorf("clean up %s%s: %w", bucketPath, s.folder, failure))

@@ -29,7 +29,7 @@ func (s *session) putNoise(path string, bytes int64) (blob, error) {
 
 // verify reads all of the file.
 func (b blob) verify(ctx context.Context, s *session) error {
-	_, err := s.insist(ctx, &wire.Request{Method: http.MethodGet, Path: b.path}, b.check)
+	_, err := s.retry(ctx, &wire.Request{Method: http.MethodGet, Path: b.path}, b.check)
 	return err
 }
 

@@ -91,7 +91,7 @@ func (a *archive) watchBursts(ctx context.Context, stop <-chan struct{}) error {
 	}
 	return repeat(ctx, stop, func(ctx context.Context) error {
 		files := a.bursts.takeEnded()
-		return each(ctx, len(files), choreWorkers, func(ctx context.Context, i int) error {
+		return each(ctx, len(files), setupWorkers, func(ctx context.Context, i int) error {
 			log := a.producers[files[i]].borrow()
 			if log == nil {
 				return nil

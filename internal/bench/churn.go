@@ -13,7 +13,7 @@ import (
 )
 
 // churnTTL outlasts the retries of a request, so that no file expires in use.
-const churnTTL = retryPatience + 10*time.Second
+const churnTTL = retryTimeout + 10*time.Second
 
 // Churn runs many short lives: a file is made by a few appends and read. Then
 // every other one is deleted, and the rest are left to expire.
@@ -52,9 +52,9 @@ func (b Churn) run(ctx context.Context, s *session) error {
 	total := lives.publish(s.report, "life")
 	stopMonitor().publish(s.report, "file", total.Requests-total.Failed)
 	s.report.figure("files_per_second", float64(total.Requests-total.Failed)/b.Duration.Seconds())
-	return each(ctx, len(completed), choreWorkers, func(ctx context.Context, i int) error {
+	return each(ctx, len(completed), setupWorkers, func(ctx context.Context, i int) error {
 		path := s.path("log", completed[i])
-		response, err := s.insist(ctx, &wire.Request{Method: http.MethodHead, Path: path}, nil)
+		response, err := s.retry(ctx, &wire.Request{Method: http.MethodHead, Path: path}, nil)
 		if response.Status == http.StatusNotFound {
 			return nil
 		}

@@ -12,7 +12,7 @@ import (
 	"fernhill.example/quarry/internal/bench/wire"
 )
 
-const coldPatience = 10 * time.Minute
+const coldTimeout = 10 * time.Minute
 
 var errNoStripes = errors.New("this cluster keeps cold data in copies")
 
@@ -90,14 +90,14 @@ func (b Cold) cool(ctx context.Context, s *session, kind string, count int, byte
 	}
 	start, total := time.Now(), int64(count)*bytes
 	err = each(ctx, count, 64, func(ctx context.Context, i int) error {
-		_, err := s.insist(ctx, &wire.Request{Method: http.MethodPost, Path: blobs[i].path, Query: "?tier=cold"}, nil)
+		_, err := s.retry(ctx, &wire.Request{Method: http.MethodPost, Path: blobs[i].path, Query: "?tier=cold"}, nil)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	striped := func(now client.Status) bool { return now.Cold.StripedBytes >= before.Cold.StripedBytes+total }
-	if _, err := s.awaitStatus(ctx, coldPatience, "the stripes", striped); err != nil {
+	if _, err := s.awaitStatus(ctx, coldTimeout, "the stripes", striped); err != nil {
 		return nil, err
 	}
 	s.report.figure(kind+"_striped_mb_per_second", megabytes(total)/time.Since(start).Seconds())

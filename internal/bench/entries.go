@@ -21,8 +21,8 @@ type Entries struct {
 	Duration time.Duration
 }
 
-// multitude is a set of logs that each began with one record.
-type multitude struct {
+// fileSet is a set of logs that each began with one record.
+type fileSet struct {
 	session *session
 	seed    uint64
 
@@ -30,30 +30,30 @@ type multitude struct {
 	touched map[int]*logFile
 }
 
-func (m *multitude) blank(number int) *logFile {
-	return &logFile{Ledger: ledger.New(m.seed+uint64(number), ledger.MinSize), session: m.session, path: m.session.path("log", number)}
+func (s *fileSet) blank(number int) *logFile {
+	return &logFile{Ledger: ledger.New(s.seed+uint64(number), ledger.MinSize), session: s.session, path: s.session.path("log", number)}
 }
 
 // recall returns a log whose first record has been acknowledged.
-func (m *multitude) recall(number int) *logFile {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.touched[number] == nil {
-		log := m.blank(number)
+func (s *fileSet) recall(number int) *logFile {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.touched[number] == nil {
+		log := s.blank(number)
 		log.Acknowledge(log.Issue(), 0, int(ledger.MinSize))
-		m.touched[number] = log
+		s.touched[number] = log
 	}
-	return m.touched[number]
+	return s.touched[number]
 }
 
 func (e Entries) run(ctx context.Context, s *session) error {
 	s.report.Title = fmt.Sprintf("%.0f appends and as many reads a second for %v, to any of %d files", e.Rate, e.Duration, e.Files)
-	files := &multitude{session: s, seed: rand.Uint64(), touched: map[int]*logFile{}}
+	files := &fileSet{session: s, seed: rand.Uint64(), touched: map[int]*logFile{}}
 	err := s.fill(ctx, e.Files, func(number int) *archivedLog { return &archivedLog{logFile: files.blank(number)} })
 	if err != nil {
 		return err
 	}
-	if emptied, err := s.awaitBacklog(ctx, CatchUpPatience); err != nil {
+	if emptied, err := s.awaitBacklog(ctx, CatchUpTimeout); err != nil {
 		return err
 	} else if !emptied {
 		s.report.note("the new files were still being repacked")
@@ -74,5 +74,5 @@ func (e Entries) run(ctx context.Context, s *session) error {
 
 	s.Progress("verifying the %d files that were touched", len(files.touched))
 	logs := slices.Collect(maps.Values(files.touched))
-	return each(ctx, len(logs), choreWorkers, func(ctx context.Context, i int) error { return logs[i].verify(ctx) })
+	return each(ctx, len(logs), setupWorkers, func(ctx context.Context, i int) error { return logs[i].verify(ctx) })
 }

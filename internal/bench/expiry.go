@@ -16,7 +16,7 @@ const (
 	expiryRunUp = 2 * repackTurn
 	// They go on for expiryAftermath once the files are gone, while their slabs are deleted.
 	expiryAftermath = 20 * time.Second
-	expiryPatience  = 10 * time.Minute
+	expiryTimeout   = 10 * time.Minute
 	// toleratedSlowdown is the bound on p99 that the repacker has too.
 	toleratedSlowdown = 1.2
 )
@@ -49,14 +49,14 @@ func (b Expiry) run(ctx context.Context, s *session) error {
 	watched := make(chan error, 1)
 	go func() {
 		defer stopLoad()
-		_, err := s.awaitStatus(ctx, expiryPatience, "the files to go", func(now client.Status) bool { return now.Files <= empty.Files+logs.created.Load() })
+		_, err := s.awaitStatus(ctx, expiryTimeout, "the files to go", func(now client.Status) bool { return now.Files <= empty.Files+logs.created.Load() })
 		if filesGone = time.Since(first); err == nil {
 			err = sleep(ctx, expiryAftermath)
 		}
 		watched <- err
 	}()
 	stopNarrating := s.narrate(ctx, appends)
-	appends.offer(load, b.Rate, 2*expiryPatience, func() (time.Time, error) { return logs.append(ctx) })
+	appends.offer(load, b.Rate, 2*expiryTimeout, func() (time.Time, error) { return logs.append(ctx) })
 	stopNarrating()
 	if err := <-watched; err != nil {
 		return err
@@ -72,11 +72,11 @@ func (b Expiry) run(ctx context.Context, s *session) error {
 	r.require("no append fails", total.Failed == 0, "%d of %d", total.Failed, total.Requests)
 	r.require("append p99 rises by a fifth at most", during.P99 <= toleratedSlowdown*before.P99, "%.1f ms, then %.1f ms", before.P99, during.P99)
 
-	if err := (&archivist{archive: logs}).finish(ctx); err != nil {
+	if err := (&logVerifier{archive: logs}).finish(ctx); err != nil {
 		return err
 	}
 	const copies, leftShare = 3, 100
-	_, err = s.awaitStatus(ctx, expiryPatience, "their space", func(now client.Status) bool {
+	_, err = s.awaitStatus(ctx, expiryTimeout, "their space", func(now client.Status) bool {
 		return now.StoredBytes-empty.StoredBytes <= copies*b.Bytes*int64(b.Files)/leftShare
 	})
 	if err == nil {

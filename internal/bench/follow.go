@@ -50,14 +50,14 @@ type follower struct {
 func (b Follow) run(ctx context.Context, s *session) error {
 	s.report.Title = fmt.Sprintf("%d followers of %d files, which take %.0f appends a second for %v", b.Followers, b.Files, b.Rate, b.Duration)
 	logs, answers := s.newLogs(b.Files, ledger.Mixed), make([]moments, b.Files)
-	if err := each(ctx, b.Files, choreWorkers, func(ctx context.Context, i int) error { return logs[i].mustAppend(ctx) }); err != nil {
+	if err := each(ctx, b.Files, setupWorkers, func(ctx context.Context, i int) error { return logs[i].mustAppend(ctx) }); err != nil {
 		return err
 	}
 	followers := make([]*follower, b.Followers)
 	var following sync.WaitGroup
 	for i := range followers {
 		followers[i] = &follower{log: logs[i%b.Files], answers: &answers[i%b.Files]}
-		following.Go(func() { followers[i].follow(b.Duration + 3*retryPatience) })
+		following.Go(func() { followers[i].follow(b.Duration + 3*retryTimeout) })
 	}
 	if err := awaitFollowers(ctx, followers); err != nil {
 		return err
@@ -91,9 +91,9 @@ func (b Follow) run(ctx context.Context, s *session) error {
 	return nil
 }
 
-func (f *follower) follow(patience time.Duration) {
+func (f *follower) follow(timeout time.Duration) {
 	defer f.ended.Store(true)
-	request := wire.Request{Method: http.MethodGet, Path: f.log.path, Query: "?follow&from=0", Patience: patience}
+	request := wire.Request{Method: http.MethodGet, Path: f.log.path, Query: "?follow&from=0", Timeout: timeout}
 	_, f.err = f.log.session.do(&request, func(body io.Reader) error {
 		return f.log.Follow(body, func(sequence uint32, end int64) {
 			f.arrivals.set(sequence, time.Now())
@@ -108,9 +108,9 @@ func awaitFollowers(ctx context.Context, followers []*follower) error {
 		_, size := f.log.Length()
 		return f.position.Load() < size && !f.ended.Load()
 	}
-	for giveUp := time.Now().Add(retryPatience); slices.ContainsFunc(followers, behind); {
+	for giveUp := time.Now().Add(retryTimeout); slices.ContainsFunc(followers, behind); {
 		if time.Now().After(giveUp) {
-			return fmt.Errorf("a follower still lacks acknowledged bytes after %v", retryPatience)
+			return fmt.Errorf("a follower still lacks acknowledged bytes after %v", retryTimeout)
 		}
 		if err := sleep(ctx, retryPause); err != nil {
 			return err

@@ -14,9 +14,9 @@ import (
 const (
 	// recentTail is the age up to which a hot file's pieces may be left alone.
 	recentTail = repackTurn + 10*time.Second
-	// CatchUpPatience is how long a repacker is usually given for what was preloaded.
-	CatchUpPatience = 15 * time.Minute
-	refusalBound    = 0.05
+	// CatchUpTimeout is how long a repacker is usually given for what was preloaded.
+	CatchUpTimeout = 15 * time.Minute
+	refusalBound   = 0.05
 )
 
 // HotFile preloads one long log of small pieces, and goes on appending to it
@@ -28,8 +28,8 @@ type HotFile struct {
 	Rate     float64
 	Writers  int
 	Duration time.Duration // at the least
-	// Patience is how much longer the repacker is given for what was preloaded.
-	Patience time.Duration
+	// Timeout is how much longer the repacker is given for what was preloaded.
+	Timeout time.Duration
 }
 
 func (h HotFile) run(ctx context.Context, s *session) error {
@@ -60,7 +60,7 @@ func (h HotFile) run(ctx context.Context, s *session) error {
 	}()
 	stopNarrating := s.narrate(ctx, appends)
 	request := func() (time.Time, error) { return log.append(ctx) }
-	longest := 2 * (h.Duration + h.Patience) // The judge ends the load before that.
+	longest := 2 * (h.Duration + h.Timeout) // The judge ends the load before that.
 	if h.Rate == 0 {
 		appends.saturate(loading, h.Writers, longest, request)
 	} else {
@@ -90,7 +90,7 @@ func (h HotFile) run(ctx context.Context, s *session) error {
 	if caughtUp > 0 {
 		r.figure("repacked_after_s", caughtUp.Seconds())
 	}
-	r.require("repacked up to its recent tail", caughtUp > 0, "all but the last %v, given %v", recentTail, h.Patience)
+	r.require("repacked up to its recent tail", caughtUp > 0, "all but the last %v, given %v", recentTail, h.Timeout)
 	r.require("under 5 % of swaps are refused", float64(refused) < refusalBound*float64(committed+refused), "%d of %d", refused, committed+refused)
 	s.Progress("verifying %.0f MB", megabytes(size))
 	return log.verify(ctx)
@@ -102,7 +102,7 @@ func (h HotFile) awaitCatchUp(ctx context.Context, log *logFile) (time.Duration,
 	type length struct{ records, bytes int64 }
 	var history []length // a second apart, back to the recent tail's beginning
 	var first time.Duration
-	for start := time.Now(); time.Since(start) < h.Duration+h.Patience; {
+	for start := time.Now(); time.Since(start) < h.Duration+h.Timeout; {
 		records, bytes := log.Length()
 		history = append(history, length{records, bytes})
 		history = history[max(0, len(history)-int(recentTail/time.Second)):]
@@ -135,7 +135,7 @@ func (f *logFile) repackedUpTo(ctx context.Context, records, size int64) (bool, 
 		return false, err
 	}
 	var layout client.Layout
-	if _, err := f.session.insist(ctx, &wire.Request{Method: http.MethodGet, Path: f.path, Query: "?layout"}, decodeInto(&layout)); err != nil {
+	if _, err := f.session.retry(ctx, &wire.Request{Method: http.MethodGet, Path: f.path, Query: "?layout"}, decodeInto(&layout)); err != nil {
 		return false, err
 	}
 	bound := pieceBound(size)

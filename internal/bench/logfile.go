@@ -55,7 +55,7 @@ func (f *logFile) send(ctx context.Context, sequence uint32) (time.Time, error) 
 	}
 	if failure != nil {
 		var err error
-		if response, err = f.session.insist(ctx, &request, nil); err != nil {
+		if response, err = f.session.retry(ctx, &request, nil); err != nil {
 			f.Fail(sequence, ledger.Unknown)
 			return time.Time{}, err
 		}
@@ -68,7 +68,7 @@ func idempotencyKey() string { return strconv.FormatUint(rand.Uint64(), 16) }
 
 // mustAppend prepares a scenario: it goes on until one more record is in the file.
 func (f *logFile) mustAppend(ctx context.Context) error {
-	for giveUp := time.Now().Add(retryPatience); ; {
+	for giveUp := time.Now().Add(retryTimeout); ; {
 		answered, err := f.append(ctx)
 		if !answered.IsZero() {
 			return nil
@@ -109,7 +109,7 @@ func (t *firstByteTimer) Read(buffer []byte) (int, error) {
 
 // verify reads all of a file that is no longer written.
 func (f *logFile) verify(ctx context.Context) error {
-	response, err := f.session.insist(ctx, &wire.Request{Method: http.MethodGet, Path: f.path}, f.Verify)
+	response, err := f.session.retry(ctx, &wire.Request{Method: http.MethodGet, Path: f.path}, f.Verify)
 	if _, size := f.Length(); size == 0 && response.Status == http.StatusNotFound {
 		return nil // none of its appends was acknowledged
 	}
@@ -118,7 +118,7 @@ func (f *logFile) verify(ctx context.Context) error {
 
 // pieces returns the number of separately stored pieces of a file.
 func (s *session) pieces(ctx context.Context, path string) (int64, error) {
-	response, err := s.insist(ctx, &wire.Request{Method: http.MethodHead, Path: path}, nil)
+	response, err := s.retry(ctx, &wire.Request{Method: http.MethodHead, Path: path}, nil)
 	if err == nil && response.Pieces < 0 {
 		err = fmt.Errorf("%w: HEAD %s gave no Quarry-Extents", ledger.ErrWrong, path)
 	}

@@ -152,7 +152,7 @@ func (r *recorders) write(ctx context.Context, m *meter, due time.Time, request 
 	response, first := r.session.do(&request, nil)
 	err := first
 	if err != nil {
-		response, err = r.session.insist(ctx, &request, nil)
+		response, err = r.session.retry(ctx, &request, nil)
 	}
 	m.record(due, time.Now(), 0, first)
 	return response, err
@@ -160,6 +160,6 @@ func (r *recorders) write(ctx context.Context, m *meter, due time.Time, request 
 
 // verify reads all of a file that is no longer written.
 func (f *recording) verify(ctx context.Context, s *session) error {
-	_, err := s.insist(ctx, &wire.Request{Method: http.MethodGet, Path: f.path}, f.Expect(0, f.Size()))
+	_, err := s.retry(ctx, &wire.Request{Method: http.MethodGet, Path: f.path}, f.Expect(0, f.Size()))
 	return err
 }

@@ -42,7 +42,7 @@ type meter struct {
 	pace        func(elapsedSeconds float64) float64
 
 	mu       sync.Mutex
-	seconds  []*tally
+	seconds  []*counts
 	lateness histogram // of the driver itself
 	refusals histogram // from the due time to a 429
 	// answers counts successes by the second in which they came, and not in which they were due.
@@ -50,7 +50,7 @@ type meter struct {
 	lastAnswer time.Duration
 }
 
-type tally struct {
+type counts struct {
 	requests, failed, refused int64
 	latency                   histogram
 	latest                    time.Duration // that the driver was
@@ -114,9 +114,9 @@ func (m *meter) countAnswer(elapsed time.Duration) {
 	m.answers[second] += m.weight
 }
 
-func (m *meter) at(second int) *tally {
+func (m *meter) at(second int) *counts {
 	for len(m.seconds) <= second {
-		m.seconds = append(m.seconds, &tally{latency: newHistogram()})
+		m.seconds = append(m.seconds, &counts{latency: newHistogram()})
 	}
 	return m.seconds[second]
 }

@@ -32,7 +32,7 @@ func (b Read) run(ctx context.Context, s *session) error {
 	}
 	log := logs[0]
 	var content bytes.Buffer
-	_, err := s.insist(ctx, &wire.Request{Method: http.MethodGet, Path: log.path}, func(body io.Reader) error {
+	_, err := s.retry(ctx, &wire.Request{Method: http.MethodGet, Path: log.path}, func(body io.Reader) error {
 		content.Reset()
 		return log.Verify(io.TeeReader(body, &content))
 	})
@@ -40,13 +40,13 @@ func (b Read) run(ctx context.Context, s *session) error {
 		return err
 	}
 	twin := s.path("put", 0)
-	if _, err := s.insist(ctx, &wire.Request{Method: http.MethodPut, Path: twin, Body: content.Bytes()}, nil); err != nil {
+	if _, err := s.retry(ctx, &wire.Request{Method: http.MethodPut, Path: twin, Body: content.Bytes()}, nil); err != nil {
 		return err
 	}
 	if err := b.compare(ctx, s, "before_repack", [2]string{log.path, twin}, content.Bytes()); err != nil {
 		return err
 	}
-	if _, err := s.insist(ctx, &wire.Request{Method: http.MethodPost, Path: log.path, Query: "?repack"}, nil); err != nil {
+	if _, err := s.retry(ctx, &wire.Request{Method: http.MethodPost, Path: log.path, Query: "?repack"}, nil); err != nil {
 		return err
 	}
 	return b.compare(ctx, s, "after_repack", [2]string{log.path, twin}, content.Bytes())

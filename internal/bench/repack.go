@@ -37,7 +37,7 @@ func (b Repack) run(ctx context.Context, s *session) error {
 	if err := s.switchRepacking(resumeRepacking); err != nil {
 		return err
 	}
-	emptied, err := s.awaitBacklog(ctx, CatchUpPatience)
+	emptied, err := s.awaitBacklog(ctx, CatchUpTimeout)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (b Repack) run(ctx context.Context, s *session) error {
 
 	s.Progress("verifying")
 	var fragmented atomic.Int64
-	err = each(ctx, len(logs), choreWorkers, func(ctx context.Context, i int) error {
+	err = each(ctx, len(logs), setupWorkers, func(ctx context.Context, i int) error {
 		pieces, err := s.pieces(ctx, logs[i].path)
 		if err != nil {
 			return err

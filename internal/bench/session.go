@@ -17,11 +17,11 @@ import (
 
 const (
 	bucketPath = "/v1/files/default/"
-	// choreWorkers is how many requests verify or delete files at once.
-	choreWorkers = 64
-	// retryPatience outlasts a failover, and retryPause spares a cluster in one.
-	retryPatience = 30 * time.Second
-	retryPause    = 100 * time.Millisecond
+	// setupWorkers is how many requests verify or delete files at once.
+	setupWorkers = 64
+	// retryTimeout outlasts a failover, and retryPause spares a cluster in one.
+	retryTimeout = 30 * time.Second
+	retryPause   = 100 * time.Millisecond
 )
 
 // session is one run of a scenario: its connections, its files and its findings.
@@ -72,9 +72,9 @@ func (s *session) do(request *wire.Request, consume func(io.Reader) error) (wire
 	return response, err
 }
 
-// insist repeats a request that is safe to repeat until it gets a real answer.
-func (s *session) insist(ctx context.Context, request *wire.Request, consume func(io.Reader) error) (wire.Response, error) {
-	for giveUp := time.Now().Add(retryPatience); ; {
+// retry repeats a request that is safe to repeat until it gets a real answer.
+func (s *session) retry(ctx context.Context, request *wire.Request, consume func(io.Reader) error) (wire.Response, error) {
+	for giveUp := time.Now().Add(retryTimeout); ; {
 		response, err := s.do(request, consume)
 		if err == nil || errors.Is(err, ledger.ErrWrong) || time.Now().After(giveUp) || sleep(ctx, retryPause) != nil {
 			return response, err
@@ -94,7 +94,7 @@ func overloaded(err error) bool {
 }
 
 func (s *session) remove(ctx context.Context, path string) error {
-	response, err := s.insist(ctx, &wire.Request{Method: http.MethodDelete, Path: path}, nil)
+	response, err := s.retry(ctx, &wire.Request{Method: http.MethodDelete, Path: path}, nil)
 	if response.Status == http.StatusNotFound { // it expired, or an earlier attempt took it
 		return nil
 	}
@@ -113,10 +113,10 @@ func (s *session) removeAll(ctx context.Context) error {
 			Next  string
 		}
 		query := "?list&limit=1000&" + url.Values{"prefix": {s.folder}, "after": {after}}.Encode()
-		if _, err := s.insist(ctx, &wire.Request{Method: http.MethodGet, Path: bucketPath, Query: query}, decodeInto(&page)); err != nil {
+		if _, err := s.retry(ctx, &wire.Request{Method: http.MethodGet, Path: bucketPath, Query: query}, decodeInto(&page)); err != nil {
 			return err
 		}
-		err := each(ctx, len(page.Files), choreWorkers, func(ctx context.Context, i int) error {
+		err := each(ctx, len(page.Files), setupWorkers, func(ctx context.Context, i int) error {
 			return s.remove(ctx, bucketPath+page.Files[i].Key)
 		})
 		if after = page.Next; err != nil || after == "" {

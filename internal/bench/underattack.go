@@ -67,7 +67,7 @@ func (a *attacker) measure(ctx context.Context, attack Attack) error {
 	for i, log := range logs {
 		log.path = a.path(attack.Name, i)
 	}
-	if err := each(ctx, len(logs), choreWorkers, func(ctx context.Context, i int) error { return logs[i].mustAppend(ctx) }); err != nil {
+	if err := each(ctx, len(logs), setupWorkers, func(ctx context.Context, i int) error { return logs[i].mustAppend(ctx) }); err != nil {
 		return err
 	}
 	var key client.NewKey
@@ -81,11 +81,11 @@ func (a *attacker) measure(ctx context.Context, attack Attack) error {
 		return err
 	}
 
-	var tally mob.Tally
+	var counts mob.Counts
 	var attacking sync.WaitGroup
 	attackCtx, endAttack := context.WithCancel(ctx)
 	defer endAttack()
-	attacking.Go(func() { hostile.Run(attackCtx, &tally) })
+	attacking.Go(func() { hostile.Run(attackCtx, &counts) })
 	appends, reads := newMeter(a.observe), newMeter(a.observe)
 	var bystanders sync.WaitGroup
 	bystanders.Go(func() {
@@ -107,16 +107,16 @@ func (a *attacker) measure(ctx context.Context, attack Attack) error {
 	attacking.Wait()
 	bystanders.Wait()
 	if !revoked {
-		_, _ = a.insist(context.WithoutCancel(ctx), &revoke, nil) // The key must not outlive the run.
+		_, _ = a.retry(context.WithoutCancel(ctx), &revoke, nil) // The key must not outlive the run.
 	}
 	operator.askForStatus(ctx, a) // Memory is slow to be returned, so this shows it if the operator was locked out.
 
-	a.publish(attack.Name, appends.total(), reads.total(), &operator, &tally)
+	a.publish(attack.Name, appends.total(), reads.total(), &operator, &counts)
 	a.report.figure(figurePrefix(attack.Name)+latenessFigure, appends.lateness.percentile(99))
 	if err := a.remove(ctx, a.target); err != nil {
 		return err
 	}
-	return each(ctx, len(logs), choreWorkers, func(ctx context.Context, i int) error { return logs[i].verify(ctx) })
+	return each(ctx, len(logs), setupWorkers, func(ctx context.Context, i int) error { return logs[i].verify(ctx) })
 }
 
 func (a *attacker) mob(attack Attack) (mob.Mob, error) {
@@ -142,7 +142,7 @@ func (a *attacker) asOperator(ctx context.Context, request *wire.Request, answer
 	if err := fresh.connect(ctx); err != nil {
 		return err
 	}
-	request.Token, request.Patience = a.Cluster.AdminToken, statusPatience
+	request.Token, request.Timeout = a.Cluster.AdminToken, statusTimeout
 	consume := decodeInto(answer)
 	if answer == nil {
 		consume = nil
@@ -178,10 +178,10 @@ func (o *operatorView) askForStatus(ctx context.Context, a *attacker) {
 
 func figurePrefix(attack string) string { return strings.ReplaceAll(attack, "-", "_") + "_" }
 
-func (a *attacker) publish(name string, appends, reads Interval, operator *operatorView, tally *mob.Tally) {
+func (a *attacker) publish(name string, appends, reads Interval, operator *operatorView, counts *mob.Counts) {
 	r, prefix := a.report, figurePrefix(name)
-	r.figure(prefix+"connections", float64(tally.Connections.Load()))
-	r.figure(prefix+"served", float64(tally.Served.Load()))
+	r.figure(prefix+"connections", float64(counts.Connections.Load()))
+	r.figure(prefix+"served", float64(counts.Served.Load()))
 	r.figure(prefix+"append_p99_ms", appends.P99)
 	r.figure(prefix+"read_p99_ms", reads.P99)
 

@@ -45,7 +45,7 @@ func produce(p *process, key string, padding int) *producer {
 func (w *producer) awaitMore(t *testing.T, count int64) {
 	t.Helper()
 	wanted := w.bytes.Load() + count
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		if w.bytes.Load() < wanted {
 			return errors.New("the pipe does not move")
 		}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernhill.example/quarry/internal/bench"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/bench"
 )
 
 // benchVerbs holds what all of bench's scenarios share.

@@ -92,7 +92,7 @@ func (b *benchVerbs) idleCommand() *cobra.Command {
 }
 
 func (b *benchVerbs) hotFileCommand() *cobra.Command {
-	s := &bench.HotFile{Bytes: 4e9, Piece: 4 << 10, Rate: 2000, Writers: 256, Duration: time.Minute, Patience: bench.CatchUpPatience}
+	s := &bench.HotFile{Bytes: 4e9, Piece: 4 << 10, Rate: 2000, Writers: 256, Duration: time.Minute, Timeout: bench.CatchUpTimeout}
 	cmd := b.scenario("hotfile", "One long log of small pieces, repacked while it takes appends", s)
 	cmd.Example = `  quarry bench hotfile --size 4GB --rate 50
   quarry bench hotfile --size 0 --rate 0 --writers 256`
@@ -101,7 +101,7 @@ func (b *benchVerbs) hotFileCommand() *cobra.Command {
 	cmd.Flags().Float64Var(&s.Rate, "rate", s.Rate, "appends a second; 0 for as many as the writers can")
 	cmd.Flags().Var(positive(&s.Writers), "writers", "that preload, and that append at --rate 0")
 	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load, at the least: it goes on until the log is repacked")
-	cmd.Flags().DurationVar(&s.Patience, "patience", s.Patience, "how much longer the load may go on for that")
+	cmd.Flags().DurationVar(&s.Timeout, "patience", s.Timeout, "how much longer the load may go on for that")
 	return cmd
 }
 

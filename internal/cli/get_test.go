@@ -65,7 +65,7 @@ func TestGetReplacesALocalFileWholeOrNotAtAll(t *testing.T) {
 	stalled, _ := halfway(t, cluster)
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP} {
 		p := start(t, stalled, "get", "default/download", at("link"))
-		testcluster.Eventually(t, testcluster.Patience, func() error { return wantNames(5) })
+		testcluster.Eventually(t, testcluster.Timeout, func() error { return wantNames(5) })
 		check(t, p.Process.Signal(signal))
 		p.exits(1)
 		wantFile(t, at("target"), "old")

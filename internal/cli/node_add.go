@@ -17,7 +17,7 @@ import (
 )
 
 func (a *app) nodeAddCommand() *cobra.Command {
-	var newcomer config.Newcomer
+	var spec config.NodeSpec
 	cmd := &cobra.Command{
 		Use:   "add meta|store|gateway|repacker",
 		Short: "Add a node",
@@ -29,12 +29,12 @@ This needs the ` + config.AuthorityFile + ` that lies beside the cluster's own c
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: []string{"meta", "store", "gateway", "repacker"},
 	}
-	placeFlags(cmd, &newcomer)
+	placeFlags(cmd, &spec)
 	noWait := noWaitFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		newcomer.Role = config.Role(args[0])
+		spec.Role = config.Role(args[0])
 		return a.withClient(func(c *client.Client) error {
-			added, err := a.admit(cmd, c, newcomer)
+			added, err := a.admit(cmd, c, spec)
 			if err == nil && !*noWait {
 				_, err = watch(cmd, c, joined(added.Name))
 			}
@@ -54,7 +54,7 @@ This needs the ` + config.AuthorityFile + ` that lies beside the cluster's own c
 }
 
 func (a *app) nodeReplaceCommand() *cobra.Command {
-	var newcomer config.Newcomer
+	var spec config.NodeSpec
 	cmd := &cobra.Command{
 		Use:   "replace NODE",
 		Short: "Add a node in the place of another, dead or alive, and remove that",
@@ -62,9 +62,9 @@ func (a *app) nodeReplaceCommand() *cobra.Command {
 until it has joined; then drain and remove the old one.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			newcomer.Replaces = args[0]
+			spec.Replaces = args[0]
 			return a.withClient(func(c *client.Client) error {
-				added, err := a.admit(cmd, c, newcomer)
+				added, err := a.admit(cmd, c, spec)
 				if err != nil {
 					return err
 				}
@@ -81,7 +81,7 @@ until it has joined; then drain and remove the old one.`,
 			})
 		},
 	}
-	placeFlags(cmd, &newcomer)
+	placeFlags(cmd, &spec)
 	return cmd
 }
 
@@ -91,13 +91,13 @@ func describeNewGateway(w io.Writer, added config.Member) {
 	}
 }
 
-func placeFlags(cmd *cobra.Command, newcomer *config.Newcomer) {
-	cmd.Flags().StringVar(&newcomer.Host, "host", "", "the `name` or IP address of the new node's machine")
-	cmd.Flags().StringVar(&newcomer.Rack, "rack", "", "the new node's failure `domain`")
+func placeFlags(cmd *cobra.Command, spec *config.NodeSpec) {
+	cmd.Flags().StringVar(&spec.Host, "host", "", "the `name` or IP address of the new node's machine")
+	cmd.Flags().StringVar(&spec.Rack, "rack", "", "the new node's failure `domain`")
 }
 
 // admit gives a newcomer its identity, unless an interrupted replacement has already.
-func (a *app) admit(cmd *cobra.Command, c *client.Client, newcomer config.Newcomer) (added config.Member, err error) {
+func (a *app) admit(cmd *cobra.Command, c *client.Client, spec config.NodeSpec) (added config.Member, err error) {
 	// A node that is started for a cluster that is down would be stopped by nobody.
 	if _, err := c.Members(cmd.Context()); err != nil {
 		return added, err
@@ -106,10 +106,10 @@ func (a *app) admit(cmd *cobra.Command, c *client.Client, newcomer config.Newcom
 		if f.Unchecked != nil {
 			return fmt.Errorf("%s may be an old copy, and the cluster is %w: %w", config.AuthorityFile, client.ErrUnavailable, f.Unchecked)
 		}
-		if newcomer.Replaces != "" {
-			old := f.Member(newcomer.Replaces)
+		if spec.Replaces != "" {
+			old := f.Member(spec.Replaces)
 			if old == nil {
-				return fmt.Errorf("there is no node %s: %w", newcomer.Replaces, client.ErrNotFound)
+				return fmt.Errorf("there is no node %s: %w", spec.Replaces, client.ErrNotFound)
 			}
 			if i := slices.IndexFunc(f.Members, func(m config.Member) bool { return m.Replaces == old.Name && !m.Removed }); i >= 0 {
 				added = f.Members[i]
@@ -118,9 +118,9 @@ func (a *app) admit(cmd *cobra.Command, c *client.Client, newcomer config.Newcom
 			if old.Removed {
 				return fmt.Errorf(`%s has been removed, so use "quarry node add": %w`, old.Name, client.ErrNotFound)
 			}
-			newcomer.Role, newcomer.Host, newcomer.Rack = old.Role, cmp.Or(newcomer.Host, old.Host), cmp.Or(newcomer.Rack, old.Rack)
+			spec.Role, spec.Host, spec.Rack = old.Role, cmp.Or(spec.Host, old.Host), cmp.Or(spec.Rack, old.Rack)
 		}
-		added, err = f.Admit(newcomer)
+		added, err = f.Admit(spec)
 		return err
 	})
 	return added, err

@@ -43,7 +43,7 @@ func (p *process) output() string { return string(readFile(p.t, p.outputPath)) }
 
 func (p *process) await(text string) {
 	p.t.Helper()
-	testcluster.Eventually(p.t, testcluster.Patience, func() error {
+	testcluster.Eventually(p.t, testcluster.Timeout, func() error {
 		if output := p.output(); !strings.Contains(output, text) {
 			return fmt.Errorf("no %q in %q", text, output)
 		}
@@ -53,7 +53,7 @@ func (p *process) await(text string) {
 
 func (p *process) write(text string) {
 	p.t.Helper()
-	check(p.t, p.stdin.SetWriteDeadline(time.Now().Add(testcluster.Patience)))
+	check(p.t, p.stdin.SetWriteDeadline(time.Now().Add(testcluster.Timeout)))
 	_, err := p.stdin.WriteString(text)
 	check(p.t, err)
 }

@@ -47,7 +47,7 @@ func TestScripts(t *testing.T) {
 const unknownOutcome, needsAttention = 7, 8
 
 func exits(ts *testscript.TestScript, _ bool, args []string) {
-	for deadline := time.Now().Add(testcluster.Patience); ; time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(100 * time.Millisecond) {
 		code, err := 0, ts.Exec("quarry", args[1:]...)
 		if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 			code = exit.ExitCode()
@@ -64,7 +64,7 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 }
 
 func await(ts *testscript.TestScript, _ bool, args []string) {
-	for deadline := time.Now().Add(testcluster.Patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(testcluster.Timeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		if content, _ := os.ReadFile(ts.MkAbs(args[0])); strings.Contains(string(content), args[1]) {
 			return
 		}

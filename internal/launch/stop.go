@@ -23,7 +23,7 @@ const (
 // finish their requests and take back their leases.
 func (c *Cluster) Stop(ctx context.Context) error {
 	ctx = context.WithoutCancel(ctx)
-	c.adoptNewcomers()
+	c.adoptAddedNodes()
 	var stateless []*process
 	for _, p := range c.processes {
 		p.signal(syscall.SIGCONT)
@@ -34,8 +34,8 @@ func (c *Cluster) Stop(ctx context.Context) error {
 	return errors.Join(stop(ctx, stateless), stop(ctx, c.processes), c.lock.Close())
 }
 
-// adoptNewcomers finds the nodes that were added while the cluster ran.
-func (c *Cluster) adoptNewcomers() {
+// adoptAddedNodes finds the nodes that were added while the cluster ran.
+func (c *Cluster) adoptAddedNodes() {
 	dir := filepath.Dir(c.Path)
 	authority, err := config.LoadAuthority(dir)
 	if err != nil {

@@ -8,21 +8,21 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/disk"
-	"fernhill.example/quarry/internal/gateway/httpapi"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/metrics"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/gateway/httpapi"
 	"fernhill.example/quarry/internal/gateway/s3api"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
-// doors are what a node serves over HTTP beside its metrics.
-type doors struct{ native, s3 http.Handler }
+// apiHandlers are what a node serves over HTTP beside its metrics.
+type apiHandlers struct{ native, s3 http.Handler }
 
 // assemble returns a node on real disks, and its doors.
-func assemble(w World, identity *config.Identity, path string, registry prometheus.Registerer) (n *Node, _ doors, err error) {
+func assemble(w World, identity *config.Identity, path string, registry prometheus.Registerer) (n *Node, _ apiHandlers, err error) {
 	switch w.Config.Role {
 	case config.Meta:
 		n, err = assembleMeta(w, identity, path, registry)
@@ -35,7 +35,7 @@ func assemble(w World, identity *config.Identity, path string, registry promethe
 	default:
 		err = fmt.Errorf("%q is not a role", w.Config.Role)
 	}
-	return n, doors{native: http.NotFoundHandler()}, err
+	return n, apiHandlers{native: http.NotFoundHandler()}, err
 }
 
 func assembleMeta(w World, identity *config.Identity, path string, registry prometheus.Registerer) (*Node, error) {
@@ -46,7 +46,7 @@ func assembleMeta(w World, identity *config.Identity, path string, registry prom
 	if _, err := openPart(w.Config, path, "state"); err != nil {
 		return nil, err
 	}
-	state, err := kv.OpenPebble(filepath.Join(path, "state"), raftgroup.SeamsAt(catalog.FirstReceiptKey()), w.Logger)
+	state, err := kv.OpenPebble(filepath.Join(path, "state"), raftgroup.SplitPointsAt(catalog.FirstReceiptKey()), w.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -65,25 +65,25 @@ func assembleStore(w World, path string, registry prometheus.Registerer) (*Node,
 	return NewStore(w, metrics.MeasureDisk(registry, slabs))
 }
 
-func assembleGateway(w World, path string, registry prometheus.Registerer) (*Node, doors, error) {
+func assembleGateway(w World, path string, registry prometheus.Registerer) (*Node, apiHandlers, error) {
 	scratch, err := openPart(w.Config, path, "scratch")
 	if err != nil {
-		return nil, doors{}, err
+		return nil, apiHandlers{}, err
 	}
 	g, err := NewGateway(w, metrics.MeasureDisk(registry, scratch))
 	if err != nil {
-		return nil, doors{}, err
+		return nil, apiHandlers{}, err
 	}
 	g.limits = append(g.limits, g.Files.Limits)
 	requests := g.measureRequests(registry)
-	return g.Node, doors{
+	return g.Node, apiHandlers{
 		native: httpapi.New(httpapi.Config{
 			Files: g.Files, Repacker: g.Repacker, Inspector: g.Inspector, Members: g.Operator(),
-			Keys: g.Keys, Metrics: requests.Door("http"), Logger: w.Logger,
+			Keys: g.Keys, Metrics: requests.API("http"), Logger: w.Logger,
 		}),
 		s3: s3api.New(s3api.Config{
 			Files: g.Files, Keys: g.Keys, Hosts: s3api.Hosts{Domain: strings.ToLower(w.Config.S3Domain), Names: w.Config.HostNames()},
-			Metrics: requests.Door("s3"), Logger: w.Logger,
+			Metrics: requests.API("s3"), Logger: w.Logger,
 		}),
 	}, nil
 }

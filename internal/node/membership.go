@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/base/rpc"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 // ErrRemoved ends a node that has learned that it is no longer a member.
@@ -19,11 +19,11 @@ var ErrRemoved = errors.New("this node was removed from its cluster: its data an
 
 // join gives the node the roster that it last kept, and the job that keeps it a member.
 func (n *Node) join() {
-	memory, seeker := &meta.Memory{Client: n.Meta, Dir: n.Memory}, &meta.Seeker{Client: n.Meta, Contacts: n.Config.Contacts}
-	if err := memory.Recall(); err != nil {
+	rosterCache, discovery := &meta.RosterCache{Client: n.Meta, Dir: n.RosterCacheDir}, &meta.Discovery{Client: n.Meta, Contacts: n.Config.Contacts}
+	if err := rosterCache.Load(); err != nil {
 		n.Logger.Warn("the kept roster cannot be read, so the node asks its peers", "cause", err)
 	}
-	n.Meta.GiveDirections(n.Mux)
+	n.Meta.GiveMetaAddresses(n.Mux)
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
 		for {
 			if err := n.checkMembership(); err != nil {
@@ -32,8 +32,8 @@ func (n *Node) join() {
 			if !task.Sleep(ctx, n.Runtime, task.ToGrain(n.Runtime, time.Second)) {
 				return nil
 			}
-			seeker.Seek(ctx)
-			if err := memory.Keep(); err != nil {
+			discovery.Discover(ctx)
+			if err := rosterCache.Save(); err != nil {
 				n.Logger.Warn("the roster could not be kept with the node's identity", "cause", err)
 			}
 		}
@@ -42,7 +42,7 @@ func (n *Node) join() {
 
 // checkMembership says why the roster has no place for this node.
 func (n *Node) checkMembership() error {
-	switch refusal := n.guard.Dismissal(); {
+	switch refusal := n.guard.Exclusion(); {
 	case refusal == nil:
 		return nil
 	case refusal.Reason == rpc.Removed:
@@ -55,5 +55,5 @@ func (n *Node) checkMembership() error {
 
 // Operator carries out changes of members through this node.
 func (n *Node) Operator() members.Operator {
-	return members.Operator{Inspector: inspect.Inspector{Taker: n.census(), Harmless: &inspect.Harmless{}}}
+	return members.Operator{Inspector: inspect.Inspector{Checker: n.checker(), Unused: &inspect.UnusedSlabs{}}}
 }

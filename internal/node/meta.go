@@ -1,14 +1,14 @@
 package node
 
 import (
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/disk"
-	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/maintenance/reclaim"
 	"fernhill.example/quarry/internal/maintenance/repair"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // MetaDisk is a meta node's storage.
@@ -34,19 +34,19 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 		return nil, err
 	}
 	server.Register(n.Mux)
-	n.sluggish, n.timeline = server.Sluggish, server.Timeline
-	repairer := repair.New(n.census(), server, w.Logger)
+	n.slow, n.timeline = server.Slow, server.Timeline
+	repairer := repair.New(n.checker(), server, w.Logger)
 	n.jobs = append(n.jobs, server.Run)
 	n.always(repairer.Run)
-	n.always(members.Steward{Operator: n.Operator(), Logger: w.Logger, Leading: server.Leading}.Run)
+	n.always(members.Balancer{Operator: n.Operator(), Logger: w.Logger, Leading: server.Leading}.Run)
 	n.collectors = metaMetrics{n, server, repairer}.all()
 	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Local: server}.Run)
 	n.reporters = append(n.reporters, func(report *inspect.Report) {
 		for _, g := range server.Groups() {
 			health := repairer.Health(g.Group)
 			report.Groups = append(report.Groups, &inspect.GroupReport{
-				Group: g.Group, Term: g.Term, Waiting: g.Waiting, Timeless: g.Timeless, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
-				SurveyedEpoch: health.Epoch, EndangeredSlabs: health.Endangered, UnreadableSlabs: health.Unreadable,
+				Group: g.Group, Term: g.Term, Waiting: g.Waiting, TimeUnknown: g.TimeUnknown, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
+				ScannedEpoch: health.Epoch, UnderReplicatedSlabs: health.UnderReplicated, UnreadableSlabs: health.Unreadable,
 				NoQuorum: g.NoQuorum, BacklogSeconds: g.Backlog.Seconds(),
 				Objection: g.Objection.Kind, ObjectingStore: g.Objection.Witness, Founded: g.Founded,
 				Remainders: remainders(health), RebalancedRound: health.RebalancedRound,

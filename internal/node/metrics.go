@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 )
 
 // measureProcess registers the role's metrics, and those that only a real process has.

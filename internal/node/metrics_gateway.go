@@ -3,8 +3,8 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 )
 
 // measureRequests returns what a gateway's doors report to. The appends also go into

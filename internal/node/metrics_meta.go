@@ -6,13 +6,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/metrics"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/maintenance/repair"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -84,7 +84,7 @@ func (m metaMetrics) shards() prometheus.Collector {
 		metrics.Number("quarry_repack_overdue_seconds", "How long the first of them has been due.", func(s ledShard) float64 { return s.overdue.Seconds() }),
 		metrics.Number("quarry_repack_swaps_total", "Swaps committed.", ledShard.GetSwaps),
 		metrics.Number("quarry_repack_written_bytes_total", "Bytes that those swaps rewrote.", ledShard.GetRepackedBytes),
-		metrics.Number("quarry_repair_endangered_slabs", "Slabs that lack a good copy, as of the last survey.", func(s ledShard) int64 { return s.Endangered }),
+		metrics.Number("quarry_repair_endangered_slabs", "Slabs that lack a good copy, as of the last survey.", func(s ledShard) int64 { return s.UnderReplicated }),
 		metrics.Number("quarry_repair_unreadable_slabs", "Slabs that cannot be read, as of the last survey.", func(s ledShard) int64 { return s.Unreadable }),
 	}}
 }
@@ -104,7 +104,7 @@ func (m metaMetrics) refusals() prometheus.Collector {
 
 func (m metaMetrics) repairs() prometheus.Collector {
 	return counts("quarry_repair_mended_slabs_total", "Slabs whose bad copies this node has had replaced.", nil,
-		func(yield func(int64, ...string)) { yield(m.repairer.Mended()) })
+		func(yield func(int64, ...string)) { yield(m.repairer.Repaired()) })
 }
 
 func (m metaMetrics) nodes() prometheus.Collector {

@@ -10,17 +10,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/maintenance/inspect"
-	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/node/policy"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
-	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/node/policy"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // World is what a node is handed.
@@ -29,8 +29,8 @@ type World struct {
 	Runtime task.Runtime
 	Network rpc.Network
 	Logger  *slog.Logger
-	// Memory is a directory that outlives the node's data.
-	Memory disk.Dir
+	// RosterCacheDir is a directory that outlives the node's data.
+	RosterCacheDir disk.Dir
 }
 
 // Node is an assembled node. Serve its Handlers, and Run it.
@@ -40,13 +40,13 @@ type Node struct {
 	Mux  rpc.Mux
 	Meta *meta.Client
 
-	guard *policy.Guard
-	boot  uint64
+	guard       *policy.Guard
+	incarnation uint64
 	// jobs run for the node's life. One that returns an error ends the node.
 	jobs []func(context.Context) error
 	// disk, sluggish and reporters add what a role has to say about itself.
 	disk      func() roster.Disk
-	sluggish  func() bool
+	slow      func() bool
 	reporters []func(*inspect.Report)
 	// timeline is set on a meta node, which gives the stores its shards' orders.
 	timeline func(shard uint32) uint64
@@ -57,12 +57,12 @@ type Node struct {
 }
 
 func newNode(w World) *Node {
-	n := &Node{World: w, Mux: rpc.Mux{}, guard: policy.NewGuard(w.Runtime, w.Config, w.Logger), boot: w.Runtime.Random() | 1}
+	n := &Node{World: w, Mux: rpc.Mux{}, guard: policy.NewGuard(w.Runtime, w.Config, w.Logger), incarnation: w.Runtime.Random() | 1}
 	n.Network = n.guard.Watch(w.Network)
 	n.Meta = meta.NewClient(w.Runtime, n.Network, w.Config.Cluster)
 	n.guard.Members = n.Meta
 	n.disk = func() roster.Disk { return roster.Disk_DISK_FINE }
-	n.sluggish = func() bool { return false }
+	n.slow = func() bool { return false }
 	n.join()
 	inspect.ServeReports(n.Mux, n.report)
 	n.always(func(ctx context.Context) { n.Meta.Heartbeat(ctx, n.describe) })
@@ -93,12 +93,12 @@ func (n *Node) describe() *roster.Node {
 	c := n.Config
 	return &roster.Node{
 		Id: c.ID, Name: c.Name, Serial: c.Serial, RevivedAt: c.RevivedAt, Role: string(c.Role), Rack: c.Rack, Address: c.Address,
-		HttpListen: c.HTTPListen, Boot: n.boot, Disk: n.disk(), Sluggish: n.sluggish(),
+		HttpListen: c.HTTPListen, Incarnation: n.incarnation, Disk: n.disk(), Slow: n.slow(),
 	}
 }
 
 func (n *Node) report() *inspect.Report {
-	report := &inspect.Report{Boot: n.boot, Mismatches: n.guard.Mismatches(), OverloadedShards: n.Meta.Overloaded()}
+	report := &inspect.Report{Incarnation: n.incarnation, Mismatches: n.guard.Mismatches(), OverloadedShards: n.Meta.Overloaded()}
 	for _, add := range n.reporters {
 		add(report)
 	}
@@ -107,6 +107,6 @@ func (n *Node) report() *inspect.Report {
 
 func (n *Node) stores() store.Client { return store.Client{Network: n.Network, Timeline: n.timeline} }
 
-func (n *Node) census() inventory.Taker {
-	return inventory.Taker{Runtime: n.Runtime, Meta: n.Meta, Stores: n.stores()}
+func (n *Node) checker() inventory.Checker {
+	return inventory.Checker{Runtime: n.Runtime, Meta: n.Meta, Stores: n.stores()}
 }

@@ -26,12 +26,12 @@ func TestOneFailedJobEndsTheOthers(t *testing.T) {
 	}
 }
 
-func TestPagesLeaveTheDoorItsPaths(t *testing.T) {
+func TestPagesLeaveTheAPIItsPaths(t *testing.T) {
 	t.Setenv("QUARRY_PPROF", "")
-	door := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.Path) })
+	api := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.Path) })
 	get := func(role config.Role, path string) *httptest.ResponseRecorder {
 		n, answer := &Node{World: World{Config: config.Node{Role: role}}}, httptest.NewRecorder()
-		n.withPages(door, prometheus.NewRegistry()).ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+		n.withPages(api, prometheus.NewRegistry()).ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
 		return answer
 	}
 	const untidy = "/v1/files/default/a//../b"

@@ -13,14 +13,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/gateway/console"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/gateway/console"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 )
 
 // withPages serves /metrics and /healthz, and on a gateway the console, in front of a
 // door. With QUARRY_PPROF set it serves Go's profiles too, to anyone who can reach the port.
-func (n *Node) withPages(door http.Handler, registry *prometheus.Registry) http.Handler {
+func (n *Node) withPages(api http.Handler, registry *prometheus.Registry) http.Handler {
 	own := http.NewServeMux()
 	own.Handle("/metrics", n.oneAtATime(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})))
 	own.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
@@ -34,7 +34,7 @@ func (n *Node) withPages(door http.Handler, registry *prometheus.Registry) http.
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, "/v1/") {
-			door.ServeHTTP(w, r) // Not through a ServeMux, which would tidy the keys.
+			api.ServeHTTP(w, r) // Not through a ServeMux, which would tidy the keys.
 		} else {
 			own.ServeHTTP(w, r)
 		}

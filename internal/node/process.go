@@ -15,10 +15,10 @@ import (
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/metrics"
-	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 )
 
 // Run is a real node: it takes a data directory and its ports, and serves until
@@ -45,7 +45,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	network := rpc.NewClient(identity.PeerTLS())
 	defer network.Close()
 	registry := prometheus.NewRegistry()
-	n, doors, err := assemble(World{c, task.System(), network, logger, memory}, identity, path, registry)
+	n, handlers, err := assemble(World{c, task.System(), network, logger, memory}, identity, path, registry)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		n.limits = append(n.limits, func(visit func(string, *flow.Limit)) { visit("requests", admission.Requests()) })
 		n.watchLimits(registry)
 	}
-	for address, handler := range map[string]http.Handler{c.HTTPListen: n.withPages(doors.native, registry), c.S3Listen: doors.s3} {
+	for address, handler := range map[string]http.Handler{c.HTTPListen: n.withPages(handlers.native, registry), c.S3Listen: handlers.s3} {
 		if address == "" {
 			continue
 		}

@@ -18,8 +18,8 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 	server.Register(n.Mux)
 	n.guard.Granted = server.Granted
 	n.always(server.Recount)
-	n.always(reclaim.StoreSweeper{Runtime: w.Runtime, Meta: n.Meta, Logger: w.Logger, Name: w.Config.Name, Stock: server.Stock()}.Run)
-	n.always(reclaim.Rebooker{Runtime: w.Runtime, Meta: n.Meta, Stock: server.Stock()}.Run)
+	n.always(reclaim.StoreSweeper{Runtime: w.Runtime, Meta: n.Meta, Logger: w.Logger, Name: w.Config.Name, Inventory: server.Inventory()}.Run)
+	n.always(reclaim.ReservationRestorer{Runtime: w.Runtime, Meta: n.Meta, Inventory: server.Inventory()}.Run)
 	n.collectors = append(n.collectors, storeMetrics(server))
 	n.disk = func() roster.Disk {
 		switch usage := server.Usage(); {

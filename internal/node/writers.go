@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/maintenance/repack"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/lease"
-	"fernhill.example/quarry/internal/maintenance/repack"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 // newWriter assembles a node that writes and reads chunks under leases.
@@ -44,6 +44,6 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	n, session, data := newWriter(w)
 	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
 	keys := keyring.New(w.Runtime, n.Meta, w.Config.Secrets)
-	inspector := inspect.Inspector{Taker: n.census(), NoteGone: data.NoteGone, Harmless: &inspect.Harmless{}}
+	inspector := inspect.Inspector{Checker: n.checker(), NoteGone: data.NoteGone, Unused: &inspect.UnusedSlabs{}}
 	return &Gateway{n, keys, service, repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspector}, err
 }

@@ -66,7 +66,7 @@ func TestBodyThatSaysItIsTooLongIsRefusedUnread(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer connection.Close()
-	_ = connection.SetDeadline(time.Now().Add(testcluster.Patience))
+	_ = connection.SetDeadline(time.Now().Add(testcluster.Timeout))
 	_, _ = fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: quarry\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", file.Path(), file.Gateway.Token, 2<<40+1)
 	if status, err := bufio.NewReader(connection).ReadString('\n'); !strings.Contains(status, " 413 ") {
 		t.Errorf("got %q, %v", status, err)
@@ -94,7 +94,7 @@ func sendAndHangUp(t *testing.T, file testcluster.File, w write, rest string) {
 		t.Fatal(err)
 	}
 	defer connection.Close()
-	_ = connection.SetDeadline(time.Now().Add(testcluster.Patience))
+	_ = connection.SetDeadline(time.Now().Add(testcluster.Timeout))
 	_, _ = fmt.Fprintf(connection, "%s %s%s HTTP/1.1\r\nHost: quarry\r\nAuthorization: Bearer %s\r\n%s", w.method, file.Path(), w.query, file.Gateway.Token, rest)
 	_ = connection.(*net.TCPConn).CloseWrite()
 	if response, err := http.ReadResponse(bufio.NewReader(connection), nil); err == nil {

@@ -27,7 +27,7 @@ func beginSlowly(t *testing.T, file testcluster.File, method, headers string) sl
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = conn.Close() })
-	_ = conn.SetDeadline(time.Now().Add(testcluster.Patience))
+	_ = conn.SetDeadline(time.Now().Add(testcluster.Timeout))
 	fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: quarry\r\nAuthorization: Bearer %s\r\n%s\r\n", method, file.Path(), file.Gateway.Token, headers)
 	return slowClient{conn, bufio.NewReader(conn)}
 }

@@ -20,7 +20,7 @@ type follower struct {
 
 func follow(t *testing.T, file testcluster.File, from int) follower {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	t.Cleanup(cancel)
 	response, err := file.Gateway.Open(ctx, "GET", fmt.Sprint(file.Path(), "?follow&from=", from), nil)
 	if err != nil {
@@ -131,7 +131,7 @@ func TestFollowEndsWhenItsClientHangsUp(t *testing.T) {
 		t.Fatal("the gateway counts no follow")
 	}
 	_ = follower.response.Body.Close()
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		if !idle() {
 			return errors.New("the follow keeps its place")
 		}

@@ -38,7 +38,7 @@ func FuzzFileRequest(f *testing.F) {
 			t.Skip("HTTP cannot carry this")
 		}
 		before := file.Put(tenBytes)
-		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 		defer cancel()
 		response, err := file.Gateway.Open(ctx, methods[int(method)%len(methods)], target, bytes.NewReader(body), headers[int(header)%len(headers)]+": "+value)
 		if err != nil {

@@ -40,7 +40,7 @@ func wantOneAnswer(file testcluster.File, request []byte, status int) testcluste
 
 func awaitContent(file testcluster.File, want []byte) {
 	file.T.Helper()
-	testcluster.Eventually(file.T, testcluster.Patience, func() error {
+	testcluster.Eventually(file.T, testcluster.Timeout, func() error {
 		if answer := file.Do("GET", "", nil); !bytes.Equal(answer.Body, want) {
 			return fmt.Errorf("%v: %d bytes, want %d", answer, len(answer.Body), len(want))
 		}

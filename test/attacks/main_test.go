@@ -47,16 +47,16 @@ func newKey(t *testing.T, cluster *testcluster.Cluster) (key client.NewKey) {
 // unleash lets a mob attack until the test ends, and returns once it has made a connection for each client.
 func unleash(t *testing.T, m mob.Mob) {
 	t.Helper()
-	var tally mob.Tally
+	var counts mob.Counts
 	var attacking sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
-	attacking.Go(func() { m.Run(ctx, &tally) })
+	attacking.Go(func() { m.Run(ctx, &counts) })
 	t.Cleanup(func() {
 		cancel()
 		attacking.Wait()
 	})
-	testcluster.Eventually(t, testcluster.Patience, func() error {
-		if made := tally.Connections.Load(); made < int64(m.Clients) {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
+		if made := counts.Connections.Load(); made < int64(m.Clients) {
 			return fmt.Errorf("the mob has made %d connections", made)
 		}
 		return nil

@@ -26,7 +26,7 @@ type page struct {
 }
 
 func startBrowser() (context.Context, context.CancelFunc) {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.NoSandbox, chromedp.WSURLReadTimeout(testcluster.Patience))
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.NoSandbox, chromedp.WSURLReadTimeout(testcluster.Timeout))
 	return chromedp.NewExecAllocator(context.Background(), options...)
 }
 
@@ -57,7 +57,7 @@ func signedIn(t *testing.T, cluster *testcluster.Cluster) page {
 
 func (p page) do(steps ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.ctx, testcluster.Patience)
+	ctx, cancel := context.WithTimeout(p.ctx, testcluster.Timeout)
 	defer cancel()
 	if err := chromedp.Do(ctx, steps...); err != nil {
 		p.t.Fatal(err)
@@ -80,7 +80,7 @@ func (p page) click(selector string) {
 func (p page) await(script, pattern string) {
 	p.t.Helper()
 	wanted := regexp.MustCompile(pattern)
-	testcluster.Eventually(p.t, testcluster.Patience, func() error {
+	testcluster.Eventually(p.t, testcluster.Timeout, func() error {
 		got, err := chromedp.Run(p.ctx, chromedp.Evaluate[string]("Promise.resolve("+script+").then(String)", chromedp.EvalAwaitPromise))
 		if err == nil && !wanted.MatchString(got) {
 			err = fmt.Errorf("%s is %.500q, want %s", script, got, pattern)

@@ -91,7 +91,7 @@ func appendInBatches(t *testing.T, cluster *testcluster.Cluster, count int, key 
 			line := fmt.Sprintf("record %06d of a log\n", i)
 			fmt.Fprintf(&batch, "default/%s %d\nIdempotency-Key: %d\n\n%s", key(i), len(line), i, line)
 		}
-		testcluster.Eventually(t, testcluster.Patience, func() error {
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			answer := cluster.Gateway(0).Do(t, "POST", "/v1/appends", batch.Bytes())
 			if answer.Status != 200 || bytes.Contains(answer.Body, []byte(`"code"`)) {
 				return fmt.Errorf("%v", answer)

@@ -52,7 +52,7 @@ func TestHLSUploadEqualsWhatFFmpegWritesToAFolder(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				testcluster.Eventually(t, testcluster.Patience, func() error {
+				testcluster.Eventually(t, testcluster.Timeout, func() error {
 					if got := cluster.File(t, name+"/"+file.Name()).Do("GET", "", nil); !bytes.Equal(got.Body, want) {
 						return fmt.Errorf("%v: %d bytes, want %d", got, len(got.Body), len(want))
 					}

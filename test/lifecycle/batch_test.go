@@ -54,7 +54,7 @@ func TestBatchesLandOnceAndInOrderWhileNodesDie(t *testing.T) {
 	}
 	awaitProgress := func() {
 		goal := batches.Load() + 5*writers
-		testcluster.Eventually(t, testcluster.Patience, func() error {
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			if done := batches.Load(); done < goal && !t.Failed() {
 				return fmt.Errorf("%d of %d batches", done, goal)
 			}

@@ -25,7 +25,7 @@ func (s sample) await(t *testing.T, cluster *testcluster.Cluster, redundancy str
 	t.Helper()
 	width := map[string]int{"3 copies": copies, "4+2": 6, "6+3": 9}[redundancy]
 	for key := range s {
-		testcluster.Eventually(t, testcluster.Patience, func() error {
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			for _, extent := range cluster.File(t, key).Layout().Extents {
 				if extent.Redundancy != redundancy || len(slices.Compact(slices.Sorted(slices.Values(extent.Stores)))) != width {
 					return fmt.Errorf("%s has %+v, want %s", key, extent, redundancy)
@@ -209,7 +209,7 @@ func rotAll(t *testing.T, store *testcluster.Node, rot []byte) {
 	}
 }
 
-func TestStripesOutliveThreeStoresAndAreMended(t *testing.T) {
+func TestStripesOutliveThreeStoresAndAreRepaired(t *testing.T) {
 	cluster := start(t, testcluster.Options{Stores: 9})
 	files := writeSample(t, cluster, "files")
 	files.moveTo(t, cluster, "cold", "6+3")

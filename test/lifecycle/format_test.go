@@ -31,7 +31,7 @@ func (f forgery) try(t *testing.T) {
 	} else {
 		err = os.WriteFile(f.path, []byte(strings.Replace(string(original), f.old, f.replacement, 1)), 0o600)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
 	output, refusal := exec.CommandContext(ctx, f.command[0], f.command[1:]...).CombinedOutput()
 	if refusal == nil || ctx.Err() != nil || !strings.Contains(string(output), f.complaint) {

@@ -62,7 +62,7 @@ func freeze(t *testing.T, cluster *testcluster.Cluster, node *testcluster.Node, 
 		content := file.AppendPieces(logPieces, logPieceBytes)
 		extents, before := file.Layout().Extents, measureDisk(cluster)
 		outcome := begin(file)
-		for deadline := time.Now().Add(testcluster.Patience); !copying(measureDisk(cluster).since(before)); {
+		for deadline := time.Now().Add(testcluster.Timeout); !copying(measureDisk(cluster).since(before)); {
 			if time.Now().After(deadline) {
 				t.Fatalf("%s has not begun to copy", node.Name)
 			}

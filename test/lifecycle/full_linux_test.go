@@ -63,7 +63,7 @@ func TestAFullClusterRefusesWritesUntilSomeFilesAreDeleted(t *testing.T) {
 		cluster.File(t, fmt.Sprint(index)).Delete()
 		delete(kept, fmt.Sprint(index))
 	}
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		if answer := refused.Do("PUT", "", large); answer.Status != http.StatusOK {
 			return fmt.Errorf("%v", answer)
 		}

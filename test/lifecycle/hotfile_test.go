@@ -15,7 +15,7 @@ func settledPieces(size int64) int64 { return 32 + size/mib }
 // awaitSettled waits until the file's first bytes are in few pieces.
 func awaitSettled(file testcluster.File, size int64) {
 	file.T.Helper()
-	testcluster.Eventually(file.T, testcluster.Patience, func() error {
+	testcluster.Eventually(file.T, testcluster.Timeout, func() error {
 		var pieces int64
 		for _, extent := range file.Layout().Extents {
 			if extent.Offset < size {

@@ -40,7 +40,7 @@ func TestAKeyAndItsRevocationSurviveFaultsUnderLoad(t *testing.T) {
 	for _, node := range cluster.Role("meta") {
 		node.Kill(t)
 		before := acknowledged.Load()
-		testcluster.Eventually(t, testcluster.Patience, func() error {
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			if acknowledged.Load() < before+10*writers {
 				return errors.New("the appends have stopped")
 			}

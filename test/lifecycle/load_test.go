@@ -82,7 +82,7 @@ func (l *load) acknowledged() int {
 func (l *load) awaitMore(count int) {
 	l.t.Helper()
 	goal := l.acknowledged() + count
-	testcluster.Eventually(l.t, testcluster.Patience, func() error {
+	testcluster.Eventually(l.t, testcluster.Timeout, func() error {
 		if missing := goal - l.acknowledged(); missing > 0 {
 			return fmt.Errorf("%d of %d appends are still to be acknowledged", missing, count)
 		}

@@ -47,7 +47,7 @@ func TestEveryFounderIsReplacedUnderLoad(t *testing.T) {
 	for _, node := range founders {
 		node.Restart(t)
 	}
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		if i := slices.IndexFunc(founders, (*testcluster.Node).Running); i >= 0 {
 			return fmt.Errorf("%s was removed, and still runs", founders[i].Name)
 		}

@@ -109,7 +109,7 @@ func uploadSlowly(t *testing.T, cluster *testcluster.Cluster, file testcluster.F
 	outcome := inBackground(t, func() (testcluster.Answer, error) {
 		return file.Gateway.Try(t.Context(), "PUT", file.Path(), body, headers...)
 	})
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		if stored := len(filesHolding(cluster, content[:64])); stored < copies {
 			return fmt.Errorf("the upload's first bytes are on %d stores", stored)
 		}

@@ -77,7 +77,7 @@ func TestRolledBackStoreIsBroughtUpToDate(t *testing.T) {
 	wantServedAloneBy(t, cluster, store, files)
 }
 
-func TestRotIsNeverServedAndIsMended(t *testing.T) {
+func TestRotIsNeverServedAndIsRepaired(t *testing.T) {
 	cluster := startPaused(t, testcluster.Options{Stores: 3})
 	files := writeSample(t, cluster, "files")
 	store, others := cluster.Node("store-1"), cluster.Role("store")[1:]

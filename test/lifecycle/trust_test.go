@@ -16,25 +16,25 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/testcluster"
 )
 
-// thief talks to a cluster's nodes with a certificate that it has copied from one of them.
-type thief struct {
+// attacker talks to a cluster's nodes with a certificate that it has copied from one of them.
+type attacker struct {
 	*testing.T
 	identity *config.Identity
 	cluster  *testcluster.Cluster
 	network  *rpc.Client
 }
 
-func steal(t *testing.T, cluster *testcluster.Cluster, name string) thief {
+func steal(t *testing.T, cluster *testcluster.Cluster, name string) attacker {
 	t.Helper()
 	identity, err := config.Load(config.IdentityDir(cluster.Dir, name))
 	if err != nil {
@@ -42,24 +42,24 @@ func steal(t *testing.T, cluster *testcluster.Cluster, name string) thief {
 	}
 	network := rpc.NewClient(identity.PeerTLS())
 	t.Cleanup(network.Close)
-	return thief{t, identity, cluster, network}
+	return attacker{t, identity, cluster, network}
 }
 
-func (t thief) target(name string) string {
-	authority, err := config.LoadAuthority(t.cluster.Dir)
+func (a attacker) target(name string) string {
+	authority, err := config.LoadAuthority(a.cluster.Dir)
 	if err != nil {
-		t.Fatal(err)
+		a.Fatal(err)
 	}
 	return authority.Member(name).Target()
 }
 
 // call returns the node's answer, which is nil or a refusal. It tries again after any other error.
-func (t thief) call(name, route string, request, response rpc.Message) (err error) {
-	t.Helper()
-	testcluster.Eventually(t, testcluster.Patience, func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+func (a attacker) call(name, route string, request, response rpc.Message) (err error) {
+	a.Helper()
+	testcluster.Eventually(a, testcluster.Timeout, func() error {
+		ctx, cancel := context.WithTimeout(a.Context(), 10*time.Second)
 		defer cancel()
-		if err = t.network.Call(ctx, t.target(name), rpc.Route{Name: route}, request, response); rpc.ReasonOf(err) != 0 {
+		if err = a.network.Call(ctx, a.target(name), rpc.Route{Name: route}, request, response); rpc.ReasonOf(err) != 0 {
 			return nil
 		}
 		return err
@@ -68,12 +68,12 @@ func (t thief) call(name, route string, request, response rpc.Message) (err erro
 }
 
 // copies lists the copies of all stores, with the certificate of a gateway.
-func (t thief) copies() map[string][]*store.CopyID {
+func (a attacker) copies() map[string][]*store.CopyID {
 	held := map[string][]*store.CopyID{}
-	for _, node := range t.cluster.Role("store") {
+	for _, node := range a.cluster.Role("store") {
 		var list store.CopyInfoList
-		if err := t.call(node.Name, "store.List", &store.ListRequest{}, &list); err != nil {
-			t.Fatal(err)
+		if err := a.call(node.Name, "store.List", &store.ListRequest{}, &list); err != nil {
+			a.Fatal(err)
 		}
 		for _, info := range list.Copies {
 			held[node.Name] = append(held[node.Name], info.Id)
@@ -83,33 +83,33 @@ func (t thief) copies() map[string][]*store.CopyID {
 }
 
 // attack reads and deletes every copy, and makes a key an admin's. All of it must be refused for one reason.
-func (t thief) attack(held map[string][]*store.CopyID, keyID string, want rpc.Reason) {
-	t.Helper()
+func (a attacker) attack(held map[string][]*store.CopyID, keyID string, want rpc.Reason) {
+	a.Helper()
 	refused := func(what, node string, err error) {
-		t.Helper()
+		a.Helper()
 		if rpc.ReasonOf(err) != want {
-			t.Errorf("%s tried to %s on %s, and got: %v", t.identity.Name, what, node, err)
+			a.Errorf("%s tried to %s on %s, and got: %v", a.identity.Name, what, node, err)
 		}
 	}
 	for name, ids := range held {
 		read := &store.ReadRequest{Id: ids[0], Offsets: []int64{0}, Lengths: []int64{1}}
-		refused("read a user's bytes", name, t.call(name, "store.Read", read, &store.ReadResponse{}))
-		refused("delete every copy", name, t.call(name, "store.Delete", &store.CopyList{Ids: ids}, &store.Ack{}))
+		refused("read a user's bytes", name, a.call(name, "store.Read", read, &store.ReadResponse{}))
+		refused("delete every copy", name, a.call(name, "store.Delete", &store.CopyList{Ids: ids}, &store.Ack{}))
 	}
 	add := &roster.AddKey{Key: &roster.Key{Id: keyID, Right: roster.Right_RIGHT_ADMIN}, Revocations: 1}
 	request := &meta.ProposeRequest{Command: rpc.Marshal(&roster.Command{Kind: &roster.Command_AddKey{AddKey: add}})}
-	for _, node := range t.cluster.Role("meta") {
-		refused("bring back a revoked key", node.Name, t.call(node.Name, "meta.propose", request, &meta.Response{}))
+	for _, node := range a.cluster.Role("meta") {
+		refused("bring back a revoked key", node.Name, a.call(node.Name, "meta.propose", request, &meta.Response{}))
 	}
 }
 
-// awaitShunned waits until every node refuses the thief as one that is no member.
-func (t thief) awaitShunned() {
-	t.Helper()
-	for _, node := range t.cluster.Nodes {
-		testcluster.Eventually(t, testcluster.Patience, func() error {
-			if err := t.call(node.Name, "node.report", &inspect.ReportRequest{}, &inspect.Report{}); rpc.ReasonOf(err) != rpc.Removed {
-				return fmt.Errorf("%s answers %s with: %w", node.Name, t.identity.Name, err)
+// awaitRefused waits until every node refuses the thief as one that is no member.
+func (a attacker) awaitRefused() {
+	a.Helper()
+	for _, node := range a.cluster.Nodes {
+		testcluster.Eventually(a, testcluster.Timeout, func() error {
+			if err := a.call(node.Name, "node.report", &inspect.ReportRequest{}, &inspect.Report{}); rpc.ReasonOf(err) != rpc.Removed {
+				return fmt.Errorf("%s answers %s with: %w", node.Name, a.identity.Name, err)
 			}
 			return nil
 		})
@@ -118,7 +118,7 @@ func (t thief) awaitShunned() {
 
 func awaitEnd(t *testing.T, node *testcluster.Node) {
 	t.Helper()
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		if node.Running() {
 			return fmt.Errorf("%s still runs", node.Name)
 		}
@@ -130,7 +130,7 @@ func awaitEnd(t *testing.T, node *testcluster.Node) {
 func awaitKeptRemoval(t *testing.T, cluster *testcluster.Cluster, node *testcluster.Node, removed string) {
 	t.Helper()
 	const checksumBytes = 8
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		kept := &roster.Roster{}
 		content, err := os.ReadFile(filepath.Join(config.IdentityDir(cluster.Dir, node.Name), "roster"))
 		if err != nil || kept.UnmarshalVT(content[checksumBytes:]) != nil || !kept.WasRemoved(removed) {
@@ -142,7 +142,7 @@ func awaitKeptRemoval(t *testing.T, cluster *testcluster.Cluster, node *testclus
 
 func wantLogged(t *testing.T, cluster *testcluster.Cluster, node, text string) {
 	t.Helper()
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		if log := cluster.Log(node); !strings.Contains(log, text) {
 			return fmt.Errorf("%s has not logged %q:\n%s", node, text, log)
 		}
@@ -167,9 +167,9 @@ func TestStolenCertificatesHarmNothingUnderLoad(t *testing.T) {
 	process.Kill(t)
 	cluster.ChangeNodes(t, "remove", "store-4")
 	held := steal(t, cluster, "gateway-1").copies()
-	for _, thief := range []thief{formerStore, formerGateway} {
-		thief.awaitShunned()
-		thief.attack(held, key.ID, rpc.Removed)
+	for _, attacker := range []attacker{formerStore, formerGateway} {
+		attacker.awaitRefused()
+		attacker.attack(held, key.ID, rpc.Removed)
 	}
 	load.awaitMore(100)
 	load.finish(nil)
@@ -205,7 +205,7 @@ func TestTheOldCertificateOfARevivedNodeIsRefused(t *testing.T) {
 	}
 	cluster.ChangeNodes(t, "revive", "meta-3", "--accept-loss")
 	cluster.WaitHealthy(t)
-	old.awaitShunned()
+	old.awaitRefused()
 	old.attack(steal(t, cluster, "gateway-1").copies(), "key", rpc.Removed)
 	files.want(t, cluster)
 }
@@ -216,7 +216,7 @@ func TestAMetaNodeHaltsAtARecordThatItDoesNotUnderstand(t *testing.T) {
 	// The test plays a meta node whose rosters have a field 1,000.
 	newer, halting := steal(t, cluster, "meta-1"), cluster.Node("meta-2")
 	page := &raftgroup.Page{From: newer.identity.ID, Term: 1000, Transfer: 1, Pairs: []*raftgroup.Pair{{Key: []byte("roster"), Value: []byte{0xc0, 0x3e, 1}}}}
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		if err := newer.network.Call(t.Context(), newer.target(halting.Name), rpc.Route{Name: "raft.page"}, page, &raftgroup.PageReceipt{}); halting.Running() {
 			return fmt.Errorf("it goes on: %w", err)
 		}
@@ -260,7 +260,7 @@ func TestNodesOfDifferentVersionsRefuseEachOtherAndSaySo(t *testing.T) {
 	}
 	versions := func(node string) string { return fmt.Sprint(node, " speaks version ", protocol.Version+1) }
 	for gateway, want := range []string{"cannot work with gateway-2, meta-3, store-4", "cannot work with gateway-1, meta-1, meta-2,"} {
-		testcluster.Eventually(t, testcluster.Patience, func() error {
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			answer, err := cluster.Admin(gateway).Try(t.Context(), "GET", "/v1/status", nil)
 			if !bytes.Contains(answer.Body, []byte(want)) || bytes.Contains(answer.Body, []byte(`quarry node replace`)) {
 				return errors.Join(err, fmt.Errorf("the status is %s", answer.Body))

@@ -50,7 +50,7 @@ func TestEveryPanelHasDataInARealPrometheus(t *testing.T) {
 		return len(result.Data.Result), nil
 	}
 	for _, q := range panelQueries(t) {
-		testcluster.Eventually(t, testcluster.Patience, func() error {
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			cluster.File(t, "busy").Append([]byte("something to plot"))
 			found, err := ask(q.Expr)
 			if err == nil && found == 0 {
@@ -91,7 +91,7 @@ func startPrometheus(t *testing.T, cluster *testcluster.Cluster) (server testclu
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context has killed it.
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		text, _ := os.ReadFile(log.Name())
 		address := listening.FindSubmatch(text)
 		if address == nil {

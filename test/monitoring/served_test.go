@@ -84,7 +84,7 @@ func TestMetricsTellWhatHappened(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	await := func(what string, holds func(scraped) bool) {
 		t.Helper()
-		testcluster.Eventually(t, testcluster.Patience, func() error {
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			if !holds(scrape(t, cluster)) {
 				return fmt.Errorf("the metrics do not show %s", what)
 			}

@@ -9,10 +9,10 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/kv"
-	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/node"
 )
 
 // machine is what a node has besides its disk, boot after boot.
@@ -31,7 +31,7 @@ func (c *Cluster) Start(name string) {
 	c.network.Certify(name, identity.Certified())
 	process.Go(func() {
 		network := overheard{c.network.From(process, name), c, name}
-		w, dir := node.World{Config: identity, Runtime: process, Network: network, Logger: slog.New(slog.DiscardHandler), Memory: m.memory.Mount(process)}, disk.Mount(process)
+		w, dir := node.World{Config: identity, Runtime: process, Network: network, Logger: slog.New(slog.DiscardHandler), RosterCacheDir: m.memory.Mount(process)}, disk.Mount(process)
 		var n *node.Node
 		var err error
 		switch identity.Role {

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/node"
 )
 
 // Shape says how many there are of each. By default a shard has one replica, so that the

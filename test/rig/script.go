@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // Check ends the run unless something holds.
@@ -69,7 +69,7 @@ func (c *Cluster) Read(name string) []byte {
 
 // Stores returns where the last piece of a file is.
 func (c *Cluster) Stores(name string) (stores []string) {
-	_, err := c.Files.Layout(context.Background(), name, func(*catalog.Info, *entry.Entry) error { return nil }, func(piece files.Piece) error {
+	_, err := c.Files.Layout(context.Background(), name, func(*catalog.Info, *entry.Entry) error { return nil }, func(piece files.PlacedExtent) error {
 		stores = piece.Stores
 		return nil
 	})

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 // PlantSlabs makes slabs of one byte on some stores, which the first shard keeps for
@@ -42,8 +42,8 @@ func (c *Cluster) PlantSlabs(count int, stores ...string) []*catalog.Slab {
 		records[i] = do(&catalog.Command{Kind: &catalog.Command_CloseSlab{CloseSlab: closing}})
 	})
 	c.Until("the seals", time.Minute, func() bool {
-		chores, err := c.Meta.Ask(ctx, 1, &catalog.Query{Kind: &catalog.Query_Chores{Chores: &catalog.Page{}}})
-		return err == nil && len(chores.Slabs) == 0
+		pendingGC, err := c.Meta.Ask(ctx, 1, &catalog.Query{Kind: &catalog.Query_PendingGc{PendingGc: &catalog.Page{}}})
+		return err == nil && len(pendingGC.Slabs) == 0
 	})
 	return records
 }

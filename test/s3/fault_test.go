@@ -102,7 +102,7 @@ func TestSDKCallsTakeEffectOnceWhileNodesDie(t *testing.T) {
 	}
 	awaitRounds := func() {
 		goal := rounds.Load() + 3*clients
-		testcluster.Eventually(t, testcluster.Patience, func() error {
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			if rounds.Load() < goal && !t.Failed() {
 				return fmt.Errorf("the clients are stuck at round %d", rounds.Load())
 			}

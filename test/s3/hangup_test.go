@@ -38,7 +38,7 @@ func TestWholeBodyIsStoredAlthoughItsSenderHasLeft(t *testing.T) {
 		b.want(key+"-copy", content)
 
 		testcluster.SendAndClose(t, b.address(0), put(key+"-closed"))
-		testcluster.Eventually(t, testcluster.Patience, func() error {
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			_, err := b.head(key + "-closed")
 			return err
 		})

@@ -8,7 +8,7 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-func TestTheMetricsCountThisDoor(t *testing.T) {
+func TestTheMetricsCountThisAPI(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	b := newBucketIn(t, cluster)
@@ -18,7 +18,7 @@ func TestTheMetricsCountThisDoor(t *testing.T) {
 
 	const appends = `quarry_gateway_request_duration_seconds_count{door="s3",operation="append",outcome=`
 	// A request is counted just after it is answered.
-	testcluster.Eventually(t, testcluster.Patience, func() error {
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		served := string(cluster.Role("gateway")[0].Endpoint().Do(t, "GET", "/metrics", nil).Body)
 		for _, line := range []string{appends + `"ok"} 1`, appends + `"refused"} 1`, "quarry_gateway_appends_total 1"} {
 			if !strings.Contains(served, "\n"+line+"\n") {

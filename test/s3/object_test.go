@@ -14,7 +14,7 @@ import (
 
 func md5Tag(content []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(content)) }
 
-func TestObjectKeepsItsLabelThroughARepack(t *testing.T) {
+func TestObjectKeepsItsAttributesThroughARepack(t *testing.T) {
 	b := newBucket(t)
 	for _, length := range []int{0, 100, 1 << 20, 20<<20 + 1} {
 		key, content := fmt.Sprintf("a b+c/../ü//%d", length), random(length)

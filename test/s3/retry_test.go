@@ -111,7 +111,7 @@ func TestLateAttemptsLeaveNewerRulesAlone(t *testing.T) {
 		lifecycle := &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{rule}}
 		must(via.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{Bucket: b.name, LifecycleConfiguration: lifecycle}))(t)
 	}
-	for door, attempt := range map[string]func(){
+	for api, attempt := range map[string]func(){
 		"a put": func() { expireAfter(b.via(1, asOneCall), 1) },
 		"a delete": func() {
 			must(b.via(1, asOneCall).DeleteBucketLifecycle(t.Context(), &s3.DeleteBucketLifecycleInput{Bucket: b.name}))(t)
@@ -126,6 +126,6 @@ func TestLateAttemptsLeaveNewerRulesAlone(t *testing.T) {
 		expireAfter(b, 30)
 		attempt()
 		rules := must(b.GetBucketLifecycleConfiguration(t.Context(), &s3.GetBucketLifecycleConfigurationInput{Bucket: b.name}))(t).Rules
-		equal(t, "the expiry after "+door, *rules[0].Expiration.Days, 30)
+		equal(t, "the expiry after "+api, *rules[0].Expiration.Days, 30)
 	}
 }

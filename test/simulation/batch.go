@@ -6,15 +6,15 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/node"
 )
 
 // appendBatch sends a few appends in one request, and repeats singly those that
 // got no conclusive answer.
-func (l *load) appendBatch(family int, h habits) {
+func (l *load) appendBatch(family int, h profile) {
 	h.kinds, h.verbs, h.large = []kind{kindChange}, []catalog.Verb{catalog.Verb_VERB_APPEND}, 0
 	gateway, batch := l.anyGateway(), make([]*operation, oneOf(l.world, 2, 4))
 	appends := make([]files.Append, len(batch))

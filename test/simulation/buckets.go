@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/node"
 )
 
 // contestBuckets deletes one new bucket after another while its first file arrives.

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // reshaped holds that the groups are where the roster says, by the replicas' own

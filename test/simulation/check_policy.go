@@ -3,11 +3,11 @@ package simulation
 import (
 	"fmt"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/store"
 )
 

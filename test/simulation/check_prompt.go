@@ -31,11 +31,11 @@ func (r *record) checkPrompt() error {
 // watchForStorms fails a cluster in which nodes answer each other as fast as
 // the network allows, without end. That would burn cores in a real one.
 func (c *cluster) watchForStorms() {
-	const window, looks = 30 * time.Second, 300
+	const window, fileQueries = 30 * time.Second, 300
 	for {
 		stepsBefore, requestsBefore := c.world.Steps(), c.requests
-		for range looks { // Often, as time all but stops in a storm that grows.
-			c.sleep(window / looks)
+		for range fileQueries { // Often, as time all but stops in a storm that grows.
+			c.sleep(window / fileQueries)
 			if steps, requests := c.world.Steps()-stepsBefore, c.requests-requestsBefore; steps > mostSteps(requests) {
 				c.world.Fail(fmt.Errorf("a storm of messages: %d steps for %d requests within %v", steps, requests, window))
 			}

@@ -7,13 +7,13 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/maintenance/repack"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/maintenance/repack"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/node"
 )
 
 const contestedName, contestedLink = "default/contested", "default/contested-link"
@@ -48,11 +48,11 @@ func (l *load) contestRepacks() {
 		change.Name = name
 		var info *catalog.Info
 		for _, line := range []string{"a", "b", "c"} {
-			info = l.insist(&operation{kind: kindChange, data: []byte(line), request: files.Request{Name: name, IdempotencyKey: line}}).info
+			info = l.retry(&operation{kind: kindChange, data: []byte(line), request: files.Request{Name: name, IdempotencyKey: line}}).info
 		}
 		if change.Verb != catalog.Verb_VERB_SET_TIER && l.world.Chance(0.5) {
 			cool := files.Request{Verb: catalog.Verb_VERB_SET_TIER, Tier: entry.Tier_TIER_COLD, Name: name, IdempotencyKey: "cool"}
-			l.insist(&operation{kind: kindChange, request: cool})
+			l.retry(&operation{kind: kindChange, request: cool})
 		}
 		began := l.world.Elapsed()
 		err := l.tell(func(ctx context.Context, g *node.Gateway) error { return l.contest(ctx, g, info, &change) })

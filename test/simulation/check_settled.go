@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/store"
 )

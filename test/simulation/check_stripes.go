@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
@@ -79,7 +79,7 @@ func (l *load) tiered() error {
 		names = append(names, fileName(i/familyNames, i%familyNames))
 	}
 	for _, name := range names {
-		layout := l.insist(&operation{kind: kindLayout, request: files.Request{Name: name}})
+		layout := l.retry(&operation{kind: kindLayout, request: files.Request{Name: name}})
 		want := map[entry.Tier]entry.Code{entry.Tier_TIER_COLD: cold}[layout.tier]
 		for _, piece := range layout.pieces {
 			if piece.Chunk.Code != want || len(piece.Stores) != want.Width() {
@@ -97,7 +97,7 @@ func (c *cluster) checkRacks(code entry.Code, stores []string) {
 	inRack := map[string]int{}
 	for _, m := range c.machines {
 		if code.Striped() && slices.Contains(stores, m.Name) {
-			if inRack[m.Rack]++; inRack[m.Rack] > code.Spare() {
+			if inRack[m.Rack]++; inRack[m.Rack] > code.FailuresTolerated() {
 				c.world.Fail(fmt.Errorf("%s has too many fragments of %s on %v", m.Rack, code.Label(), stores))
 			}
 		}

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/maintenance/repack"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/maintenance/repack"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/node"
 )
 
 // perform carries an operation out and records it. A change with a key is
@@ -48,8 +48,8 @@ func (c *cluster) conclude(o *operation, first answer) {
 	c.record.count(o)
 }
 
-// insist repeats an operation until it is answered, and keeps it out of the record.
-func (c *cluster) insist(o *operation) answer {
+// retry repeats an operation until it is answered, and keeps it out of the record.
+func (c *cluster) retry(o *operation) answer {
 	for {
 		if a := c.attempt(o); a.conclusive() {
 			return a
@@ -67,11 +67,11 @@ func (c *cluster) repeat(o *operation) {
 }
 
 func (c *cluster) attempt(o *operation) answer {
-	gateway, patience := c.anyGateway(), oneOf(c.world, 3*time.Second, 30*time.Second)
+	gateway, timeout := c.anyGateway(), oneOf(c.world, 3*time.Second, 30*time.Second)
 	if o.gateway = gateway.Name; o.dawdled > 0 {
-		patience += 2 * o.dawdled
+		timeout += 2 * o.dawdled
 	}
-	a, err := ask(gateway, patience, func(ctx context.Context, g *node.Gateway) (answer, error) { return c.serve(ctx, g, o) })
+	a, err := ask(gateway, timeout, func(ctx context.Context, g *node.Gateway) (answer, error) { return c.serve(ctx, g, o) })
 	a.err = err
 	return a
 }
@@ -89,7 +89,7 @@ func (c *cluster) serve(ctx context.Context, g *node.Gateway, o *operation) (a a
 		return c.read(ctx, g, o.request.Name, o.dawdled)
 	case kindLayout:
 		_, err = g.Files.Layout(ctx, o.request.Name, func(info *catalog.Info, e *entry.Entry) error { a.info, a.tier = info, e.Tier; return nil },
-			func(piece files.Piece) error {
+			func(piece files.PlacedExtent) error {
 				c.checkRacks(piece.Chunk.Code, piece.Stores)
 				a.pieces = append(a.pieces, piece)
 				return nil

@@ -9,13 +9,13 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/base/sim"
-	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/storage/slab"
 )
 
 // cluster is a run's machines. Clients and faults are tasks of its director.
@@ -28,7 +28,7 @@ type cluster struct {
 	config   config.Cluster
 	limits   catalog.Limits
 	machines []*machine
-	coder    *slab.Coder
+	coder    *slab.ErasureCoder
 	// requests counts those that have reached a gateway.
 	requests uint64
 }
@@ -37,7 +37,7 @@ func oneOf[T any](world *sim.World, choices ...T) T { return choices[world.Rand(
 
 // newCluster draws a cluster's shape.
 func newCluster(world *sim.World, director *sim.Process, record *record, log io.Writer) *cluster {
-	c := &cluster{world: world, director: director, network: world.NewNetwork(), record: record, log: log, coder: slab.NewCoder()}
+	c := &cluster{world: world, director: director, network: world.NewNetwork(), record: record, log: log, coder: slab.NewErasureCoder()}
 	c.network.TargetsOnly, c.network.Refused = true, c.checkRefusal
 	metas := oneOf(world, 3, 3, 3, 3, 3, 3, 4, 5)
 	c.config = config.Cluster{
@@ -105,7 +105,7 @@ var (
 
 // ask runs work in a gateway, as its door would. The work may go on after the
 // client has lost patience, and so must return its findings, not store them.
-func ask[T any](m *machine, patience time.Duration, work func(context.Context, *node.Gateway) (T, error)) (T, error) {
+func ask[T any](m *machine, timeout time.Duration, work func(context.Context, *node.Gateway) (T, error)) (T, error) {
 	var value T
 	process, gateway, err, done := m.process, m.gateway, errNoAnswer, make(chan struct{})
 	if gateway == nil {
@@ -118,7 +118,7 @@ func ask[T any](m *machine, patience time.Duration, work func(context.Context, *
 		defer cancel()
 		value, err = work(ctx, gateway)
 	})
-	if !m.cluster.director.Wait(context.Background(), done, patience) && m.cluster.world.Chance(0.5) {
+	if !m.cluster.director.Wait(context.Background(), done, timeout) && m.cluster.world.Chance(0.5) {
 		process.Go(cancel) // The gateway notices that its client has gone.
 	}
 	return value, err

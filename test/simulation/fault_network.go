@@ -14,7 +14,7 @@ const longestDelay = 3 * time.Second
 // direction is one way between two machines.
 type direction struct{ from, to *machine }
 
-func (n *nemesis) cut(directions []direction) (mend func()) {
+func (n *nemesis) cut(directions []direction) (repair func()) {
 	for _, d := range directions {
 		n.note("cut %s to %s", d.from.Name, d.to.Name)
 		n.network.Cut(d.from.Address, d.to.Address)
@@ -27,7 +27,7 @@ func (n *nemesis) cut(directions []direction) (mend func()) {
 		}
 		n.note("mend %d cuts", len(directions))
 		for _, d := range directions {
-			n.network.Mend(d.from.Address, d.to.Address)
+			n.network.Reconnect(d.from.Address, d.to.Address)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (n *nemesis) freeze(m *machine) (thaw func()) {
 
 // troubleRepacker is no disturbance: no user may notice it.
 func (n *nemesis) troubleRepacker() bool {
-	m, _ := n.lieInWait("store.Append", config.Repacker)
+	m, _ := n.awaitTrigger("store.Append", config.Repacker)
 	if m == nil {
 		return false
 	}
@@ -67,7 +67,7 @@ func (n *nemesis) troubleRepacker() bool {
 // pauseRepacking is no fault, but races with swaps as one does. It lasts until
 // the orphans are gone, as their reclamation must not depend on a repacker.
 func (n *nemesis) pauseRepacking() bool {
-	n.lieInWait("store.Append", config.Repacker)
+	n.awaitTrigger("store.Append", config.Repacker)
 	return n.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.Pause(ctx) }) == nil
 }
 

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 const (
@@ -41,9 +41,9 @@ func (c *cluster) sleepIntoBurst() {
 func (l *load) run() {
 	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules, l.uploadInParts, l.contestBuckets, l.repeatBucketCalls}
 	for family := range l.families {
-		habits := drawHabits(l.world)
+		profile := drawProfile(l.world)
 		for range oneOf(l.world, 2, 3, 4) {
-			jobs = append(jobs, func() { l.work(family, habits) })
+			jobs = append(jobs, func() { l.work(family, profile) })
 		}
 	}
 	if family := l.families; l.limits.Budget != 0 {
@@ -62,17 +62,17 @@ func (l *load) finished() error {
 }
 
 // work is one client.
-func (l *load) work(family int, habits habits) {
+func (l *load) work(family int, profile profile) {
 	var succeeded []*operation
 	for l.sleepIntoBurst(); l.world.Elapsed() < l.end; l.sleepIntoBurst() {
-		for l.world.Chance(habits.activity) {
-			o := habits.draw(l.world, family)
+		for l.world.Chance(profile.activity) {
+			o := profile.draw(l.world, family)
 			switch {
 			case o.kind == kindRead && l.world.Chance(0.3):
 				o.dawdled = l.world.Between(0, oneOf(l.world, 10*time.Second, time.Minute))
 				l.director.Go(func() { l.perform(o) })
 			case l.world.Chance(0.05):
-				l.appendBatch(family, habits)
+				l.appendBatch(family, profile)
 			case len(succeeded) > 0 && l.world.Chance(0.05):
 				l.repeat(oneOf(l.world, succeeded...))
 			default:
@@ -104,9 +104,9 @@ func (l *load) readAndDeleteAll() error {
 func (l *load) deleteLeftovers() (err error) {
 	for _, name := range l.leftovers {
 		layout := &operation{kind: kindLayout, request: files.Request{Name: name}}
-		layout.answer = l.insist(layout)
+		layout.answer = l.retry(layout)
 		err = errors.Join(err, checkSettledLayout(layout))
-		l.insist(&operation{kind: kindChange, request: files.Request{Verb: catalog.Verb_VERB_DELETE, Name: name}})
+		l.retry(&operation{kind: kindChange, request: files.Request{Verb: catalog.Verb_VERB_DELETE, Name: name}})
 	}
 	return err
 }

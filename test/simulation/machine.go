@@ -9,8 +9,8 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/kv"
-	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -39,8 +39,8 @@ type machine struct {
 	touched bool
 	// The operator keeps it from starting; has added its successor; has asked for
 	// its removal; and has seen that done.
-	held, succeeded, dismissed, removed bool
-	contacts                            []string
+	held, succeeded, excluded, removed bool
+	contacts                           []string
 
 	process *sim.Process
 	node    *node.Node
@@ -70,7 +70,7 @@ func (m *machine) start() {
 			c.network.Serve(m.process, m.Address, n.Handlers())
 			err = n.Run(context.Background())
 		}
-		if m.ailing == 0 && (!m.dismissed || !errors.Is(err, node.ErrRemoved)) {
+		if m.ailing == 0 && (!m.excluded || !errors.Is(err, node.ErrRemoved)) {
 			c.world.Fail(fmt.Errorf("%s gave up on a sound disk: %w", m.Name, err))
 		}
 		c.note("%s gives up: %v", m.Name, err)
@@ -82,7 +82,7 @@ func (m *machine) assemble() (*node.Node, error) {
 	c, dir := m.cluster, m.disk.Mount(m.process)
 	w := node.World{
 		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.Address, Contacts: m.contacts, Cluster: c.config},
-		Runtime: m.process, Network: c.network.From(m.process, m.Address), Logger: c.logger(m.Name), Memory: m.identity.Mount(m.process),
+		Runtime: m.process, Network: c.network.From(m.process, m.Address), Logger: c.logger(m.Name), RosterCacheDir: m.identity.Mount(m.process),
 	}
 	c.network.Certify(m.Address, w.Config.Certified())
 	if m.Role == config.Gateway || m.Role == config.Repacker {

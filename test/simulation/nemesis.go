@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/lease"
 )
 
 // nemesis inflicts faults, a few at a time, within the limits of the promises.
@@ -21,8 +21,8 @@ type nemesis struct {
 	// storeLosses counts the times that a store has lost data.
 	storeLosses int
 	// cuts holds what each fault is cutting now.
-	cuts  []*[]direction
-	traps []*trap
+	cuts     []*[]direction
+	triggers []*trigger
 }
 
 // fault inflicts something, and undoes it before it returns. It reports false
@@ -39,7 +39,7 @@ func faults() []fault {
 		{"pause", (*nemesis).pause},
 		{"repacker in trouble", (*nemesis).troubleRepacker},
 		{"repacking paused", (*nemesis).pauseRepacking},
-		{"ambush", (*nemesis).ambush},
+		{"ambush", (*nemesis).triggeredFault},
 		{"late writer", (*nemesis).delayWriter},
 		{"clock jump", (*nemesis).jumpClock},
 		{"isolation", (*nemesis).isolate},
@@ -58,7 +58,7 @@ func faults() []fault {
 
 func newNemesis(c *cluster, end time.Duration) *nemesis {
 	n := &nemesis{cluster: c, end: end, wrongClock: c.any(config.Meta, oneOf(c.world, config.Meta, config.Store, config.Gateway))}
-	c.network.Called = n.spring
+	c.network.Called = n.fire
 	return n
 }
 

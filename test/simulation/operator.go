@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/maintenance/inspect"
-	"fernhill.example/quarry/internal/maintenance/members"
-	"fernhill.example/quarry/internal/node"
-	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/maintenance/members"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // mostMetas keeps a world small enough to run by the thousand.
@@ -27,14 +27,14 @@ type operator struct {
 	over bool
 }
 
-// chore is one change of members, carried through to its end.
-type chore struct {
+// operatorTask is one change of members, carried through to its end.
+type operatorTask struct {
 	name string
 	do   func(*operator)
 }
 
-func chores() []chore {
-	return []chore{
+func operatorTasks() []operatorTask {
+	return []operatorTask{
 		{"add a store", func(o *operator) { o.add(o.any(config.Store)) }},
 		{"add a meta node", (*operator).addMeta},
 		{"replace a store", func(o *operator) { o.replace(o.any(config.Store)) }},
@@ -49,7 +49,7 @@ func chores() []chore {
 
 func (o *operator) run() {
 	for o.sleepBetween(0, 10*time.Second); o.world.Elapsed() < o.end; o.sleepBetween(0, 10*time.Second) {
-		next := oneOf(o.world, chores()...)
+		next := oneOf(o.world, operatorTasks()...)
 		o.note("chore: %s", next.name)
 		next.do(o)
 		o.record.exercised["chore: "+next.name]++
@@ -91,7 +91,7 @@ func (o *operator) command(work func(members.Operator, context.Context) error) e
 	return o.tell(func(ctx context.Context, g *node.Gateway) error { return work(g.Operator(), ctx) })
 }
 
-func (o *operator) insist(work func(members.Operator, context.Context) error) {
+func (o *operator) retry(work func(members.Operator, context.Context) error) {
 	for o.command(work) != nil {
 		o.sleep(time.Second)
 		o.replaceLostStores()
@@ -178,9 +178,9 @@ func (o *operator) replaceLostStores() {
 func (o *operator) replace(old *machine) {
 	old.succeeded = true
 	o.add(old)
-	o.insist(func(by members.Operator, ctx context.Context) error { return by.Drain(ctx, old.Name) })
-	old.dismissed = true
-	o.insist(func(by members.Operator, ctx context.Context) error { return by.Remove(ctx, old.Name) })
+	o.retry(func(by members.Operator, ctx context.Context) error { return by.Drain(ctx, old.Name) })
+	old.excluded = true
+	o.retry(func(by members.Operator, ctx context.Context) error { return by.Remove(ctx, old.Name) })
 	o.note("%s is removed", old.Name)
 	old.removed = true
 	// One that was lost meanwhile was drawn while this one still counted.
@@ -224,7 +224,7 @@ func (o *operator) changeReplicas() {
 	for len(o.with(config.Meta)) < count {
 		o.addMeta()
 	}
-	o.insist(func(by members.Operator, ctx context.Context) error { return by.SetReplicas(ctx, count) })
+	o.retry(func(by members.Operator, ctx context.Context) error { return by.SetReplicas(ctx, count) })
 }
 
 func (o *operator) callOffDrain() {
@@ -237,5 +237,5 @@ func (o *operator) callOffDrain() {
 	if err != nil {
 		o.sleep(time.Minute) // It may still be on its way.
 	}
-	o.insist(func(by members.Operator, ctx context.Context) error { return by.Undrain(ctx, m.Name) })
+	o.retry(func(by members.Operator, ctx context.Context) error { return by.Undrain(ctx, m.Name) })
 }

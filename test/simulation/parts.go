@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/node"
 )
 
 const (
@@ -68,7 +68,7 @@ func (l *load) upload() error {
 	task.Each(l.director, len(parts), len(parts), func(i int) {
 		for range oneOf(l.world, 1, 1, 2) {
 			l.sleepIntoBurst()
-			parts[i] = habits{large: 0.02}.drawData(l.world)
+			parts[i] = profile{large: 0.02}.drawData(l.world)
 			errs[i] = errors.Join(errs[i], l.putPart(id, i+1, parts[i]))
 		}
 	})
@@ -91,7 +91,7 @@ func (l *load) putPart(id string, number int, data []byte) error {
 	return l.persist(func(ctx context.Context, g *node.Gateway) error {
 		_, err := g.Files.PutPart(ctx, files.Request{
 			Name: uploadTarget, IdempotencyKey: key, Body: bytes.NewReader(data), Length: int64(len(data)),
-			Verify: func() (*entry.Label, error) { return &entry.Label{Tag: tagOf(data)}, nil },
+			Verify: func() (*entry.Attributes, error) { return &entry.Attributes{Tag: tagOf(data)}, nil },
 		}, id, int64(number))
 		return err
 	}, files.ErrNoSuchUpload)
@@ -110,12 +110,12 @@ func (l *load) complete(request files.Request, id string, parts [][]byte) error 
 		if upload, err := g.Files.FindUpload(ctx, uploadTarget, id, 0, 0); err == nil && upload.Info.Extents < int64(len(parts)) {
 			l.record.exercised["check: upload that a repack had joined"]++
 		}
-		_, err := g.Files.CompleteUpload(ctx, request, id, &catalog.Assembly{Parts: chosen, Label: &entry.Label{Tag: id}})
+		_, err := g.Files.CompleteUpload(ctx, request, id, &catalog.Assembly{Parts: chosen, Attributes: &entry.Attributes{Tag: id}})
 		return err
 	}, files.ErrNoSuchUpload, files.ErrNoSuchPart); err != nil {
 		return err
 	}
-	got := l.insist(&operation{kind: kindRead, request: files.Request{Name: uploadTarget}})
+	got := l.retry(&operation{kind: kindRead, request: files.Request{Name: uploadTarget}})
 	if got.read != want.fingerprint || got.info.GetTag() != id || got.info.ExpiresAt != 0 {
 		return fmt.Errorf("the file {%v} is not its parts %v", got.info, chosen)
 	}

@@ -35,122 +35,122 @@ const (
 func plantedBugs() []plantedBug {
 	return []plantedBug{
 		{"lifetime rounded down", `does not cover its file`, []edit{
-			{"entry/lifetime.go", "later(padded, (unit-padded%unit)%unit)", "max(padded-padded%unit, expiry/Never*Never)"},
+			{"base/entry/lifetime.go", "later(padded, (unit-padded%unit)%unit)", "max(padded-padded%unit, expiry/Never*Never)"},
 		}},
 		{"holds not raised with the expiry", `does not cover its file`, []edit{
-			{"catalog/horizon.go", "s.extendHold(x.Chunk.Slab, until)", ""},
+			{"metadata/catalog/horizon.go", "s.extendHold(x.Chunk.Slab, until)", ""},
 		}},
 		{"extents dropped from the digest", wrongAnswer + `|wrong verdict`, []edit{
-			{"entry/digest.go", "d.extents.Sum(nil)", "nil"},
+			{"base/entry/digest.go", "d.extents.Sum(nil)", "nil"},
 		}},
 		{"tier dropped from the digest", `wrong verdict`, []edit{
-			{"entry/digest.go", "numbers(nil, int64(e.Tier))", "nil"},
+			{"base/entry/digest.go", "numbers(nil, int64(e.Tier))", "nil"},
 		}},
 		{"deletion without a fence", lostBytes, []edit{
-			{"catalog/lease.go", "return !s.isOpen(writer, c.Serial)", "return false"},
+			{"metadata/catalog/lease.go", "return !s.isOpen(writer, c.Serial)", "return false"},
 		}},
 		{"an excluded shard names a slab", lostBytes, []edit{
-			{"catalog/lease.go", "return slices.Contains(c.ExcludedShards, s.Shard)", "return false"},
+			{"metadata/catalog/lease.go", "return slices.Contains(c.ExcludedShards, s.Shard)", "return false"},
 		}},
 		{"a silent shard is taken to hold nothing", lostBytes, []edit{
-			{"catalog/slabs.go", "fenced := len(slab.UnfencedShards) == 0", "fenced := true"},
+			{"metadata/catalog/slabs.go", "fenced := len(slab.UnfencedShards) == 0", "fenced := true"},
 		}},
 		{"a slab is cut to what the other shards committed", lostBytes, []edit{
-			{"catalog/slabs.go", "max(c.Length, *slab.WrittenLength)", "c.Length"},
+			{"metadata/catalog/slabs.go", "max(c.Length, *slab.WrittenLength)", "c.Length"},
 		}},
 		{"cleanup after an unknown commit", lostBytes, []edit{
-			{"chunks/open.go", "// openSlab is", `func (c *Client) CleanUp(w Written) {
+			{"storage/chunks/open.go", "// openSlab is", `func (c *Client) CleanUp(w Written) {
 				for _, held := range w.slab.record.Copies {
 					_ = c.stores.Delete(context.Background(), c.address(held.Store), []*store.CopyID{{Slab: w.Chunk.Slab, Copy: held.Id}})
 				}
 			}
 			// openSlab is`},
-			{"policy/rules.go", `"store.Delete": allow(&store.CopyList{}, metas`, `"store.Delete": allow(&store.CopyList{}, metas|gateways`},
-			{"store/witness.go", "seen != nil && seen.Timeline != timelineID", "seen != nil && timelineID != 0 && seen.Timeline != timelineID"},
-			{"chunks/open.go", "import (", `import ("fernhill.example/quarry/internal/storage/store"`},
-			{"files/change.go", "info, err := s.commit(ctx, &w)", `info, err := s.commit(ctx, &w)
+			{"node/policy/rules.go", `"store.Delete": allow(&store.CopyList{}, metas`, `"store.Delete": allow(&store.CopyList{}, metas|gateways`},
+			{"storage/store/witness.go", "seen != nil && seen.Timeline != timelineID", "seen != nil && timelineID != 0 && seen.Timeline != timelineID"},
+			{"storage/chunks/open.go", "import (", `import ("fernhill.example/quarry/internal/storage/store"`},
+			{"gateway/files/change.go", "info, err := s.commit(ctx, &w)", `info, err := s.commit(ctx, &w)
 				for _, chunk := range w.body.written { if err != nil && w.uncertain { s.chunks.CleanUp(chunk) } }`},
 		}},
 		{"leases forgotten at failover", `lost its data`, []edit{
-			{"reclaim/timers.go", "if silent[key] >= lease.Length {", "if silent[key] >= lease.Length || term != t.term {"},
+			{"maintenance/reclaim/timers.go", "if silent[key] >= lease.Length {", "if silent[key] >= lease.Length || term != t.term {"},
 		}},
 		{"a silent relay is trusted", `taken for down`, []edit{
-			{"meta/relay.go", "if err != nil || response.Status != Status_STATUS_ANSWERED || !response.completeRoster(known) {", "if err != nil { return true }; if !response.completeRoster(known) {"},
+			{"metadata/meta/relay.go", "if err != nil || response.Status != Status_STATUS_ANSWERED || !response.completeRoster(known) {", "if err != nil { return true }; if !response.completeRoster(known) {"},
 		}},
 		{"pins ignored", `lost its data`, []edit{
-			{"catalog/hold.go", " || l.pinned(hold.Slab)", ""},
+			{"metadata/catalog/hold.go", " || l.pinned(hold.Slab)", ""},
 		}},
 		{"a store answers before fsync", lostBytes, []edit{
-			{"slab/append.go", "if durability == Deferred {", "if true {"},
+			{"storage/slab/append.go", "if durability == Deferred {", "if true {"},
 		}},
 		{"the Raft log answers before fsync", wrongAnswer + `|log is damaged`, []edit{
-			{"raftgroup/segment.go", "return s.file.Sync()", "if s.frames > 1 { return nil }; return s.file.Sync()"},
+			{"metadata/raftgroup/segment.go", "return s.file.Sync()", "if s.frames > 1 { return nil }; return s.file.Sync()"},
 		}},
 		{"a vote from an old disk", wrongAnswer, []edit{
-			{"raftgroup/election.go", "grant{vote, standing}", "grant{vote, Confirmed}"},
+			{"metadata/raftgroup/election.go", "grant{vote, recoveryState}", "grant{vote, Confirmed}"},
 		}},
 		{"an old disk trusted", wrongAnswer, []edit{
-			{"raftgroup/group.go", "g.standing = Unconfirmed", "g.standing = Confirmed"},
+			{"metadata/raftgroup/group.go", "g.recoveryState = Unconfirmed", "g.recoveryState = Confirmed"},
 		}},
 		{"one clock trusted", wrongAnswer, []edit{
-			{"raftgroup/clocks.go", "time.Duration(own-reached).Abs() <= clockTolerance", "true"},
+			{"metadata/raftgroup/clocks.go", "time.Duration(own-reached).Abs() <= clockTolerance", "true"},
 		}},
 		{"a name forgets its former files", wrongAnswer, []edit{
-			{"catalog/change.go", "len(binding.GetFormers()) == 0 ||", "true ||"},
+			{"metadata/catalog/change.go", "len(binding.GetPreviousShards()) == 0 ||", "true ||"},
 		}},
 		{"a fragment rebuilt as its neighbour", `disagrees with the others|` + wrongAnswer, []edit{
-			{"store/rebuild.go", "stripe.Recover(r.fragment, at, rest)", "stripe.Recover((r.fragment+1)%len(rest), at, rest)"},
+			{"storage/store/rebuild.go", "stripe.Recover(r.fragment, at, rest)", "stripe.Recover((r.fragment+1)%len(rest), at, rest)"},
 		}},
 		{"parity taken for data", wrongAnswer + `|` + lostBytes, []edit{
-			{"slab/stripe_read.go", "return cells[fragment]", "return cells[fragment+min(1, len(cells)-1-fragment)]"},
+			{"storage/slab/stripe_read.go", "return cells[fragment]", "return cells[fragment+min(1, len(cells)-1-fragment)]"},
 		}},
 		{"a rack takes too many fragments", `too many fragments`, []edit{
-			{"placement/placement.go", "most := perRack(code, ring)", "most := code.Width()"},
+			{"storage/placement/placement.go", "most := perRack(code, ring)", "most := code.Width()"},
 		}},
 		{"cold files forgotten while stores are few", `in the wrong code`, []edit{
-			{"catalog/tier.go", "s.await(e, code+1)", ""},
+			{"metadata/catalog/tier.go", "s.await(e, code+1)", ""},
 		}},
 		{"a bucket deleted behind its writers", `lost with its bucket`, []edit{
-			{"catalog/shard.go", "max(s.summary.LeastRoster, c.RequireRoster)", "0"},
+			{"metadata/catalog/shard.go", "max(s.summary.LeastRoster, c.RequireRoster)", "0"},
 		}},
 		{"the root group keeps no receipt", `did not take effect once`, []edit{
-			{"meta/rootreceipts.go", "w.Set(key, rpc.Marshal(command.Receipt))", "_ = rpc.Marshal(command.Receipt)"},
+			{"metadata/meta/rootreceipts.go", "w.Set(key, rpc.Marshal(command.Receipt))", "_ = rpc.Marshal(command.Receipt)"},
 		}},
 		{"what lay between chosen parts kept", `no file is left`, []edit{
-			{"catalog/edit.go", "s.dropLayout(e.Id, *e.EditSource)", "if !e.Assembled { s.dropLayout(e.Id, *e.EditSource) }"},
+			{"metadata/catalog/edit.go", "s.dropLayout(e.Id, *e.EditSource)", "if !e.Assembled { s.dropLayout(e.Id, *e.EditSource) }"},
 		}},
 		{"a layout read in the middle of an edit", wrongAnswer + `|is not its parts`, []edit{
-			{"catalog/look.go", "case e.EditPending():", "case false:"},
+			{"metadata/catalog/filequery.go", "case e.EditPending():", "case false:"},
 		}},
 		{"a write in the middle of an edit", wrongAnswer, []edit{
-			{"catalog/change.go", "e.EditPending() && c.editsLayout()", "false"},
+			{"metadata/catalog/change.go", "e.EditPending() && c.editsLayout()", "false"},
 		}},
 		{"a file grows long, and its holds stay short", `does not cover its file`, []edit{
-			{"catalog/horizon.go", "e.PermanentHolds = true\n\t\ts.raiseHolds(e, before)", "e.PermanentHolds, _ = true, before"},
+			{"metadata/catalog/horizon.go", "e.PermanentHolds = true\n\t\ts.raiseHolds(e, before)", "e.PermanentHolds, _ = true, before"},
 		}},
 		{"strays never swept", `fsck still finds|no file is left`, []edit{
-			{"reclaim/strays.go", "if len(strays) == 0 {", "if true {"},
+			{"maintenance/reclaim/orphans.go", "if len(orphans) == 0 {", "if true {"},
 		}},
 		{"strays deleted on a tally's word", lostBytes, []edit{
-			{"reclaim/strays.go", "return !records.Disowns(held.Slab, held.Copy)", "return len(records.Found) < 0"},
+			{"maintenance/reclaim/orphans.go", "return !records.Disowns(held.Slab, held.Copy)", "return len(records.Found) < 0"},
 		}},
 		{"a moved copy not found by its store", `its records put`, []edit{
-			{"catalog/places.go", "s.w.Set(placeKey(p.store, bin, slab), nil)", "if len(before) == 0 { s.w.Set(placeKey(p.store, bin, slab), nil) }"},
+			{"metadata/catalog/places.go", "s.w.Set(placeKey(p.store, bin, slab), nil)", "if len(before) == 0 { s.w.Set(placeKey(p.store, bin, slab), nil) }"},
 		}},
 		{"a sealed copy still tallied as growing", `tallies of shard`, []edit{
-			{"slab/ledger.go", "known && old.length == h.length", "known"},
+			{"storage/slab/index.go", "known && old.length == h.length", "known"},
 		}},
 		{"outdated metadata is elected", wrongAnswer + `|` + wrongFolders, []edit{
-			{"raftgroup/election.go", "e.witnessed && !g.witnessesAllow()", "false"},
+			{"metadata/raftgroup/election.go", "e.witnessed && !g.witnessesAllow()", "false"},
 		}},
 		{"an idle group starts from a backup", wrongFolders, []edit{
-			{"raftgroup/witnesses.go", "if t.Outdated {", "if false {"},
+			{"metadata/raftgroup/witnesses.go", "if t.Outdated {", "if false {"},
 		}},
 		{"stores forget what they have witnessed", wrongAnswer + `|` + wrongFolders, []edit{
-			{"store/witness.go", "if !wanted {", "if !wanted || true {"},
+			{"storage/store/witness.go", "if !wanted {", "if !wanted || true {"},
 		}},
 		{"stripes left short", `lack a fragment`, []edit{
-			{"repair/strand.go", "s.shortLeft = mostShortStrands", ""},
+			{"maintenance/repair/restripe.go", "s.shortLeft = mostShortRestripes", ""},
 		}},
 	}
 }

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 const never = time.Duration(math.MaxInt64 / 2)
@@ -59,7 +59,7 @@ type answer struct {
 	// opened is the event at which a read had its version.
 	opened int64
 	read   fingerprint
-	pieces []files.Piece
+	pieces []files.PlacedExtent
 	tier   entry.Tier
 	err    error
 }

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/node"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/node"
 )
 
 // cooledFamily is the one whose files a rule may make cold.
@@ -28,7 +28,7 @@ func (l *load) setRules() {
 		l.sleepIntoBurst()
 		_ = l.tell(func(ctx context.Context, g *node.Gateway) error {
 			err := g.Files.SetBucketRules(ctx, files.Call{Bucket: roster.DefaultBucket}, []*entry.Rule{rule})
-			l.ruled = l.ruled || len(g.Meta.Roster().Rulebook.In(roster.DefaultBucket)) > 0
+			l.ruled = l.ruled || len(g.Meta.Roster().RuleSet.In(roster.DefaultBucket)) > 0
 			return err
 		})
 	}
@@ -42,7 +42,7 @@ func (l *load) cooled() error {
 	return l.tell(func(ctx context.Context, g *node.Gateway) error {
 		for i := range familyNames {
 			name, tier := fileName(cooledFamily, i), entry.Tier_TIER_HOT
-			_, err := g.Files.Layout(ctx, name, func(_ *catalog.Info, e *entry.Entry) error { tier = e.Tier; return nil }, func(files.Piece) error { return nil })
+			_, err := g.Files.Layout(ctx, name, func(_ *catalog.Info, e *entry.Entry) error { tier = e.Tier; return nil }, func(files.PlacedExtent) error { return nil })
 			switch {
 			case errors.Is(err, files.ErrNotFound):
 			case err != nil:

@@ -52,11 +52,11 @@ func RunMisrestoring(seed uint64, log io.Writer) Result {
 	})
 }
 
-// ordeal is what a cluster goes through under load. It returns what must come
+// scenario is what a cluster goes through under load. It returns what must come
 // true afterwards, beyond what always must.
-type ordeal func(*nemesis) (amiss []func() error)
+type scenario func(*nemesis) (amiss []func() error)
 
-func run(seed uint64, log io.Writer, endure ordeal) Result {
+func run(seed uint64, log io.Writer, endure scenario) Result {
 	world := sim.NewWorld(seed)
 	record := &record{exercised: map[string]int{}}
 	err := world.Run(func(director *sim.Process) {
@@ -71,7 +71,7 @@ func run(seed uint64, log io.Writer, endure ordeal) Result {
 }
 
 // direct is the plot of every run.
-func direct(c *cluster, endure ordeal) error {
+func direct(c *cluster, endure scenario) error {
 	if err := c.found(); err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func direct(c *cluster, endure ordeal) error {
 	c.note("healed")
 
 	deadline := c.world.Elapsed() + reclaimedWithin
-	for _, amiss := range append(first, load.finished, c.resumeIfStranded, c.whole, c.tallied, load.cooled, c.repacked, load.tiered, c.repacked, c.tallied) {
+	for _, amiss := range append(first, load.finished, c.resumeIfStranded, c.whole, c.inventoriesAgree, load.cooled, c.repacked, load.tiered, c.repacked, c.inventoriesAgree) {
 		if err := c.await(deadline, amiss); err != nil {
 			return err
 		}

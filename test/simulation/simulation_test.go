@@ -59,7 +59,7 @@ func TestReshaping(t *testing.T) {
 	}
 	ran, exercised := runSeeds(t, count, RunReshaping)
 	wanted := []string{"check: a removed node came back", "check: a drain was refused"}
-	for _, kind := range chores() {
+	for _, kind := range operatorTasks() {
 		wanted = append(wanted, "chore: "+kind.name)
 	}
 	for _, what := range wanted {

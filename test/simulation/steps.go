@@ -5,17 +5,17 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/test/rig"
 )
 
 // workOnLongFiles is one client of a family of its own. Its files are long by the run's small limits.
 func (l *load) workOnLongFiles(family int) {
-	h := drawHabits(l.world)
+	h := drawProfile(l.world)
 	h.far, h.large = 0, 0
 	for l.sleepBetween(0, 10*time.Second); l.world.Elapsed() < l.end; l.sleepBetween(5*time.Second, 15*time.Second) {
 		oneOf(l.world, l.raceAnEdit, l.raceAnEdit, l.growLongTogether)(family, h)
@@ -23,7 +23,7 @@ func (l *load) workOnLongFiles(family int) {
 }
 
 // drawChange returns a change with at least so many bytes.
-func (l *load) drawChange(h habits, verb catalog.Verb, family, name int, length int64) *operation {
+func (l *load) drawChange(h profile, verb catalog.Verb, family, name int, length int64) *operation {
 	o := newOperation(kindChange, family, name)
 	o.request.Verb, o.request.IdempotencyKey = verb, fmt.Sprint(l.world.Rand().Uint64())
 	for int64(len(o.data)) < length {
@@ -33,7 +33,7 @@ func (l *load) drawChange(h habits, verb catalog.Verb, family, name int, length 
 }
 
 // raceAnEdit cuts or overwrites most of a long file, while other requests arrive within the few commits that this takes.
-func (l *load) raceAnEdit(family int, h habits) {
+func (l *load) raceAnEdit(family int, h profile) {
 	name, size := l.world.Rand().IntN(familyNames), int64(0)
 	for range l.limits.Budget + l.world.Rand().IntN(8) {
 		o := l.drawChange(h, catalog.Verb_VERB_APPEND, family, name, 1)
@@ -58,7 +58,7 @@ func (l *load) raceAnEdit(family int, h habits) {
 
 // growLongTogether has one batch make several files long, whose holds are more than its log entry
 // may raise. Then it makes one of them permanent, and looks at its holds.
-func (l *load) growLongTogether(family int, h habits) {
+func (l *load) growLongTogether(family int, h profile) {
 	for name := range familyNames {
 		for piece := range l.limits.Budget - 1 {
 			o := l.drawChange(h, catalog.Verb_VERB_APPEND, family, name, 1)

@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/node"
 )
 
 const logName = "default/log"
@@ -49,7 +49,7 @@ func (l *load) produce(producer int, lines map[int64][]byte) {
 		}
 		key := strconv.Itoa(producer) + "/" + strconv.Itoa(count)
 		o := &operation{kind: kindChange, data: []byte(key + "\n"), request: files.Request{Name: logName, IdempotencyKey: key}}
-		a := l.insist(o)
+		a := l.retry(o)
 		if a.err != nil || lines[a.info.Offset] != nil {
 			l.world.Fail(fmt.Errorf("append %s got another's place, or none: {%v} %w", key, a.info, a.err))
 			return

@@ -19,7 +19,7 @@ func (c *Cluster) Status(t testing.TB) Status {
 // WaitStatus waits for a status that satisfies the condition.
 func (c *Cluster) WaitStatus(t testing.TB, what string, condition func(Status) bool) Status {
 	t.Helper()
-	return awaitReport(t, c, "GET", "/v1/status", Patience, what, condition)
+	return awaitReport(t, c, "GET", "/v1/status", Timeout, what, condition)
 }
 
 // WaitHealthy waits until every node serves and the cluster calls itself healthy.
@@ -67,7 +67,7 @@ func (e Endpoint) Layout(t testing.TB, file string) (layout Layout) {
 
 func (c *Cluster) command(t testing.TB, target string) {
 	t.Helper()
-	Eventually(t, Patience, func() error {
+	Eventually(t, Timeout, func() error {
 		_, err := c.askAnyGateway(t.Context(), "POST", target)
 		return err
 	})

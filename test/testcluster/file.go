@@ -34,7 +34,7 @@ func (f File) Argument() string { return url.QueryEscape("default/" + f.Key) }
 // Do sends any request. The query includes its question mark.
 func (f File) Do(method, query string, body []byte, headers ...string) (answer Answer) {
 	f.T.Helper()
-	Eventually(f.T, Patience, func() error {
+	Eventually(f.T, Timeout, func() error {
 		f.T.Helper()
 		if answer = f.Gateway.Do(f.T, method, f.Path()+query, body, headers...); answer.Status == http.StatusTooManyRequests {
 			return fmt.Errorf("%v", answer)

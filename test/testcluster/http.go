@@ -57,7 +57,7 @@ func (e Endpoint) Open(ctx context.Context, method, target string, body io.Reade
 
 // Try sends a request and reads the whole answer. Only a broken exchange is an error.
 func (e Endpoint) Try(ctx context.Context, method, target string, body io.Reader, headers ...string) (Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	response, err := e.Open(ctx, method, target, body, headers...)
 	if err != nil {
@@ -81,7 +81,7 @@ func (e Endpoint) Do(t testing.TB, method, target string, body []byte, headers .
 // Persist repeats a request until its outcome is known: neither a broken
 // exchange, nor 5xx, nor 429. A write needs an Idempotency-Key for that.
 func (e Endpoint) Persist(ctx context.Context, method, target string, body []byte, headers ...string) (answer Answer, err error) {
-	gaveUp := poll(Patience, func() error {
+	gaveUp := poll(Timeout, func() error {
 		answer, err = e.Try(ctx, method, target, bytes.NewReader(body), headers...)
 		if err == nil && (answer.Status >= 500 || answer.Status == http.StatusTooManyRequests) {
 			err = errors.New(answer.String())

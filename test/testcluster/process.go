@@ -68,7 +68,7 @@ func (p *process) ended() bool {
 }
 
 func (p *process) awaitEnd() error {
-	return poll(Patience, func() error {
+	return poll(Timeout, func() error {
 		if !p.ended() {
 			return fmt.Errorf("process %d still runs", p.handle.Pid)
 		}
@@ -78,7 +78,7 @@ func (p *process) awaitEnd() error {
 
 // awaitStandstill follows a SIGSTOP. One thread gets that, and while it waits for a core or a disk, the others run on.
 func (p *process) awaitStandstill() error {
-	return poll(Patience, func() error {
+	return poll(Timeout, func() error {
 		if !isStopped(p.handle.Pid) && !p.ended() {
 			return fmt.Errorf("process %d has not stopped", p.handle.Pid)
 		}

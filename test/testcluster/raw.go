@@ -55,7 +55,7 @@ func sendRaw(t testing.TB, address string, wire []byte) *net.TCPConn {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = conn.Close() })
-	_ = conn.SetDeadline(time.Now().Add(Patience))
+	_ = conn.SetDeadline(time.Now().Add(Timeout))
 	if _, err := conn.Write(wire); err != nil {
 		t.Fatal(err)
 	}

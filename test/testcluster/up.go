@@ -85,7 +85,7 @@ func (c *Cluster) startUp() error {
 	if c.up, err = startProcess(append(argv, c.options.arguments()...), logPath); err != nil {
 		return err
 	}
-	err = poll(Patience, func() error {
+	err = poll(Timeout, func() error {
 		output, err := os.ReadFile(logPath)
 		if err != nil || readyLine.Match(bytes.TrimPrefix(output, earlier)) || c.up.ended() {
 			return err

@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// Patience is how long to wait for what should take seconds. It is long because
+// Timeout is how long to wait for what should take seconds. It is long because
 // it is no measure of speed: it only turns a hang into a failure.
-const Patience = 3 * time.Minute
+const Timeout = 3 * time.Minute
 
 // ReclaimDeadline is the promised time within which unused space is reclaimed.
 const ReclaimDeadline = 10 * time.Minute

@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// Newcomer is a node that the operator asks for.
-type Newcomer struct {
+// NodeSpec is a node that the operator asks for.
+type NodeSpec struct {
 	Role Role
 	// Host and Rack may be empty. The host is then that of the cluster, if it has
 	// only one; and the rack follows the other nodes of the host.
@@ -17,7 +17,7 @@ type Newcomer struct {
 }
 
 // Admit adds one member. Save gives it its identity.
-func (a *Authority) Admit(n Newcomer) (Member, error) {
+func (a *Authority) Admit(n NodeSpec) (Member, error) {
 	host, err := a.hostFor(n)
 	if err != nil {
 		return Member{}, err
@@ -48,7 +48,7 @@ func (a *Authority) insecureHTTP() bool {
 	return slices.ContainsFunc(a.Members, func(m Member) bool { return m.Role == Gateway && !m.PublicTLS && !IsLoopback(m.Bind) })
 }
 
-func (a *Authority) hostFor(n Newcomer) (Host, error) {
+func (a *Authority) hostFor(n NodeSpec) (Host, error) {
 	host := Host{Host: n.Host, Roles: []Role{n.Role}}
 	if host.Host == "" {
 		host.Host = a.Members[0].Host

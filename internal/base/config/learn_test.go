@@ -10,11 +10,11 @@ import (
 func TestAnOldAuthorityCatchesUpWithTheCluster(t *testing.T) {
 	dir := found(t, threeHosts)
 	newest, old := must(config.LoadAuthority(dir)), must(config.LoadAuthority(dir))
-	for _, newcomer := range []config.Newcomer{
+	for _, spec := range []config.NodeSpec{
 		{Role: config.Store, Host: "10.0.0.1"}, {Role: config.Gateway, Host: "10.0.0.1"}, {Role: config.Gateway, Host: "10.0.0.2"},
 		{Role: config.Gateway, Host: "new.example"}, {Role: config.Meta, Host: "10.0.0.9"}, {Role: config.Gateway, Host: "10.0.0.9"},
 	} {
-		must(newest.Admit(newcomer))
+		must(newest.Admit(spec))
 	}
 	newest.Member("store-5").Removed = true
 	must(newest.Revive(dir, "meta-2", "10.0.0.8"))
@@ -31,7 +31,7 @@ func TestAnOldAuthorityCatchesUpWithTheCluster(t *testing.T) {
 	if !reflect.DeepEqual(old.Members, newest.Members) {
 		t.Fatalf("it has\n%+v, want\n%+v", old.Members, newest.Members)
 	}
-	must(old.Admit(config.Newcomer{Role: config.Store, Host: "10.0.0.1"}))
+	must(old.Admit(config.NodeSpec{Role: config.Store, Host: "10.0.0.1"}))
 	if added := must(old.Save(dir)); len(added) != 1 || added[0].Name != "store-6" {
 		t.Errorf("it wrote identities for %+v", added)
 	}

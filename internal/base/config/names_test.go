@@ -10,7 +10,7 @@ import (
 func TestGatewaysAreCertifiedForTheirPublicNames(t *testing.T) {
 	dir := found(t, "s3_domain: s3.example.com\naliases: [balancer.example.com, 10.9.9.9]"+threeHosts)
 	authority := must(config.LoadAuthority(dir))
-	added := must(authority.Admit(config.Newcomer{Role: config.Gateway, Host: "Late.example"}))
+	added := must(authority.Admit(config.NodeSpec{Role: config.Gateway, Host: "Late.example"}))
 	must(authority.Save(dir))
 	for _, node := range []string{"gateway-1", added.Name, "store-1"} {
 		certificate := identity(dir, node).PublicTLSConfig().Certificates[0].Leaf
@@ -24,7 +24,7 @@ func TestGatewaysAreCertifiedForTheirPublicNames(t *testing.T) {
 	if late.S3Domain != "s3.example.com" || !slices.Equal(late.HostNames(), []string{"late.example", "balancer.example.com", "10.9.9.9"}) {
 		t.Errorf("a late gateway has the domain %q and the names %q", late.S3Domain, late.HostNames())
 	}
-	if _, err := authority.Admit(config.Newcomer{Role: config.Gateway, Host: "logs.s3.example.com"}); err == nil {
+	if _, err := authority.Admit(config.NodeSpec{Role: config.Gateway, Host: "logs.s3.example.com"}); err == nil {
 		t.Error("a gateway got the name of a bucket")
 	}
 }

@@ -15,7 +15,7 @@ func (a *Authority) Revive(dir, name, host string) (Member, error) {
 		return Member{}, fmt.Errorf("the cluster has no meta node %s", name)
 	}
 	if host != "" && host != lost.Host {
-		place, err := a.hostFor(Newcomer{Role: Meta, Host: host})
+		place, err := a.hostFor(NodeSpec{Role: Meta, Host: host})
 		if err != nil {
 			return Member{}, err
 		}

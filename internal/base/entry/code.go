@@ -9,11 +9,11 @@ func (c Code) Striped() bool { return c != Code_CODE_COPIES }
 // Needed is how many of a slab's stores it takes to read it.
 func (c Code) Needed() int { return [...]int{1, 4, 6}[c] }
 
-// Spare is how many of a slab's stores may be lost.
-func (c Code) Spare() int { return [...]int{2, 2, 3}[c] }
+// FailuresTolerated is how many of a slab's stores may be lost.
+func (c Code) FailuresTolerated() int { return [...]int{2, 2, 3}[c] }
 
 // Width is how many stores hold a slab.
-func (c Code) Width() int { return c.Needed() + c.Spare() }
+func (c Code) Width() int { return c.Needed() + c.FailuresTolerated() }
 
 // Label is the code's name for people.
 func (c Code) Label() string { return [...]string{"3 copies", "4+2", "6+3"}[c] }

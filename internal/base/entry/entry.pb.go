@@ -795,9 +795,9 @@ func (x *PartRun) GetLength() int64 {
 	return 0
 }
 
-// Label is what a file's writer said about it. A shard reads only its encoding,
+// Attributes is what a file's writer said about it. A shard reads only its encoding,
 // and never changes one in place.
-type Label struct {
+type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Such as a content type. They stay until the next put.
 	Fields []*Field `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty"`
@@ -810,20 +810,20 @@ type Label struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Label) Reset() {
-	*x = Label{}
+func (x *Attributes) Reset() {
+	*x = Attributes{}
 	mi := &file_internal_base_entry_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Label) String() string {
+func (x *Attributes) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Label) ProtoMessage() {}
+func (*Attributes) ProtoMessage() {}
 
-func (x *Label) ProtoReflect() protoreflect.Message {
+func (x *Attributes) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_base_entry_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -835,33 +835,33 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Label.ProtoReflect.Descriptor instead.
-func (*Label) Descriptor() ([]byte, []int) {
+// Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
+func (*Attributes) Descriptor() ([]byte, []int) {
 	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Label) GetFields() []*Field {
+func (x *Attributes) GetFields() []*Field {
 	if x != nil {
 		return x.Fields
 	}
 	return nil
 }
 
-func (x *Label) GetTag() string {
+func (x *Attributes) GetTag() string {
 	if x != nil {
 		return x.Tag
 	}
 	return ""
 }
 
-func (x *Label) GetSums() []*Field {
+func (x *Attributes) GetSums() []*Field {
 	if x != nil {
 		return x.Sums
 	}
 	return nil
 }
 
-func (x *Label) GetParts() []*PartRun {
+func (x *Attributes) GetParts() []*PartRun {
 	if x != nil {
 		return x.Parts
 	}
@@ -891,14 +891,14 @@ type Entry struct {
 	Links       []*Link   `protobuf:"bytes,13,rep,name=links,proto3" json:"links,omitempty"`
 	Progress    *Progress `protobuf:"bytes,14,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The extents from last_page_from on, encoded. Those before it are in closed pages.
-	LastPage     []byte `protobuf:"bytes,15,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
-	LastPageFrom int64  `protobuf:"varint,16,opt,name=last_page_from,json=lastPageFrom,proto3" json:"last_page_from,omitempty"`
-	Tier         Tier   `protobuf:"varint,17,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
-	Label        *Label `protobuf:"bytes,18,opt,name=label,proto3" json:"label,omitempty"`
+	LastPage     []byte      `protobuf:"bytes,15,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
+	LastPageFrom int64       `protobuf:"varint,16,opt,name=last_page_from,json=lastPageFrom,proto3" json:"last_page_from,omitempty"`
+	Tier         Tier        `protobuf:"varint,17,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
+	Attributes   *Attributes `protobuf:"bytes,18,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The file's place in the cooling queue, or zero. It is at or before the moment at which a rule makes it cold.
-	CoolingCheck int64 `protobuf:"varint,19,opt,name=cooling_check,json=coolingCheck,proto3" json:"cooling_check,omitempty"`
+	TransitionCheck int64 `protobuf:"varint,19,opt,name=transition_check,json=transitionCheck,proto3" json:"transition_check,omitempty"`
 	// When a user last set the tier. A rule counts from then, as from a write.
-	WarmedAt int64 `protobuf:"varint,20,opt,name=warmed_at,json=warmedAt,proto3" json:"warmed_at,omitempty"`
+	TierSetAt int64 `protobuf:"varint,20,opt,name=tier_set_at,json=tierSetAt,proto3" json:"tier_set_at,omitempty"`
 	// The file has had too many extents to raise their holds in one commit, so all its holds are permanent.
 	PermanentHolds bool `protobuf:"varint,21,opt,name=permanent_holds,json=permanentHolds,proto3" json:"permanent_holds,omitempty"`
 	// It was put together from parts, so its chunks may not lie where their tenants say.
@@ -1059,23 +1059,23 @@ func (x *Entry) GetTier() Tier {
 	return Tier_TIER_HOT
 }
 
-func (x *Entry) GetLabel() *Label {
+func (x *Entry) GetAttributes() *Attributes {
 	if x != nil {
-		return x.Label
+		return x.Attributes
 	}
 	return nil
 }
 
-func (x *Entry) GetCoolingCheck() int64 {
+func (x *Entry) GetTransitionCheck() int64 {
 	if x != nil {
-		return x.CoolingCheck
+		return x.TransitionCheck
 	}
 	return 0
 }
 
-func (x *Entry) GetWarmedAt() int64 {
+func (x *Entry) GetTierSetAt() int64 {
 	if x != nil {
-		return x.WarmedAt
+		return x.TierSetAt
 	}
 	return 0
 }
@@ -1190,8 +1190,8 @@ func (x *Rule) GetAbortAfter() int64 {
 	return 0
 }
 
-// Rulebook is the rules of all buckets. One that has been shared is never changed.
-type Rulebook struct {
+// RuleSet is the rules of all buckets. One that has been shared is never changed.
+type RuleSet struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Sorted by bucket.
@@ -1200,20 +1200,20 @@ type Rulebook struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Rulebook) Reset() {
-	*x = Rulebook{}
+func (x *RuleSet) Reset() {
+	*x = RuleSet{}
 	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Rulebook) String() string {
+func (x *RuleSet) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Rulebook) ProtoMessage() {}
+func (*RuleSet) ProtoMessage() {}
 
-func (x *Rulebook) ProtoReflect() protoreflect.Message {
+func (x *RuleSet) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1225,19 +1225,19 @@ func (x *Rulebook) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Rulebook.ProtoReflect.Descriptor instead.
-func (*Rulebook) Descriptor() ([]byte, []int) {
+// Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
+func (*RuleSet) Descriptor() ([]byte, []int) {
 	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Rulebook) GetRevision() uint64 {
+func (x *RuleSet) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-func (x *Rulebook) GetRules() []*Rule {
+func (x *RuleSet) GetRules() []*Rule {
 	if x != nil {
 		return x.Rules
 	}
@@ -1303,12 +1303,13 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"7\n" +
 	"\aPartRun\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"\x9c\x01\n" +
-	"\x05Label\x12+\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\xa1\x01\n" +
+	"\n" +
+	"Attributes\x12+\n" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xa7\x06\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xbf\x06\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1329,10 +1330,12 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\bprogress\x18\x0e \x01(\v2\x16.quarry.entry.ProgressR\bprogress\x12\x1b\n" +
 	"\tlast_page\x18\x0f \x01(\fR\blastPage\x12$\n" +
 	"\x0elast_page_from\x18\x10 \x01(\x03R\flastPageFrom\x12&\n" +
-	"\x04tier\x18\x11 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12)\n" +
-	"\x05label\x18\x12 \x01(\v2\x13.quarry.entry.LabelR\x05label\x12#\n" +
-	"\rcooling_check\x18\x13 \x01(\x03R\fcoolingCheck\x12\x1b\n" +
-	"\twarmed_at\x18\x14 \x01(\x03R\bwarmedAt\x12'\n" +
+	"\x04tier\x18\x11 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x128\n" +
+	"\n" +
+	"attributes\x18\x12 \x01(\v2\x18.quarry.entry.AttributesR\n" +
+	"attributes\x12)\n" +
+	"\x10transition_check\x18\x13 \x01(\x03R\x0ftransitionCheck\x12\x1e\n" +
+	"\vtier_set_at\x18\x14 \x01(\x03R\ttierSetAt\x12'\n" +
 	"\x0fpermanent_holds\x18\x15 \x01(\bR\x0epermanentHolds\x12\x1c\n" +
 	"\tassembled\x18\x16 \x01(\bR\tassembled\x12$\n" +
 	"\vedit_source\x18\x17 \x01(\x04H\x00R\n" +
@@ -1346,8 +1349,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\n" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
-	"abortAfter\"P\n" +
-	"\bRulebook\x12\x1a\n" +
+	"abortAfter\"O\n" +
+	"\aRuleSet\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules*3\n" +
 	"\x04Code\x12\x0f\n" +
@@ -1387,10 +1390,10 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(*Progress)(nil),    // 8: quarry.entry.Progress
 	(*Field)(nil),       // 9: quarry.entry.Field
 	(*PartRun)(nil),     // 10: quarry.entry.PartRun
-	(*Label)(nil),       // 11: quarry.entry.Label
+	(*Attributes)(nil),  // 11: quarry.entry.Attributes
 	(*Entry)(nil),       // 12: quarry.entry.Entry
 	(*Rule)(nil),        // 13: quarry.entry.Rule
-	(*Rulebook)(nil),    // 14: quarry.entry.Rulebook
+	(*RuleSet)(nil),     // 14: quarry.entry.RuleSet
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -1398,16 +1401,16 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	3,  // 2: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
 	1,  // 3: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
 	0,  // 4: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
-	9,  // 5: quarry.entry.Label.fields:type_name -> quarry.entry.Field
-	9,  // 6: quarry.entry.Label.sums:type_name -> quarry.entry.Field
-	10, // 7: quarry.entry.Label.parts:type_name -> quarry.entry.PartRun
+	9,  // 5: quarry.entry.Attributes.fields:type_name -> quarry.entry.Field
+	9,  // 6: quarry.entry.Attributes.sums:type_name -> quarry.entry.Field
+	10, // 7: quarry.entry.Attributes.parts:type_name -> quarry.entry.PartRun
 	6,  // 8: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
 	7,  // 9: quarry.entry.Entry.links:type_name -> quarry.entry.Link
 	8,  // 10: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
 	2,  // 11: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	11, // 12: quarry.entry.Entry.label:type_name -> quarry.entry.Label
+	11, // 12: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
 	6,  // 13: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	13, // 14: quarry.entry.Rulebook.rules:type_name -> quarry.entry.Rule
+	13, // 14: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name

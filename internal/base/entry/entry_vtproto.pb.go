@@ -196,11 +196,11 @@ func (m *PartRun) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Label) CloneVT() *Label {
+func (m *Attributes) CloneVT() *Attributes {
 	if m == nil {
-		return (*Label)(nil)
+		return (*Attributes)(nil)
 	}
-	r := new(Label)
+	r := new(Attributes)
 	r.Tag = m.Tag
 	if rhs := m.Fields; rhs != nil {
 		tmpContainer := make([]*Field, len(rhs))
@@ -230,7 +230,7 @@ func (m *Label) CloneVT() *Label {
 	return r
 }
 
-func (m *Label) CloneMessageVT() proto.Message {
+func (m *Attributes) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -254,9 +254,9 @@ func (m *Entry) CloneVT() *Entry {
 	r.Progress = m.Progress.CloneVT()
 	r.LastPageFrom = m.LastPageFrom
 	r.Tier = m.Tier
-	r.Label = m.Label.CloneVT()
-	r.CoolingCheck = m.CoolingCheck
-	r.WarmedAt = m.WarmedAt
+	r.Attributes = m.Attributes.CloneVT()
+	r.TransitionCheck = m.TransitionCheck
+	r.TierSetAt = m.TierSetAt
 	r.PermanentHolds = m.PermanentHolds
 	r.Assembled = m.Assembled
 	if rhs := m.Links; rhs != nil {
@@ -308,11 +308,11 @@ func (m *Rule) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Rulebook) CloneVT() *Rulebook {
+func (m *RuleSet) CloneVT() *RuleSet {
 	if m == nil {
-		return (*Rulebook)(nil)
+		return (*RuleSet)(nil)
 	}
-	r := new(Rulebook)
+	r := new(RuleSet)
 	r.Revision = m.Revision
 	if rhs := m.Rules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
@@ -328,7 +328,7 @@ func (m *Rulebook) CloneVT() *Rulebook {
 	return r
 }
 
-func (m *Rulebook) CloneMessageVT() proto.Message {
+func (m *RuleSet) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -589,7 +589,7 @@ func (this *PartRun) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Label) EqualVT(that *Label) bool {
+func (this *Attributes) EqualVT(that *Attributes) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -652,8 +652,8 @@ func (this *Label) EqualVT(that *Label) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Label) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Label)
+func (this *Attributes) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Attributes)
 	if !ok {
 		return false
 	}
@@ -730,13 +730,13 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.Tier != that.Tier {
 		return false
 	}
-	if !this.Label.EqualVT(that.Label) {
+	if !this.Attributes.EqualVT(that.Attributes) {
 		return false
 	}
-	if this.CoolingCheck != that.CoolingCheck {
+	if this.TransitionCheck != that.TransitionCheck {
 		return false
 	}
-	if this.WarmedAt != that.WarmedAt {
+	if this.TierSetAt != that.TierSetAt {
 		return false
 	}
 	if this.PermanentHolds != that.PermanentHolds {
@@ -792,7 +792,7 @@ func (this *Rule) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Rulebook) EqualVT(that *Rulebook) bool {
+func (this *RuleSet) EqualVT(that *RuleSet) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -821,8 +821,8 @@ func (this *Rulebook) EqualVT(that *Rulebook) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Rulebook) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Rulebook)
+func (this *RuleSet) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RuleSet)
 	if !ok {
 		return false
 	}
@@ -1354,7 +1354,7 @@ func (m *PartRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Label) MarshalVT() (dAtA []byte, err error) {
+func (m *Attributes) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1367,12 +1367,12 @@ func (m *Label) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Label) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Attributes) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Label) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1491,22 +1491,22 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.WarmedAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WarmedAt))
+	if m.TierSetAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TierSetAt))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.CoolingCheck != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoolingCheck))
+	if m.TransitionCheck != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransitionCheck))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.Label != nil {
-		size, err := m.Label.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Attributes != nil {
+		size, err := m.Attributes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1702,7 +1702,7 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Rulebook) MarshalVT() (dAtA []byte, err error) {
+func (m *RuleSet) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1715,12 +1715,12 @@ func (m *Rulebook) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Rulebook) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RuleSet) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Rulebook) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RuleSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1962,7 +1962,7 @@ func (m *PartRun) SizeVT() (n int) {
 	return n
 }
 
-func (m *Label) SizeVT() (n int) {
+func (m *Attributes) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2057,15 +2057,15 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Tier != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tier))
 	}
-	if m.Label != nil {
-		l = m.Label.SizeVT()
+	if m.Attributes != nil {
+		l = m.Attributes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.CoolingCheck != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.CoolingCheck))
+	if m.TransitionCheck != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransitionCheck))
 	}
-	if m.WarmedAt != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WarmedAt))
+	if m.TierSetAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TierSetAt))
 	}
 	if m.PermanentHolds {
 		n += 3
@@ -2112,7 +2112,7 @@ func (m *Rule) SizeVT() (n int) {
 	return n
 }
 
-func (m *Rulebook) SizeVT() (n int) {
+func (m *RuleSet) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3462,7 +3462,7 @@ func (m *PartRun) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Label) UnmarshalVT(dAtA []byte) error {
+func (m *Attributes) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3485,10 +3485,10 @@ func (m *Label) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Label: wiretype end group for non-group")
+			return fmt.Errorf("proto: Attributes: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Label: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Attributes: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4065,7 +4065,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 		case 18:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4092,18 +4092,18 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Label == nil {
-				m.Label = &Label{}
+			if m.Attributes == nil {
+				m.Attributes = &Attributes{}
 			}
-			if err := m.Label.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Attributes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 19:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CoolingCheck", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TransitionCheck", wireType)
 			}
-			m.CoolingCheck = 0
+			m.TransitionCheck = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4113,16 +4113,16 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CoolingCheck |= int64(b&0x7F) << shift
+				m.TransitionCheck |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WarmedAt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TierSetAt", wireType)
 			}
-			m.WarmedAt = 0
+			m.TierSetAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4132,7 +4132,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WarmedAt |= int64(b&0x7F) << shift
+				m.TierSetAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4440,7 +4440,7 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Rulebook) UnmarshalVT(dAtA []byte) error {
+func (m *RuleSet) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4463,10 +4463,10 @@ func (m *Rulebook) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Rulebook: wiretype end group for non-group")
+			return fmt.Errorf("proto: RuleSet: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Rulebook: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RuleSet: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5887,7 +5887,7 @@ func (m *PartRun) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Label) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Attributes) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5910,10 +5910,10 @@ func (m *Label) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Label: wiretype end group for non-group")
+			return fmt.Errorf("proto: Attributes: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Label: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Attributes: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6491,7 +6491,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 18:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6518,18 +6518,18 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Label == nil {
-				m.Label = &Label{}
+			if m.Attributes == nil {
+				m.Attributes = &Attributes{}
 			}
-			if err := m.Label.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Attributes.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 19:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CoolingCheck", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TransitionCheck", wireType)
 			}
-			m.CoolingCheck = 0
+			m.TransitionCheck = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6539,16 +6539,16 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CoolingCheck |= int64(b&0x7F) << shift
+				m.TransitionCheck |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WarmedAt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TierSetAt", wireType)
 			}
-			m.WarmedAt = 0
+			m.TierSetAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6558,7 +6558,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WarmedAt |= int64(b&0x7F) << shift
+				m.TierSetAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6878,7 +6878,7 @@ func (m *Rule) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Rulebook) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RuleSet) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6901,10 +6901,10 @@ func (m *Rulebook) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Rulebook: wiretype end group for non-group")
+			return fmt.Errorf("proto: RuleSet: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Rulebook: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RuleSet: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

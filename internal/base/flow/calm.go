@@ -36,7 +36,7 @@ func (c calmRates) overdue() int {
 	return max(int(missing), 0)
 }
 
-// wasAtRest reports whether a load of this rate has only just begun.
-func (c calmRates) wasAtRest(rate float64) bool {
+// wasIdle reports whether a load of this rate has only just begun.
+func (c calmRates) wasIdle(rate float64) bool {
 	return len(c) < fewestSamples || c.usual() < restShare*rate
 }

@@ -1,5 +1,5 @@
 // Package flow is admission control. A Limit bounds one resource, such as memory or a
-// shard's time, and shares it fairly between keys. A Lobby bounds the connections that
+// shard's time, and shares it fairly between keys. A ConnLimit bounds the connections that
 // no admitted request is using. Neither knows a protocol, and both block only through
 // package task.
 package flow

@@ -15,7 +15,7 @@ import (
 
 const capacity = 25_600
 
-var patient = flow.Config{Capacity: capacity, Queue: flow.Unbounded, Wait: task.Forever}
+var waitForever = flow.Config{Capacity: capacity, Queue: flow.Unbounded, Wait: task.Forever}
 
 // simulate runs a script in virtual time under several seeds. A deadlock fails it, and
 // so does anything that is still held afterwards.
@@ -66,7 +66,7 @@ func TestOneKeyGetsMostAndLeavesRoomForThirtyMore(t *testing.T) {
 }
 
 func TestKeysThatKeepAskingGetEqualShares(t *testing.T) {
-	simulate(t, patient, func(rt task.Runtime, limit *flow.Limit) {
+	simulate(t, waitForever, func(rt task.Runtime, limit *flow.Limit) {
 		const weight, few, many = capacity / 100, 60, 600
 		served := map[flow.Key]int{}
 		task.Each(rt, few+many, few+many, func(i int) {
@@ -128,7 +128,7 @@ func TestQueueAndWaitAreBoundedForEachKey(t *testing.T) {
 }
 
 func TestAWaiterThatGivesUpLetsTheNextGoOn(t *testing.T) {
-	simulate(t, patient, func(rt task.Runtime, limit *flow.Limit) {
+	simulate(t, waitForever, func(rt task.Runtime, limit *flow.Limit) {
 		held, _ := limit.Acquire(t.Context(), flow.NoKey, 1)
 		defer held.Release()
 		ctx, cancel := rt.WithTimeout(t.Context(), time.Second)
@@ -148,7 +148,7 @@ func TestAWaiterThatGivesUpLetsTheNextGoOn(t *testing.T) {
 func TestClaimsThatGrowInStepsAllFinishWithinTheBound(t *testing.T) {
 	const claims, steps, step = 200, 8, capacity / 64
 	for _, keys := range [][]flow.Key{{flow.NoKey}, {"a"}, {"a", "b", "c", flow.NoKey}} {
-		simulate(t, patient, func(rt task.Runtime, limit *flow.Limit) {
+		simulate(t, waitForever, func(rt task.Runtime, limit *flow.Limit) {
 			task.Each(rt, claims, claims, func(i int) {
 				claim := limit.Claim(keys[i%len(keys)])
 				defer claim.Release()
@@ -165,7 +165,7 @@ func TestClaimsThatGrowInStepsAllFinishWithinTheBound(t *testing.T) {
 }
 
 func TestGrowingClaimsDoNotWaitForAnotherKeyThatSits(t *testing.T) {
-	simulate(t, patient, func(rt task.Runtime, limit *flow.Limit) {
+	simulate(t, waitForever, func(rt task.Runtime, limit *flow.Limit) {
 		defer hoard(limit, "hog").Release()
 		task.Each(rt, 100, 100, func(int) {
 			claim := limit.Claim("other")
@@ -179,7 +179,7 @@ func TestGrowingClaimsDoNotWaitForAnotherKeyThatSits(t *testing.T) {
 }
 
 func BenchmarkAcquireAndRelease(b *testing.B) {
-	limit := flow.NewLimit(task.System(), patient)
+	limit := flow.NewLimit(task.System(), waitForever)
 	busy, _ := limit.Acquire(b.Context(), "key", 1)
 	defer busy.Release()
 	b.ReportAllocs()

@@ -16,11 +16,11 @@ const (
 	// that meets no queue. The latter counts where disks are slow or nodes far apart.
 	targetLatency = 25 * time.Millisecond
 	// Shedding begins when a queue has stood for patience, and came with surgeFactor times the usual rate.
-	patience    = 100 * time.Millisecond
+	shedAfter   = 100 * time.Millisecond
 	surgeFactor = 1.1
 	// A load that starts from rest is slow at first, while connections are opened and heaps grow.
 	// Its queue may stand for longer, unless another key has to wait in it.
-	startPatience = 3 * time.Second
+	shedAfterAtStart = 3 * time.Second
 	// The limit moves by a tenth after each sample, and is lifted when it has refused nothing for liftAfter.
 	sampleTime = 50 * time.Millisecond
 	liftAfter  = 250 * time.Millisecond
@@ -50,24 +50,24 @@ type overload struct {
 	idleLatency time.Duration
 
 	// sample counts the latest requests, and congestion all since the last sample without a queue began.
-	sample, congestion tally
+	sample, congestion counts
 	// standingSince is when the present run of slow samples was first seen, or zero.
 	standingSince time.Duration
 }
 
-// tally counts the requests since some moment.
-type tally struct {
+// counts counts the requests since some moment.
+type counts struct {
 	since              time.Duration
 	begun, ended, slow int
 	quickest           time.Duration
 }
 
-func (t tally) perSecond(count int, now time.Duration) float64 {
-	return float64(count) / (now - t.since).Seconds()
+func (c counts) perSecond(count int, now time.Duration) float64 {
+	return float64(count) / (now - c.since).Seconds()
 }
 
 func newOverload(now time.Duration) overload {
-	return overload{sample: tally{since: now}, congestion: tally{since: now}}
+	return overload{sample: counts{since: now}, congestion: counts{since: now}}
 }
 
 // full reports whether one more request would be too many.
@@ -96,7 +96,7 @@ func (o *overload) end(now, latency time.Duration, keys int) {
 	}
 	if now-o.sample.since >= sampleTime {
 		o.judge(now, keys)
-		o.sample = tally{since: now}
+		o.sample = counts{since: now}
 	}
 }
 
@@ -120,7 +120,7 @@ func (o *overload) judge(now time.Duration, keys int) {
 		o.standingSince = 0 // Few requests are slow, or some are stuck on a shard that is down while the others pass.
 	case o.standingSince == 0:
 		o.standingSince = now
-	case now-o.standingSince >= patience:
+	case now-o.standingSince >= shedAfter:
 		o.shedIfSurge(now, prompt, keys)
 	}
 }
@@ -135,7 +135,7 @@ func (o *overload) learnLatency() {
 
 func (o *overload) shedIfSurge(now time.Duration, limit, keys int) {
 	usual, rate := o.calm.usual(), o.congestion.perSecond(o.congestion.begun-o.calm.overdue(), now)
-	if rate <= surgeFactor*usual || o.calm.wasAtRest(rate) && keys == 1 && now-o.standingSince < startPatience {
+	if rate <= surgeFactor*usual || o.calm.wasIdle(rate) && keys == 1 && now-o.standingSince < shedAfterAtStart {
 		return
 	}
 	assured := max(assuredOfUsual*usual, assuredOfUtmost*o.congestion.perSecond(o.congestion.ended, now))

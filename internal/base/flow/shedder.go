@@ -29,25 +29,25 @@ func NewShedder(rt task.Runtime, config Config) *Shedder {
 	return &Shedder{Limit: NewLimit(rt, config), overload: newOverload(rt.Elapsed()), inFlight: map[Key]int{}}
 }
 
-// Turn is a request that a Shedder has let in. It must be released, once.
-type Turn struct {
+// Permit is a request that a Shedder has let in. It must be released, once.
+type Permit struct {
 	shedder *Shedder
 	claim   Claim
 	began   time.Duration
 }
 
 // Acquire is like that of a Limit. After an error there is nothing to release.
-func (s *Shedder) Acquire(ctx context.Context, key Key, weight int64) (Turn, error) {
-	turn := Turn{s, s.Limit.Claim(key), s.Limit.rt.Elapsed()}
-	if !s.admit(key, turn.began) {
+func (s *Shedder) Acquire(ctx context.Context, key Key, weight int64) (Permit, error) {
+	permit := Permit{s, s.Limit.Claim(key), s.Limit.rt.Elapsed()}
+	if !s.admit(key, permit.began) {
 		s.Limit.noteRefusal(key)
-		return Turn{}, ErrOverloaded
+		return Permit{}, ErrOverloaded
 	}
-	if err := turn.claim.Grow(ctx, weight); err != nil {
-		turn.Release()
-		return Turn{}, err
+	if err := permit.claim.Grow(ctx, weight); err != nil {
+		permit.Release()
+		return Permit{}, err
 	}
-	return turn, nil
+	return permit, nil
 }
 
 // admit never refuses a key that has no more than an equal share, so that the excess is
@@ -65,13 +65,13 @@ func (s *Shedder) admit(key Key, now time.Duration) bool {
 }
 
 // Release ends the request.
-func (t *Turn) Release() {
-	t.claim.Release()
-	s, key, now := t.shedder, t.claim.key, t.shedder.Limit.rt.Elapsed()
+func (p *Permit) Release() {
+	p.claim.Release()
+	s, key, now := p.shedder, p.claim.key, p.shedder.Limit.rt.Elapsed()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.inFlight[key]--; s.inFlight[key] == 0 {
 		delete(s.inFlight, key)
 	}
-	s.overload.end(now, now-t.began, len(s.inFlight))
+	s.overload.end(now, now-p.began, len(s.inFlight))
 }

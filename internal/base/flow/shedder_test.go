@@ -43,7 +43,7 @@ func runModel(t *testing.T, script func(m *model)) *model {
 	t.Helper()
 	m := &model{readCost: serveCost / 10, elsewhere: func(int) time.Duration { return 5 * time.Millisecond }}
 	err := sim.NewWorld(1).Run(func(rt *sim.Process) {
-		m.rt, m.shedder = rt, flow.NewShedder(rt, patient)
+		m.rt, m.shedder = rt, flow.NewShedder(rt, waitForever)
 		script(m)
 		for m.pending > 0 {
 			m.sleep(time.Second)
@@ -93,11 +93,11 @@ func (m *model) offerSince(due time.Duration, key flow.Key, rates []int) {
 
 func (m *model) request(o outcome, number int) {
 	m.compute(m.readCost)
-	turn, err := m.shedder.Acquire(context.Background(), o.key, 1)
+	permit, err := m.shedder.Acquire(context.Background(), o.key, 1)
 	if o.refused = err != nil; err == nil {
 		m.sleep(m.elsewhere(number))
 		m.compute(serveCost - m.readCost)
-		turn.Release()
+		permit.Release()
 	}
 	o.ended = m.rt.Elapsed()
 	m.outcomes, m.pending = append(m.outcomes, o), m.pending-1
@@ -208,7 +208,7 @@ func TestDistantNodesAreNotTakenForAQueue(t *testing.T) {
 	}
 }
 
-func TestASlowStartFromRestIsNotShed(t *testing.T) {
+func TestASlowStartFromIdleIsNotShed(t *testing.T) {
 	for _, before := range [][]int{nil, steady(100, 3)} {
 		m := runModel(t, func(m *model) {
 			m.offer("busy", append(before, steady(usualRate, 3)...)...)

@@ -19,7 +19,7 @@ const (
 	// mostSkippedEach leaves a long scan alone that meets a few old versions of each key.
 	mostSkippedEach = 8
 	// After a compaction the compactor rests this many times as long as it took.
-	compactorRest = 4
+	compactorIdleFactor = 4
 )
 
 type keyRange struct{ from, to []byte }
@@ -45,7 +45,7 @@ func startCompactor(db *pebble.DB, logger *slog.Logger) *compactor {
 				logger.Debug("compacted a range of deleted keys", "from", r.from, "took", time.Since(began), "error", err)
 				select {
 				case <-ctx.Done():
-				case <-time.After(compactorRest * time.Since(began)):
+				case <-time.After(compactorIdleFactor * time.Since(began)):
 				}
 			}
 		}

@@ -16,13 +16,13 @@ const (
 	bloomBitsPerKey = 10
 )
 
-// Seams returns the first place after a key that no file of a store should span, or nil.
+// SplitPoints returns the first place after a key that no file of a store should span, or nil.
 // Keys that are written in order, between two seams, then need no compaction.
-type Seams func(key []byte) (next []byte)
+type SplitPoints func(key []byte) (next []byte)
 
 // OpenPebble opens or creates a Store in a directory. Pebble's own log is off:
 // the Raft log above it already makes every change durable.
-func OpenPebble(path string, seams Seams, logger *slog.Logger) (Store, error) {
+func OpenPebble(path string, splitPoints SplitPoints, logger *slog.Logger) (Store, error) {
 	options := &pebble.Options{
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -36,7 +36,7 @@ func OpenPebble(path string, seams Seams, logger *slog.Logger) (Store, error) {
 		Logger:                      pebbleLogger{logger},
 	}
 	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, seams(key), nil
+		return pebble.SpanPolicy{}, splitPoints(key), nil
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	for level := range options.Levels {

@@ -15,9 +15,9 @@ import (
 	"fernhill.example/quarry/internal/base/disk"
 )
 
-func TestAppendsSumBothDoorsAndOnlySuccesses(t *testing.T) {
+func TestAppendsSumBothAPIsAndOnlySuccesses(t *testing.T) {
 	requests := NewRequests(prometheus.NewRegistry())
-	native, s3 := requests.Door("http"), requests.Door("s3")
+	native, s3 := requests.API("http"), requests.API("s3")
 	native.Served(t.Context(), "append", 200, 100*time.Microsecond)
 	s3.Served(t.Context(), "append", 200, 200*time.Microsecond)
 	native.Batched(40)
@@ -86,9 +86,9 @@ func TestATableTellsCountersByName(t *testing.T) {
 }
 
 func BenchmarkServedAppend(b *testing.B) {
-	door, ctx := NewRequests(prometheus.NewRegistry()).Door("http"), b.Context()
+	api, ctx := NewRequests(prometheus.NewRegistry()).API("http"), b.Context()
 	b.ReportAllocs()
 	for b.Loop() {
-		door.Served(ctx, "append", 200, 3*time.Millisecond)
+		api.Served(ctx, "append", 200, 3*time.Millisecond)
 	}
 }

@@ -48,15 +48,15 @@ func NewRequests(registry prometheus.Registerer) *Requests {
 	return r
 }
 
-// Door measures the requests of one protocol.
-type Door struct {
+// API measures the requests of one protocol.
+type API struct {
 	requests *Requests
 	name     string
 	appended prometheus.Histogram
 }
 
-// Door is called once for each door.
-func (r *Requests) Door(name string) Door {
+// API is called once for each door.
+func (r *Requests) API(name string) API {
 	histogram := func(operation, outcome string) prometheus.Histogram {
 		return r.durations.WithLabelValues(name, operation, outcome).(prometheus.Histogram)
 	}
@@ -64,30 +64,30 @@ func (r *Requests) Door(name string) Door {
 	for _, outcome := range []string{overloaded, failed} {
 		histogram(appendOperation, outcome)
 	}
-	door := Door{r, name, histogram(appendOperation, ok)}
+	api := API{r, name, histogram(appendOperation, ok)}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.appending = append(r.appending, door.appended, histogram(batchOperation, ok))
-	return door
+	r.appending = append(r.appending, api.appended, histogram(batchOperation, ok))
+	return api
 }
 
 // Served records the end of the request whose context is ctx. The operation is one
 // of a fixed set, or empty if the request was turned away before that was known.
-func (d Door) Served(ctx context.Context, operation string, status int, took time.Duration) {
+func (a API) Served(ctx context.Context, operation string, status int, took time.Duration) {
 	outcome := outcomeOf(ctx, status)
 	if operation == appendOperation && outcome == ok {
-		d.requests.appends.Add(1)
-		d.appended.Observe(took.Seconds())
+		a.requests.appends.Add(1)
+		a.appended.Observe(took.Seconds())
 		return
 	}
 	if operation == "" {
 		operation = "unknown"
 	}
-	d.requests.durations.WithLabelValues(d.name, operation, outcome).Observe(took.Seconds())
+	a.requests.durations.WithLabelValues(a.name, operation, outcome).Observe(took.Seconds())
 }
 
 // Batched counts the appends that a batch got acknowledged.
-func (d Door) Batched(appends int) { d.requests.appends.Add(int64(appends)) }
+func (a API) Batched(appends int) { a.requests.appends.Add(int64(appends)) }
 
 func outcomeOf(ctx context.Context, status int) string {
 	switch {

@@ -47,7 +47,7 @@ func (p *pair) throughRelay() *relay {
 type immediately struct{ io.Writer }
 
 func TestCallersGiveUpOnAFullSocketAndWhatTheyLeaveArrivesWhole(t *testing.T) {
-	eachLane(t, func(t *testing.T, lane Lane) {
+	eachClass(t, func(t *testing.T, class TrafficClass) {
 		request := make(blob, 5<<20)
 		must(rand.Read(request))
 		p := newPair(t, Mux{"check": func(_ context.Context, got []byte) (Message, error) {
@@ -57,18 +57,18 @@ func TestCallersGiveUpOnAFullSocketAndWhatTheyLeaveArrivesWhole(t *testing.T) {
 			return &blob{}, nil
 		}})
 		relay := p.throughRelay()
-		must(p.call(t.Context(), "echo", lane, nil))
+		must(p.call(t.Context(), "echo", class, nil))
 		relay.gate.Lock()
 		var err error
 		for calls := 0; !errors.Is(err, ErrNotSent); calls++ {
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
-			_, err = p.call(ctx, "check", lane, request)
+			_, err = p.call(ctx, "check", class, request)
 			if cancel(); !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, errOutboxFull) || calls > 2*outboxBytes/len(request) {
 				t.Fatalf("call %d gave %v", calls, err)
 			}
 		}
-		if lane == Bulk {
-			out := must(p.client.use(p.target(), lane)).session().outbox
+		if class == Bulk {
+			out := must(p.client.use(p.target(), class)).session().outbox
 			out.mu.Lock()
 			if out.queuedBytes > 2*len(request) {
 				t.Errorf("%d bytes are queued for calls that were given up", out.queuedBytes)
@@ -77,7 +77,7 @@ func TestCallersGiveUpOnAFullSocketAndWhatTheyLeaveArrivesWhole(t *testing.T) {
 		}
 		relay.gate.Unlock()
 		eventually(t, "a call succeeds", func() bool {
-			_, err := p.call(t.Context(), "check", lane, request)
+			_, err := p.call(t.Context(), "check", class, request)
 			return err == nil
 		})
 	})
@@ -95,7 +95,7 @@ func TestSendingGoesOnPastAFullSocketAndLosesNothing(t *testing.T) {
 		return nil, nil
 	}})
 	relay := p.throughRelay()
-	must(p.call(t.Context(), "echo", Express, nil))
+	must(p.call(t.Context(), "echo", Small, nil))
 	relay.gate.Lock()
 	for ; ; sent++ {
 		if err := p.client.Send(p.target(), Route{Name: "note"}, numbered(sent)); errors.Is(err, errOutboxFull) {
@@ -185,7 +185,7 @@ func TestQuietAndSlowConnectionsStayUp(t *testing.T) {
 	const longerThanSilence = (maxSilentIntervals+1)*heartbeatInterval + time.Second
 	handler, entered := hang()
 	quiet, slow := newPair(t, Mux{"hang": handler}), newPair(t, Mux{})
-	result := quiet.callLater(t.Context(), "hang", Express)
+	result := quiet.callLater(t.Context(), "hang", Small)
 	handlerContext := <-entered
 
 	const pause = 4 * time.Millisecond

@@ -20,19 +20,19 @@ func processorTime() time.Duration {
 func BenchmarkCall(b *testing.B) {
 	for _, load := range []struct {
 		name           string
-		lane           Lane
+		class          TrafficClass
 		bytes, callers int
 	}{
-		{"express", Express, 128, 1},
-		{"express", Express, 128, 256},
-		{"express", Express, 64 << 10, 16},
+		{"express", Small, 128, 1},
+		{"express", Small, 128, 256},
+		{"express", Small, 64 << 10, 16},
 		{"bulk", Bulk, 4 << 20, 1},
 		{"bulk", Bulk, 4 << 20, 8},
 	} {
 		b.Run(fmt.Sprintf("%s/bytes=%d/callers=%d", load.name, load.bytes, load.callers), func(b *testing.B) {
 			response := make(blob, load.bytes)
 			p := newPair(b, Mux{"get": func(context.Context, []byte) (Message, error) { return &response, nil }})
-			must(p.call(b.Context(), "get", load.lane, nil))
+			must(p.call(b.Context(), "get", load.class, nil))
 			b.SetBytes(int64(load.bytes))
 			b.ReportAllocs()
 			b.ResetTimer()
@@ -44,7 +44,7 @@ func BenchmarkCall(b *testing.B) {
 					ctx, cancel := context.WithCancel(b.Context())
 					defer cancel()
 					for started.Add(1) <= int64(b.N) {
-						must(p.call(ctx, "get", load.lane, nil))
+						must(p.call(ctx, "get", load.class, nil))
 					}
 				})
 			}

@@ -9,20 +9,20 @@ import (
 
 type borrowed struct {
 	blob
-	giveBack func()
+	release func()
 }
 
-func (b *borrowed) Borrow(giveBack func()) { b.giveBack = giveBack }
+func (b *borrowed) SetRelease(release func()) { b.release = release }
 
 type returning struct{ blob }
 
-func (*returning) ReturnsRequest() {}
+func (*returning) ReleasesRequest() {}
 
 func TestOnlyBuffersThatWereGivenBackAreUsedAgain(t *testing.T) {
-	eachLane(t, onlyBuffersThatWereGivenBackAreUsedAgain)
+	eachClass(t, onlyBuffersThatWereGivenBackAreUsedAgain)
 }
 
-func onlyBuffersThatWereGivenBackAreUsedAgain(t *testing.T, lane Lane) {
+func onlyBuffersThatWereGivenBackAreUsedAgain(t *testing.T, class TrafficClass) {
 	const calls, length = 64, 300 << 10
 	var mu sync.Mutex
 	kept := map[byte][][]byte{}
@@ -40,14 +40,14 @@ func onlyBuffersThatWereGivenBackAreUsedAgain(t *testing.T, lane Lane) {
 	})
 	for i := range byte(calls) {
 		request, response := blob(bytes.Repeat([]byte{i}, length)), &borrowed{}
-		err := p.client.Call(t.Context(), p.target(), Route{Name: []string{"keep", "return"}[i%2], Lane: lane}, &request, response)
+		err := p.client.Call(t.Context(), p.target(), Route{Name: []string{"keep", "return"}[i%2], Class: class}, &request, response)
 		if err != nil || !bytes.Equal(response.blob, request) {
 			t.Fatalf("call %d came back changed, or with %v", i, err)
 		}
 		if i%3 == 0 {
 			keep(response.blob)
 		} else {
-			response.giveBack()
+			response.release()
 		}
 	}
 	for want, contents := range kept {

@@ -12,20 +12,20 @@ import (
 // them wait would hold up the messages and cancellations behind them.
 const (
 	// The express calls that count are those in progress, long polls among them.
-	maxExpressCalls = 16 << 10
-	maxExpressBytes = 256 << 20
+	maxSmallCalls = 16 << 10
+	maxSmallBytes = 256 << 20
 	// The bulk calls that count are those that wait to be among the server's maxBulkCalls.
 	maxWaitingBulkBytes = 2 * MaxMessageBytes
 )
 
 // weigh is what a call counts as, so that a limit on bytes also bounds the number of small calls.
-func weigh(bytes int) int64 { return int64(max(bytes, maxExpressBytes/maxExpressCalls)) }
+func weigh(bytes int) int64 { return int64(max(bytes, maxSmallBytes/maxSmallCalls)) }
 
 // caller is the server's end of one connection.
 type caller struct {
 	server *server
 	ctx    context.Context
-	lane   Lane
+	class  TrafficClass
 	outbox *outbox
 	calls  *flow.Limit
 	// replies bounds the bulk replies that wait for the outbox after they have given up their turn.
@@ -34,13 +34,13 @@ type caller struct {
 	cancels sync.Map
 }
 
-func newCaller(ctx context.Context, s *server, lane Lane) *caller {
-	limit := flow.Config{Capacity: maxExpressBytes}
-	if lane == Bulk {
+func newCaller(ctx context.Context, s *server, class TrafficClass) *caller {
+	limit := flow.Config{Capacity: maxSmallBytes}
+	if class == Bulk {
 		limit.Capacity = maxWaitingBulkBytes
 	}
 	return &caller{
-		server: s, ctx: ctx, lane: lane, outbox: newOutbox(&s.buffers),
+		server: s, ctx: ctx, class: class, outbox: newOutbox(&s.buffers),
 		calls: flow.NewLimit(task.System(), limit), replies: flow.NewLimit(task.System(), limit),
 	}
 }
@@ -63,11 +63,11 @@ func (c *caller) take(record incoming) error {
 func (c *caller) start(request incoming) error {
 	claim, ok := c.calls.TryAcquire(flow.NoKey, weigh(len(request.body)))
 	if !ok {
-		_, err := c.outbox.put(c.ctx, Express, outgoing{kind: kindBusy, id: request.id})
+		_, err := c.outbox.put(c.ctx, Small, outgoing{kind: kindBusy, id: request.id})
 		return err
 	}
 	ctx := c.ctx
-	if c.lane == Bulk {
+	if c.class == Bulk {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		c.cancels.Store(request.id, cancel)
@@ -94,7 +94,7 @@ type call struct {
 // serve runs on a worker, which also writes the answer.
 func (c call) serve() {
 	defer c.claim.Release()
-	if c.caller.lane == Express {
+	if c.caller.class == Small {
 		c.send(c.answer())
 		return
 	}
@@ -115,10 +115,10 @@ func (c call) serve() {
 
 func (c call) send(reply outgoing) {
 	if c.ctx.Err() == nil { // Else the caller should see a broken connection, not the handler's report of it.
-		_, _ = c.caller.outbox.put(c.ctx, c.caller.lane, reply) // It fails only if nobody waits for it any more.
+		_, _ = c.caller.outbox.put(c.ctx, c.caller.class, reply) // It fails only if nobody waits for it any more.
 	}
 	reply.recycle()
-	if _, returned := reply.body.(Returner); returned && c.request.pooled != nil {
+	if _, returned := reply.body.(RequestReleaser); returned && c.request.pooled != nil {
 		c.caller.server.buffers.Put(c.request.pooled)
 	}
 }

@@ -31,7 +31,7 @@ type Client struct {
 
 // peer holds the connections to one target.
 type peer struct {
-	links []*link // The first is for Express, and the others are for Bulk.
+	links []*link // The first is for Small, and the others are for Bulk.
 	close context.CancelFunc
 	used  bool // It is cleared by each look for idle peers.
 }
@@ -54,7 +54,7 @@ func (c *Client) Call(ctx context.Context, target string, route Route, request, 
 	if err != nil {
 		return err
 	}
-	l, err := c.use(target, route.Lane)
+	l, err := c.use(target, route.Class)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (c *Client) Send(target string, route Route, message Message) error {
 	if err != nil {
 		return err
 	}
-	l, err := c.use(target, Express)
+	l, err := c.use(target, Small)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (c *Client) Close() {
 }
 
 // use returns a link to a target, and notes that the peer is in use.
-func (c *Client) use(target string, lane Lane) (*link, error) {
+func (c *Client) use(target string, class TrafficClass) (*link, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.peers == nil {
@@ -105,7 +105,7 @@ func (c *Client) use(target string, lane Lane) (*link, error) {
 		c.peers[target] = p
 	}
 	p.used = true
-	if lane == Express {
+	if class == Small {
 		return p.links[0], nil
 	}
 	// The first of the least busy is chosen, so that light traffic needs only one connection.
@@ -114,9 +114,9 @@ func (c *Client) use(target string, lane Lane) (*link, error) {
 
 func (c *Client) newPeer(target Target) *peer {
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &peer{close: cancel, links: []*link{{ctx: ctx, client: c, target: target, lane: Express}}}
+	p := &peer{close: cancel, links: []*link{{ctx: ctx, client: c, target: target, class: Small}}}
 	for range bulkConnections {
-		p.links = append(p.links, &link{ctx: ctx, client: c, target: target, lane: Bulk})
+		p.links = append(p.links, &link{ctx: ctx, client: c, target: target, class: Bulk})
 	}
 	return p
 }

@@ -12,27 +12,27 @@ import (
 )
 
 func TestPeerDiesAndReturns(t *testing.T) {
-	eachLane(t, func(t *testing.T, lane Lane) {
+	eachClass(t, func(t *testing.T, class TrafficClass) {
 		handler, entered := hang()
 		p := newPair(t, Mux{"hang": handler})
-		inFlight := p.callLater(t.Context(), "hang", lane)
+		inFlight := p.callLater(t.Context(), "hang", class)
 		<-entered
 		p.stop()
 		if err := <-inFlight; err == nil || errors.Is(err, ErrNotSent) || errors.As(err, new(*RemoteError)) {
 			t.Errorf("a call that the peer had begun gave %v", err)
 		}
 		eventually(t, "calls and messages are not sent", func() bool {
-			return errors.Is(<-p.callLater(t.Context(), "echo", lane), ErrNotSent) &&
+			return errors.Is(<-p.callLater(t.Context(), "echo", class), ErrNotSent) &&
 				errors.Is(p.client.Send(p.target(), Route{Name: "echo"}, &blob{}), ErrNotSent)
 		})
 		p.start()
-		eventually(t, "a call succeeds", func() bool { return <-p.callLater(t.Context(), "echo", lane) == nil })
+		eventually(t, "a call succeeds", func() bool { return <-p.callLater(t.Context(), "echo", class) == nil })
 	})
 }
 
 // Callers retry what was not sent without fear of doing it twice.
 func TestNotSentIsTrueAcrossRestartsUnderLoad(t *testing.T) {
-	eachLane(t, func(t *testing.T, lane Lane) {
+	eachClass(t, func(t *testing.T, class TrafficClass) {
 		var handled, unsent sync.Map
 		var lastID, successes atomic.Uint64
 		p := newPair(t, Mux{"note": func(ctx context.Context, request []byte) (Message, error) {
@@ -49,7 +49,7 @@ func TestNotSentIsTrueAcrossRestartsUnderLoad(t *testing.T) {
 				for ctx.Err() == nil {
 					id, response := lastID.Add(1), blob{}
 					request := blob(binary.LittleEndian.AppendUint64(nil, id))
-					switch err := p.client.Call(ctx, address, Route{Name: "note", Lane: lane}, &request, &response); {
+					switch err := p.client.Call(ctx, address, Route{Name: "note", Class: class}, &request, &response); {
 					case errors.Is(err, ErrNotSent):
 						unsent.Store(id, true)
 					case err == nil && string(response) != string(request):
@@ -92,15 +92,15 @@ func TestFrozenPeerTakesBoundedMemory(t *testing.T) {
 		t.Errorf("sending without end gave %v", err)
 	}
 	close(thaw)
-	eventually(t, "a call succeeds", func() bool { return <-p.callLater(t.Context(), "echo", Express) == nil })
+	eventually(t, "a call succeeds", func() bool { return <-p.callLater(t.Context(), "echo", Small) == nil })
 }
 
 func TestCallsBeyondTheLimitAreTurnedAway(t *testing.T) {
 	handler, entered := hang()
 	p := newPair(t, Mux{"hang": handler})
 	ctx, cancel := context.WithCancel(t.Context())
-	for range maxExpressCalls {
-		result := p.callLater(ctx, "hang", Express)
+	for range maxSmallCalls {
+		result := p.callLater(ctx, "hang", Small)
 		select {
 		case <-entered:
 		case err := <-result:
@@ -108,7 +108,7 @@ func TestCallsBeyondTheLimitAreTurnedAway(t *testing.T) {
 		}
 	}
 	cancel()
-	if _, err := p.call(t.Context(), "echo", Express, nil); !errors.Is(err, ErrNotSent) {
+	if _, err := p.call(t.Context(), "echo", Small, nil); !errors.Is(err, ErrNotSent) {
 		t.Errorf("one call too many gave %v", err)
 	}
 }
@@ -123,7 +123,7 @@ func TestASentMessagesContextEndsWithItsConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	kept := <-contexts
-	if must(p.call(t.Context(), "echo", Express, nil)); kept.Err() != nil {
+	if must(p.call(t.Context(), "echo", Small, nil)); kept.Err() != nil {
 		t.Error("the context ended with its handler")
 	}
 	p.client.Close()
@@ -134,7 +134,7 @@ func TestABrokenConnectionIsNotMistakenForAnotherError(t *testing.T) {
 	for name, breakIt := range map[string]func(*pair){"server": func(p *pair) { p.stop() }, "client": func(p *pair) { p.client.Close() }} {
 		handler, entered := hang()
 		p := newPair(t, Mux{"hang": handler})
-		result := p.callLater(t.Context(), "hang", Express)
+		result := p.callLater(t.Context(), "hang", Small)
 		<-entered
 		breakIt(p)
 		if err := <-result; err == nil || errors.Is(err, io.EOF) || errors.Is(err, context.Canceled) {
@@ -151,7 +151,7 @@ func TestStrangersThatSayNothingAreClosedAndKeepNobodyOut(t *testing.T) {
 		defer stranger.Close()
 		strangers = append(strangers, stranger)
 	}
-	must(p.call(t.Context(), "echo", Express, nil))
+	must(p.call(t.Context(), "echo", Small, nil))
 	for _, stranger := range strangers {
 		_, _ = io.ReadAll(stranger)
 	}
@@ -175,13 +175,13 @@ func TestSilentPartitionBreaksBothEnds(t *testing.T) {
 		t.Skip("waits for heartbeats")
 	}
 	t.Parallel()
-	eachLane(t, func(t *testing.T, lane Lane) {
+	eachClass(t, func(t *testing.T, class TrafficClass) {
 		handler, entered := hang()
 		p := newPair(t, Mux{"hang": handler})
 		relay := listen("127.0.0.1:0")
 		far := must(new(net.Dialer).DialContext(t.Context(), "tcp", p.address))
 		p.address = relay.Addr().String()
-		result := p.callLater(t.Context(), "hang", lane)
+		result := p.callLater(t.Context(), "hang", class)
 		near := must(relay.Accept())
 		t.Cleanup(func() { _ = errors.Join(relay.Close(), near.Close(), far.Close()) })
 		var shut atomic.Bool

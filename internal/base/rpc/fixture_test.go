@@ -91,17 +91,17 @@ func (p *pair) target() string {
 	return Target{Role: theNode.Role, Name: theNode.Name, RevivedAt: theNode.RevivedAt, Address: p.address}.String()
 }
 
-func (p *pair) call(ctx context.Context, name string, lane Lane, request blob) (blob, error) {
+func (p *pair) call(ctx context.Context, name string, class TrafficClass, request blob) (blob, error) {
 	var response blob
-	err := p.client.Call(ctx, p.target(), Route{Name: name, Lane: lane}, &request, &response)
+	err := p.client.Call(ctx, p.target(), Route{Name: name, Class: class}, &request, &response)
 	return response, err
 }
 
 // callLater makes a call in the background.
-func (p *pair) callLater(ctx context.Context, name string, lane Lane) <-chan error {
+func (p *pair) callLater(ctx context.Context, name string, class TrafficClass) <-chan error {
 	result := make(chan error, 1)
 	go func() {
-		_, err := p.call(ctx, name, lane, nil)
+		_, err := p.call(ctx, name, class, nil)
 		result <- err
 	}()
 	return result
@@ -109,7 +109,7 @@ func (p *pair) callLater(ctx context.Context, name string, lane Lane) <-chan err
 
 // hang returns a handler that reports each call and holds it until its context ends.
 func hang() (Handler, <-chan context.Context) {
-	entered := make(chan context.Context, 2*maxExpressCalls)
+	entered := make(chan context.Context, 2*maxSmallCalls)
 	return func(ctx context.Context, _ []byte) (Message, error) {
 		entered <- ctx
 		<-ctx.Done()
@@ -117,11 +117,11 @@ func hang() (Handler, <-chan context.Context) {
 	}, entered
 }
 
-func eachLane(t *testing.T, test func(*testing.T, Lane)) {
-	for name, lane := range map[string]Lane{"express": Express, "bulk": Bulk} {
+func eachClass(t *testing.T, test func(*testing.T, TrafficClass)) {
+	for name, class := range map[string]TrafficClass{"express": Small, "bulk": Bulk} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, lane)
+			test(t, class)
 		})
 	}
 }

@@ -27,7 +27,7 @@ const (
 )
 
 // dial connects to a target, unless another node answers at its address.
-func dial(ctx context.Context, config *tls.Config, target Target, lane Lane, buffers *BufferPool) (connection, error) {
+func dial(ctx context.Context, config *tls.Config, target Target, class TrafficClass, buffers *BufferPool) (connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	plain, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", target.Address)
@@ -43,7 +43,7 @@ func dial(ctx context.Context, config *tls.Config, target Target, lane Lane, buf
 		return target.Check(found)
 	}
 	return handshake(ctx, plain, tls.Client, config, buffers, func(secure *tls.Conn) error {
-		hello := append(binary.LittleEndian.AppendUint32(nil, protocol.Version), byte(lane))
+		hello := append(binary.LittleEndian.AppendUint32(nil, protocol.Version), byte(class))
 		if _, err := secure.Write(hello); err != nil {
 			return err
 		}
@@ -53,7 +53,7 @@ func dial(ctx context.Context, config *tls.Config, target Target, lane Lane, buf
 }
 
 // accept is the server's side of dial.
-func accept(ctx context.Context, plain net.Conn, config *tls.Config, buffers *BufferPool) (c connection, who Caller, lane Lane, err error) {
+func accept(ctx context.Context, plain net.Conn, config *tls.Config, buffers *BufferPool) (c connection, who Caller, class TrafficClass, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	c, err = handshake(ctx, plain, tls.Server, config, buffers, func(secure *tls.Conn) (err error) {
@@ -61,7 +61,7 @@ func accept(ctx context.Context, plain net.Conn, config *tls.Config, buffers *Bu
 		if _, err := io.ReadFull(secure, hello); err != nil {
 			return err
 		}
-		if who.Protocol, lane = binary.LittleEndian.Uint32(hello), Lane(hello[4]); lane != Express && lane != Bulk {
+		if who.Protocol, class = binary.LittleEndian.Uint32(hello), TrafficClass(hello[4]); class != Small && class != Bulk {
 			return errMalformed
 		}
 		if who.Identity, err = identityOf(secure.ConnectionState()); err == nil {
@@ -69,7 +69,7 @@ func accept(ctx context.Context, plain net.Conn, config *tls.Config, buffers *Bu
 		}
 		return err
 	})
-	return c, who, lane, err
+	return c, who, class, err
 }
 
 // handshake starts one side of TLS and runs greet. It closes the connection if that fails, or ctx ends first.

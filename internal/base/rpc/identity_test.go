@@ -11,7 +11,7 @@ import (
 )
 
 func TestAHandlerKnowsItsCallerAndCanRefuseIt(t *testing.T) {
-	eachLane(t, func(t *testing.T, lane Lane) {
+	eachClass(t, func(t *testing.T, class TrafficClass) {
 		refusal := &Refusal{Reason: Removed, Message: "go away"}
 		p := newPair(t, Mux{
 			"refuse": func(ctx context.Context, _ []byte) (Message, error) {
@@ -24,25 +24,25 @@ func TestAHandlerKnowsItsCallerAndCanRefuseIt(t *testing.T) {
 				return nil, fmt.Errorf("a call of its own: %w", refusal)
 			},
 		})
-		if _, err := p.call(t.Context(), "refuse", lane, nil); ReasonOf(err) != Removed || !errors.Is(err, ErrNotSent) || err.Error() != refusal.Message {
+		if _, err := p.call(t.Context(), "refuse", class, nil); ReasonOf(err) != Removed || !errors.Is(err, ErrNotSent) || err.Error() != refusal.Message {
 			t.Errorf("a refusal arrived as %#v", err)
 		}
-		if _, err := p.call(t.Context(), "was refused", lane, nil); ReasonOf(err) != 0 || errors.Is(err, ErrNotSent) {
+		if _, err := p.call(t.Context(), "was refused", class, nil); ReasonOf(err) != 0 || errors.Is(err, ErrNotSent) {
 			t.Errorf("a handler's failure arrived as %#v", err)
 		}
 	})
 }
 
 func TestNothingIsSentToAnotherNodeThanWasMeant(t *testing.T) {
-	eachLane(t, func(t *testing.T, lane Lane) {
+	eachClass(t, func(t *testing.T, class TrafficClass) {
 		var served atomic.Int64
 		p := newPair(t, Mux{"secret": func(ctx context.Context, request []byte) (Message, error) {
 			served.Add(1)
 			return echo(ctx, request)
 		}})
-		must(p.call(t.Context(), "echo", lane, nil)) // Its connection must serve no other target.
+		must(p.call(t.Context(), "echo", class, nil)) // Its connection must serve no other target.
 		for _, node := range []string{"store/store-2/0@", "meta/store-1/0@", "store/store-1/3@", ""} {
-			route := Route{Name: "secret", Lane: lane}
+			route := Route{Name: "secret", Class: class}
 			_ = p.client.Send(node+p.address, route, &blob{})
 			if err := p.client.Call(t.Context(), node+p.address, route, &blob{}, &blob{}); !errors.Is(err, ErrNotSent) {
 				t.Errorf("a call to %q got %v", node, err)

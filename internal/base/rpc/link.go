@@ -13,7 +13,7 @@ type link struct {
 	ctx    context.Context // It ends when the peer is closed.
 	client *Client
 	target Target
-	lane   Lane
+	class  TrafficClass
 
 	calls   atomic.Int64
 	current atomic.Pointer[session]
@@ -26,7 +26,7 @@ func (l *link) session() *session {
 		if s := l.current.Load(); s != nil {
 			return s
 		}
-		if s := newSession(l.lane, &l.client.buffers); l.current.CompareAndSwap(nil, s) {
+		if s := newSession(l.class, &l.client.buffers); l.current.CompareAndSwap(nil, s) {
 			go l.run(s)
 			return s
 		}
@@ -44,7 +44,7 @@ func (l *link) run(s *session) {
 		if !backoff.Sleep(l.ctx, task.System()) {
 			return
 		}
-		s = newSession(l.lane, &l.client.buffers)
+		s = newSession(l.class, &l.client.buffers)
 		close(s.settled)
 		if connection, err = l.dial(); err != nil {
 			s.end(err)
@@ -57,5 +57,5 @@ func (l *link) run(s *session) {
 }
 
 func (l *link) dial() (connection, error) {
-	return dial(l.ctx, l.client.config, l.target, l.lane, &l.client.buffers)
+	return dial(l.ctx, l.client.config, l.target, l.class, &l.client.buffers)
 }

@@ -64,10 +64,10 @@ func (o *outbox) offer(record outgoing) (uint64, error) {
 }
 
 // put is offer that waits for as much room as the lane asks for.
-func (o *outbox) put(ctx context.Context, lane Lane, record outgoing) (uint64, error) {
+func (o *outbox) put(ctx context.Context, class TrafficClass, record outgoing) (uint64, error) {
 	defer o.flush()
 	limitBytes := outboxBytes
-	if lane == Bulk {
+	if class == Bulk {
 		limitBytes = bulkOutboxBytes
 	}
 	if packet, err := o.add(record, limitBytes); !errors.Is(err, errOutboxFull) {

@@ -25,7 +25,7 @@ func (e *RemoteError) Error() string { return e.Message }
 
 // Message is a protobuf message with generated marshalling. A decoded message
 // shares memory with the buffer that it came in, and that buffer is not reused
-// unless a Borrower or a Returner says so: clone what is kept for long.
+// unless a PooledResponse or a RequestReleaser says so: clone what is kept for long.
 type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
@@ -36,22 +36,22 @@ type Message interface {
 // its memory can be used again. It may never be told.
 type Recycler interface{ Recycle() }
 
-// Borrower is a response that can give back the buffer that it came in, so that
+// PooledResponse is a response that can give back the buffer that it came in, so that
 // a stream of large ones makes no garbage. It may be lent none, and need not
 // give it back.
-type Borrower interface{ Borrow(giveBack func()) }
+type PooledResponse interface{ SetRelease(release func()) }
 
-// Returner is a response by which a handler says that it has kept nothing of
+// RequestReleaser is a response by which a handler says that it has kept nothing of
 // its request, whose buffer may then be used again.
-type Returner interface{ ReturnsRequest() }
+type RequestReleaser interface{ ReleasesRequest() }
 
-// Lane says how a call travels.
-type Lane int
+// TrafficClass says how a call travels.
+type TrafficClass int
 
 const (
-	// Express calls to one peer share a connection, and leave in batches. A
+	// Small calls to one peer share a connection, and leave in batches. A
 	// handler's context ends with the connection, not with its caller's patience.
-	Express Lane = iota
+	Small TrafficClass = iota
 	// Bulk calls use other connections, so that megabytes delay no small call.
 	// A handler's context ends with the connection, or when its caller's does.
 	Bulk
@@ -59,8 +59,8 @@ const (
 
 // Route names a handler, and the way to it.
 type Route struct {
-	Name string
-	Lane Lane
+	Name  string
+	Class TrafficClass
 }
 
 // Network reaches other nodes. A target is a Target as a string: only the node that it
@@ -69,7 +69,7 @@ type Network interface {
 	// Call waits for the peer's response, or for ctx to end.
 	Call(ctx context.Context, target string, route Route, request, response Message) error
 	// Send queues a message that has no response, and never blocks. Messages
-	// may be lost; those that arrive are usually in order. It always goes Express.
+	// may be lost; those that arrive are usually in order. It always goes Small.
 	Send(target string, route Route, message Message) error
 }
 
@@ -77,7 +77,7 @@ type Network interface {
 // must not block: the peer's later messages wait for it. CallerOf(ctx) is the peer.
 //
 // The context ends when the peer's connection does: at once if its process is killed, and within
-// 15 seconds if it falls silent. An Express handler's context ends for no other reason, and
+// 15 seconds if it falls silent. An Small handler's context ends for no other reason, and
 // may be kept to learn of that. The peer may well be alive, and about to connect again.
 type Handler func(ctx context.Context, request []byte) (Message, error)
 

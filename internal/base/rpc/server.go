@@ -25,7 +25,7 @@ type server struct {
 	mux        Mux
 	buffers    BufferPool
 	workers    workers
-	handshakes *flow.Lobby
+	handshakes *flow.ConnLimit
 	bulkCalls  *flow.Limit
 }
 
@@ -33,7 +33,7 @@ type server struct {
 // error, or the TCP listener fails. It closes the listener, ends the handlers'
 // contexts, and returns once they all have.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux) error {
-	s := &server{config: config, mux: mux, handshakes: flow.NewLobby(maxHandshakes), bulkCalls: flow.NewSemaphore(task.System(), maxBulkCalls)}
+	s := &server{config: config, mux: mux, handshakes: flow.NewConnLimit(maxHandshakes), bulkCalls: flow.NewSemaphore(task.System(), maxBulkCalls)}
 	defer s.workers.stop()
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -60,15 +60,15 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux M
 
 // serve is the reading goroutine of one connection.
 func (s *server) serve(ctx context.Context, plain net.Conn) {
-	seat := s.handshakes.Enter(flow.AddressKey(plain.RemoteAddr().String()), 1, plain)
-	connection, who, lane, err := accept(ctx, plain, s.config, &s.buffers)
-	seat.Leave()
+	slot := s.handshakes.Enter(flow.AddressKey(plain.RemoteAddr().String()), 1, plain)
+	connection, who, class, err := accept(ctx, plain, s.config, &s.buffers)
+	slot.Leave()
 	if err != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(WithCaller(ctx, who))
 	defer cancel()
-	c := newCaller(ctx, s, lane)
+	c := newCaller(ctx, s, class)
 	_ = connection.run(ctx, c.outbox, c.take) // Connections end all the time, and the caller reports it.
 }
 

@@ -10,7 +10,7 @@ import (
 
 // session is the caller's end of one connection, and ends with it.
 type session struct {
-	lane   Lane
+	class  TrafficClass
 	outbox *outbox
 	// settled is closed once the connection is made, or could not be.
 	settled chan struct{}
@@ -23,9 +23,9 @@ type session struct {
 	cause   error // Why the session ended.
 }
 
-func newSession(lane Lane, buffers *BufferPool) *session {
+func newSession(class TrafficClass, buffers *BufferPool) *session {
 	return &session{
-		lane:    lane,
+		class:   class,
 		outbox:  newOutbox(buffers),
 		settled: make(chan struct{}),
 		answers: sync.Pool{New: func() any { return make(chan incoming, 1) }},
@@ -51,9 +51,9 @@ func (s *session) call(ctx context.Context, record outgoing, response Message) e
 	case reply, answered := <-answer:
 		if answered {
 			s.answers.Put(answer)
-			if borrower, ok := response.(Borrower); ok && reply.pooled != nil {
+			if pooled, ok := response.(PooledResponse); ok && reply.pooled != nil {
 				buffer := reply.pooled
-				borrower.Borrow(func() { s.outbox.buffers.Put(buffer) })
+				pooled.SetRelease(func() { s.outbox.buffers.Put(buffer) })
 			}
 			return reply.outcome(response)
 		}
@@ -62,7 +62,7 @@ func (s *session) call(ctx context.Context, record outgoing, response Message) e
 		}
 		return fmt.Errorf("connection broke during the call: %w", s.cause)
 	case <-ctx.Done():
-		if s.withdraw(record.id) != nil && s.lane == Bulk {
+		if s.withdraw(record.id) != nil && s.class == Bulk {
 			_, _ = s.outbox.add(outgoing{kind: kindCancel, id: record.id}, math.MaxInt) // There is one for each call at most.
 			s.outbox.flush()
 		}
@@ -72,7 +72,7 @@ func (s *session) call(ctx context.Context, record outgoing, response Message) e
 
 // send queues a call. Only a bulk call waits for room.
 func (s *session) send(ctx context.Context, record outgoing) (uint64, error) {
-	if s.lane == Bulk {
+	if s.class == Bulk {
 		return s.outbox.put(ctx, Bulk, record)
 	}
 	return s.outbox.offer(record)

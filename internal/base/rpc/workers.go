@@ -34,13 +34,13 @@ func (w *workers) spawn(first call) {
 	w.running.Go(func() {
 		for c := range next {
 			c.serve()
-			w.rest(next)
+			w.park(next)
 		}
 	})
 }
 
-// rest offers a worker for another call, or ends it.
-func (w *workers) rest(next chan call) {
+// park offers a worker for another call, or ends it.
+func (w *workers) park(next chan call) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.stopped || len(w.idle) == maxIdleWorkers {

@@ -85,8 +85,8 @@ func (n *Network) From(p *Process, address string) rpc.Network {
 // Cut drops all that one address sends to another. The way back stays open.
 func (n *Network) Cut(from, to string) { n.host(from).linkTo(n.host(to)).cut = true }
 
-// Mend undoes one Cut.
-func (n *Network) Mend(from, to string) { n.host(from).linkTo(n.host(to)).cut = false }
+// Reconnect undoes one Cut.
+func (n *Network) Reconnect(from, to string) { n.host(from).linkTo(n.host(to)).cut = false }
 
 // Heal undoes every Cut.
 func (n *Network) Heal() {

@@ -35,18 +35,18 @@ type Mob struct {
 	Act func(*Client)
 }
 
-// Tally counts what a mob has achieved.
-type Tally struct {
+// Counts counts what a mob has achieved.
+type Counts struct {
 	// Connections were made, and Served requests were answered with a success.
 	Connections, Served atomic.Int64
 }
 
 // Run attacks until ctx ends, and returns once all its connections are closed.
-func (m Mob) Run(ctx context.Context, tally *Tally) {
+func (m Mob) Run(ctx context.Context, counts *Counts) {
 	var clients sync.WaitGroup
 	for number := range m.Clients {
 		clients.Go(func() {
-			for c := (Client{Number: number, ctx: ctx, tally: tally}); c.Pause(rand.N(comeBackWithin)); {
+			for c := (Client{Number: number, ctx: ctx, counts: counts}); c.Pause(rand.N(comeBackWithin)); {
 				m.visit(&c)
 			}
 		})
@@ -69,7 +69,7 @@ func (m Mob) visit(c *Client) {
 		c.conn = tls.Client(socket, config)
 	}
 	c.answers = bufio.NewReaderSize(c.conn, 512)
-	c.tally.Connections.Add(1)
+	c.counts.Connections.Add(1)
 	m.Act(c)
 }
 
@@ -91,7 +91,7 @@ type Client struct {
 	Number int
 
 	ctx     context.Context
-	tally   *Tally
+	counts  *Counts
 	conn    net.Conn
 	answers *bufio.Reader
 }
@@ -116,7 +116,7 @@ func (c *Client) Ask(request ...[]byte) bool {
 		return false
 	}
 	if answer.StatusCode < http.StatusBadRequest {
-		c.tally.Served.Add(1)
+		c.counts.Served.Add(1)
 	}
 	_, err = io.Copy(io.Discard, answer.Body)
 	return err == nil && !answer.Close && answer.StatusCode < http.StatusBadRequest

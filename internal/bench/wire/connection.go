@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	defaultPatience = 30 * time.Second
+	defaultTimeout = 30 * time.Second
 	// maxInlineBody is the largest body that is copied behind its head, so that
 	// both leave in one system call.
 	maxInlineBody   = 16 << 10
@@ -24,7 +24,7 @@ const (
 
 // connection carries one exchange at a time.
 type connection struct {
-	socket    patientSocket
+	socket    deadlineSocket
 	host      string
 	in        *bufio.Reader
 	out       []byte
@@ -39,7 +39,7 @@ func dial(ctx context.Context, target *server, open *atomic.Int64) (*connection,
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: patientSocket{conn: socket}, host: target.address, open: open}
+	c := &connection{socket: deadlineSocket{conn: socket}, host: target.address, open: open}
 	open.Add(1)
 	c.in = bufio.NewReader(&c.socket)
 	c.unwatch = context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -54,7 +54,7 @@ func (c *connection) close() {
 
 func (c *connection) exchange(request *Request, consume func(io.Reader) error) (Response, error) {
 	c.reusable = false
-	c.socket.patience = cmp.Or(request.Patience, defaultPatience)
+	c.socket.timeout = cmp.Or(request.Timeout, defaultTimeout)
 	if err := c.send(request); err != nil {
 		return Response{}, fmt.Errorf("send %s: %w", request, err)
 	}
@@ -102,16 +102,16 @@ func (c *connection) send(request *Request) error {
 	return err
 }
 
-// patientSocket times out on silence, not on the length of a transfer.
-type patientSocket struct {
+// deadlineSocket times out on silence, not on the length of a transfer.
+type deadlineSocket struct {
 	conn     net.Conn
-	patience time.Duration
+	timeout  time.Duration
 	deadline time.Time
 }
 
 // extend moves the deadline only once it is off by a second, as that is not cheap.
-func (s *patientSocket) extend() error {
-	wanted := time.Now().Add(s.patience)
+func (s *deadlineSocket) extend() error {
+	wanted := time.Now().Add(s.timeout)
 	if wanted.Sub(s.deadline).Abs() < time.Second {
 		return nil
 	}
@@ -119,14 +119,14 @@ func (s *patientSocket) extend() error {
 	return s.conn.SetDeadline(wanted)
 }
 
-func (s *patientSocket) Read(buffer []byte) (int, error) {
+func (s *deadlineSocket) Read(buffer []byte) (int, error) {
 	if err := s.extend(); err != nil {
 		return 0, err
 	}
 	return s.conn.Read(buffer)
 }
 
-func (s *patientSocket) Write(buffer []byte) (int, error) {
+func (s *deadlineSocket) Write(buffer []byte) (int, error) {
 	if err := s.extend(); err != nil {
 		return 0, err
 	}

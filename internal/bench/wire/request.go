@@ -19,8 +19,8 @@ type Request struct {
 	Body   []byte
 	Stream *io.LimitedReader // instead of Body, for one too large to hold
 
-	// Patience is the longest silence to bear, if not the default of 30 s.
-	Patience time.Duration
+	// Timeout is the longest silence to bear, if not the default of 30 s.
+	Timeout time.Duration
 }
 
 func (r *Request) String() string { return r.Method + " " + r.Path + r.Query }

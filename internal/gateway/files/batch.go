@@ -8,10 +8,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 const (
@@ -21,8 +21,8 @@ const (
 
 	// batchedAppendBytes is about what an append takes in memory besides its data.
 	batchedAppendBytes = 1 << 10
-	// batchDetours bounds how many of a batch's names are on a detour at once.
-	batchDetours = 64
+	// batchRedirects bounds how many of a batch's names are on a detour at once.
+	batchRedirects = 64
 )
 
 var (
@@ -59,7 +59,7 @@ func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64,
 	} else if length < 0 {
 		room = MaxBatchBytes + 1
 	}
-	memory := buffer{pool: &s.buffers, claim: s.batchMemory.Claim(shareholder(ctx))}
+	memory := buffer{pool: &s.buffers, claim: s.batchMemory.Claim(flowKeyOf(ctx))}
 	defer memory.release()
 	data, err := memory.gather(ctx, body, room)
 	switch {
@@ -84,20 +84,20 @@ func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64,
 }
 
 func (s *Service) appendAll(ctx context.Context, appends []Append) []Appended {
-	ctx, cancel := s.rt.WithTimeout(ctx, patience)
+	ctx, cancel := s.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
-	members := make([]member, len(appends))
-	convoys, writes := s.enlist(ctx, appends, members)
+	members := make([]batchedAppend, len(appends))
+	orderedGroups, writes := s.groupByName(ctx, appends, members)
 	if len(writes) > 0 {
 		s.stageAndCommit(writes...)
 	}
-	var detoured []*convoy
-	for _, c := range convoys {
-		if c.takeReplies(); len(c.members) > 0 {
+	var detoured []*orderedAppends
+	for _, c := range orderedGroups {
+		if c.takeReplies(); len(c.appends) > 0 {
 			detoured = append(detoured, c)
 		}
 	}
-	task.Each(s.rt, len(detoured), batchDetours, func(i int) { s.escort(ctx, detoured[i]) })
+	task.Each(s.rt, len(detoured), batchRedirects, func(i int) { s.commitInOrder(ctx, detoured[i]) })
 	results := make([]Appended, len(members))
 	for i := range members {
 		members[i].body.releaseChunks()
@@ -106,9 +106,9 @@ func (s *Service) appendAll(ctx context.Context, appends []Append) []Appended {
 	return results
 }
 
-// enlist makes each append a member of its name's convoy, or gives it its refusal.
-func (s *Service) enlist(ctx context.Context, appends []Append, members []member) (convoys []*convoy, writes []*write) {
-	byName, requests := make(map[string]*convoy, len(appends)), make([]Request, len(appends))
+// groupByName makes each append a member of its name's convoy, or gives it its refusal.
+func (s *Service) groupByName(ctx context.Context, appends []Append, members []batchedAppend) (orderedGroups []*orderedAppends, writes []*write) {
+	byName, requests := make(map[string]*orderedAppends, len(appends)), make([]Request, len(appends))
 	attempt, sender := s.rt.Random()>>1+1, keyring.From(ctx)
 	leaseless := make([]error, s.meta.Shards()+1)
 	for i, a := range appends {
@@ -117,15 +117,15 @@ func (s *Service) enlist(ctx context.Context, appends []Append, members []member
 			continue
 		}
 		if c == nil {
-			c = &convoy{route: s.newRoute(&catalog.Target{Name: a.Name})}
+			c = &orderedAppends{route: s.newRoute(&catalog.Target{Name: a.Name})}
 			shard := s.shardOf(c.route.target)
 			if leaseless[shard] == nil {
 				leaseless[shard] = s.session.Ensure(ctx, shard)
 			}
-			c.barred = cmp.Or(s.checkName(ctx, a.Name), leaseless[shard])
-			byName[a.Name], convoys = c, append(convoys, c)
+			c.refusal = cmp.Or(s.checkName(ctx, a.Name), leaseless[shard])
+			byName[a.Name], orderedGroups = c, append(orderedGroups, c)
 		}
-		if m.Err = c.barred; m.Err != nil {
+		if m.Err = c.refusal; m.Err != nil {
 			continue
 		}
 		requests[i] = Request{
@@ -135,9 +135,9 @@ func (s *Service) enlist(ctx context.Context, appends []Append, members []member
 		m.request, m.route, m.attempt = &requests[i], c.route, attempt
 		m.body.small, m.body.hash = a.Data, xxhash.Sum64(a.Data)
 		s.identify(&m.write)
-		c.members, writes = append(c.members, m), append(writes, &m.write)
+		c.appends, writes = append(c.appends, m), append(writes, &m.write)
 	}
-	return convoys, writes
+	return orderedGroups, writes
 }
 
 func checkBatched(data []byte) error {

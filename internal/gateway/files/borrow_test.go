@@ -9,9 +9,9 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/test/rig"
 )
 

@@ -8,9 +8,9 @@ import (
 	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/base/rpc"
 )
 
 func (s *Service) checkBucket(ctx context.Context, bucket string) error {
@@ -80,7 +80,7 @@ func (s *Service) putBucket(ctx context.Context, call Call, expected roster.Expe
 	}
 	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected}
 	if rules != nil {
-		put.Rules = (&entry.Rulebook{Rules: rules}).CloneVT()
+		put.Rules = (&entry.RuleSet{Rules: rules}).CloneVT()
 		for _, rule := range put.Rules.Rules {
 			rule.Bucket = call.Bucket
 		}

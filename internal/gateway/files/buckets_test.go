@@ -10,14 +10,14 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -93,7 +93,7 @@ func TestOverlappingAttemptsLeaveANewerBucketAndItsUploadsAlone(t *testing.T) {
 		func(c *rig.Cluster) error { return c.Files.DeleteBucket(t.Context(), keyed) },
 		func(c *rig.Cluster) (err error) {
 			c.Must(putLogs(c))
-			upload, err = c.Files.BeginUpload(t.Context(), "logs/big", "", &entry.Label{}, entry.Tier_TIER_HOT)
+			upload, err = c.Files.BeginUpload(t.Context(), "logs/big", "", &entry.Attributes{}, entry.Tier_TIER_HOT)
 			return err
 		},
 		func(c *rig.Cluster) error {

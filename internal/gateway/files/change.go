@@ -6,8 +6,8 @@ import (
 	"io"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
@@ -34,9 +34,9 @@ type Request struct {
 	Length int64
 	// Verify, if set, is called once the body is in, and may still refuse it. It returns
 	// the label of a put, a part or a first append. With a label, Tier counts too.
-	Verify func() (*entry.Label, error)
-	// Label is that of a request without a body.
-	Label *entry.Label
+	Verify func() (*entry.Attributes, error)
+	// Attributes is that of a request without a body.
+	Attributes *entry.Attributes
 	// Fields are for a put, or an append that creates a file, which has no label.
 	Fields []*entry.Field
 	// Decoded says that the Body comes from Decode, and so cannot go into an encoded file.
@@ -60,7 +60,7 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 // change carries out a request that has been checked.
 func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info, err error) {
 	request.sender = keyring.From(ctx)
-	w := write{request: request, label: request.Label, route: s.newRoute(&catalog.Target{Name: request.Name})}
+	w := write{request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
 	defer s.releaseBody(&w.body)
 	if request.Body != nil {
 		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
@@ -70,7 +70,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 			return nil, err
 		}
 		if request.Verify != nil {
-			if w.label, err = request.Verify(); err != nil {
+			if w.attributes, err = request.Verify(); err != nil {
 				return nil, err
 			}
 		}

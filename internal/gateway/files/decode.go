@@ -56,7 +56,7 @@ func (s *Service) Decode(ctx context.Context, name string, body io.Reader) (io.R
 	if e == nil {
 		return nil, fmt.Errorf("%w: the gateway decodes %s, but not %.80q", ErrUnsupportedEncoding, Encodings, name)
 	}
-	memory, err := s.decodingMemory.Acquire(ctx, shareholder(ctx), prefetchBytes)
+	memory, err := s.decodingMemory.Acquire(ctx, flowKeyOf(ctx), prefetchBytes)
 	if err != nil {
 		return nil, ErrOverloaded
 	}

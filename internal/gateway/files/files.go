@@ -6,12 +6,12 @@ package files
 import (
 	"time"
 
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/base/disk"
-	"fernhill.example/quarry/internal/metadata/lease"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 const (
@@ -23,8 +23,8 @@ const (
 	// upload has up to 8 MiB.
 	MaxScratchFiles = 2048
 
-	// patience bounds the rounds that one request makes between shards.
-	patience = 20 * time.Second
+	// retryTimeout bounds the rounds that one request makes between shards.
+	retryTimeout = 20 * time.Second
 )
 
 // Service serves files.
@@ -37,8 +37,8 @@ type Service struct {
 	scratch disk.Dir
 
 	pacer                     pacer
-	smallWrites, mediumWrites *task.Batcher[*parcel]
-	rightOfWay                rightOfWay
+	smallWrites, mediumWrites *task.Batcher[*writeGroup]
+	readThrottle              readThrottle
 	watches                   watches
 	buffers                   rpc.BufferPool
 	limits

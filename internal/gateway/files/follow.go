@@ -6,12 +6,12 @@ import (
 	"io"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-const followerPatience = 10 * time.Minute
+const followerTimeout = 10 * time.Minute
 
 // FollowEnd is why following a file ended.
 type FollowEnd string
@@ -27,7 +27,7 @@ const (
 // commits. It calls begin once the file is found. It stays with the file through
 // renames, and ends when the name is deleted or bytes already there may have changed.
 func (s *Service) Follow(ctx context.Context, name string, from int64, begin func(*catalog.Info) error, w io.Writer) (FollowEnd, error) {
-	place, err := s.follows.Acquire(ctx, shareholder(ctx), 1)
+	place, err := s.follows.Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
 		return "", err
 	}
@@ -64,11 +64,11 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 	}
 }
 
-// openPatiently outwaits an overload. One large append makes all of a file's
+// openWithRetry outwaits an overload. One large append makes all of a file's
 // followers want memory at once, and it is too late to tell them to come back.
-func (s *Service) openPatiently(ctx context.Context, target *catalog.Target, part Range, ask asker) (*Reader, error) {
+func (s *Service) openWithRetry(ctx context.Context, target *catalog.Target, part Range, ask asker) (*Reader, error) {
 	backoff := task.Backoff{First: 10 * time.Millisecond, Longest: time.Second}
-	for deadline := s.rt.Elapsed() + followerPatience; ; {
+	for deadline := s.rt.Elapsed() + followerTimeout; ; {
 		r, err := s.open(ctx, target, part, ask)
 		if !errors.Is(err, ErrOverloaded) || s.rt.Elapsed() > deadline || !backoff.Sleep(ctx, s.rt) {
 			return r, err

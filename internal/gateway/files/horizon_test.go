@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -41,7 +41,7 @@ func TestTheExpiryOfALongFileMoves(t *testing.T) {
 
 		_, err = c.Files.Change(ctx, &files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: entry.Permanent()})
 		c.Must(err)
-		_, err = c.Files.Layout(ctx, name, func(*catalog.Info, *entry.Entry) error { return nil }, func(piece files.Piece) error {
+		_, err = c.Files.Layout(ctx, name, func(*catalog.Info, *entry.Entry) error { return nil }, func(piece files.PlacedExtent) error {
 			c.Check(piece.Until == entry.Never, "a piece of a permanent file lasts until %d", piece.Until)
 			return nil
 		})

@@ -8,10 +8,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 // A write's receipt is found by a key, which covers its URL, and has a fingerprint, which
@@ -26,7 +26,7 @@ func (s *Service) identify(w *write) {
 	if r.IdempotencyKey == "" || r.assembly != nil { // An upload is completed once, whoever asks and how.
 		return
 	}
-	effect, expiry := &catalog.Change{Verb: r.Verb, Tier: r.Tier, Label: w.label}, r.Expiry
+	effect, expiry := &catalog.Change{Verb: r.Verb, Tier: r.Tier, Attributes: w.attributes}, r.Expiry
 	// An append's expiry and fields would mean nothing the second time, as its file exists by
 	// then. The fields never count, because HTTP libraries add a type unbidden.
 	if r.Verb != catalog.Verb_VERB_APPEND {
@@ -53,7 +53,7 @@ func (s *Service) hashKey(request *Request) []byte {
 	switch verb {
 	case catalog.Verb_VERB_SET_TIER:
 		tier = request.Tier // For the other verbs it comes from a header.
-	case catalog.Verb_VERB_RELABEL:
+	case catalog.Verb_VERB_SET_ATTRIBUTES:
 		verb = catalog.Verb_VERB_PUT // An S3 copy is either, depending on what it finds.
 	}
 	text := binary.AppendVarint(append(make([]byte, 0, 256), byte(verb), byte(tier)), request.Offset)

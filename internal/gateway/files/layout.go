@@ -3,12 +3,12 @@ package files
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// Piece is an extent, with where its chunk is and how long it is held.
-type Piece struct {
+// PlacedExtent is an extent, with where its chunk is and how long it is held.
+type PlacedExtent struct {
 	*entry.Extent
 	Stores []string
 	Until  int64
@@ -16,16 +16,16 @@ type Piece struct {
 
 // Layout shows how one version of a file is stored. It calls begin once the file
 // is found, then visit for each extent, and returns the digest of the whole.
-func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.Info, *entry.Entry) error, visit func(Piece) error) (entry.Digest, error) {
+func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.Info, *entry.Entry) error, visit func(PlacedExtent) error) (entry.Digest, error) {
 	if err := s.checkName(ctx, name); err != nil {
 		return nil, err
 	}
-	turn, err := s.layouts.Acquire(ctx, shareholder(ctx), 1)
+	turn, err := s.layouts.Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
 		return nil, err
 	}
 	defer turn.Release()
-	v, err := s.find(ctx, &catalog.Look{Target: &catalog.Target{Name: name}, Limit: catalog.MaxPage, To: entry.MaxSize, Detail: true}, s.ask)
+	v, err := s.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}, Limit: catalog.MaxPage, To: entry.MaxSize, Detail: true}, s.ask)
 	if err != nil {
 		return nil, err
 	}
@@ -45,9 +45,9 @@ func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.I
 				return nil, err
 			}
 		}
-		slabs := map[uint64]Piece{}
+		slabs := map[uint64]PlacedExtent{}
 		for _, hold := range page.Holds {
-			piece := Piece{Until: hold.Until, Stores: []string{}}
+			piece := PlacedExtent{Until: hold.Until, Stores: []string{}}
 			for _, place := range records.Found[hold.Slab].GetCopies() {
 				piece.Stores = append(piece.Stores, place.Store)
 			}

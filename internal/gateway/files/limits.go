@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 const (
@@ -87,8 +87,8 @@ func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
 	}
 }
 
-// shareholder returns the key whose share of the limits a context's work counts against.
-func shareholder(ctx context.Context) flow.Key { return keyring.From(ctx).FlowKey() }
+// flowKeyOf returns the key whose share of the limits a context's work counts against.
+func flowKeyOf(ctx context.Context) flow.Key { return keyring.From(ctx).FlowKey() }
 
 // changeWeight is what a command counts in its shard's limit of changes, by the work that
 // it can be. A small append or put counts only against the limit of staging.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
@@ -57,7 +57,7 @@ func (s *Service) checkListing(ctx context.Context, l Listing) error {
 
 // list pages through the names that are a root and a key, from after a name on.
 func (s *Service) list(ctx context.Context, l Listing, root, after string) (listed []Listed, more bool, err error) {
-	turn, err := s.listings.Acquire(ctx, shareholder(ctx), listingWeight(l.Limit))
+	turn, err := s.listings.Acquire(ctx, flowKeyOf(ctx), listingWeight(l.Limit))
 	if err != nil {
 		return nil, false, err
 	}

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // An upload in parts lives in a shard, as catalog/parts.go lays out, so any gateway
@@ -17,7 +17,7 @@ import (
 
 // BeginUpload returns the id of a new upload, which has a label and a tier. If it
 // is abandoned it expires, as the rules say. Repeats under one idempotency key get one upload.
-func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, label *entry.Label, tier entry.Tier) (string, error) {
+func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, attributes *entry.Attributes, tier entry.Tier) (string, error) {
 	if err := s.checkName(ctx, name); err != nil {
 		return "", err
 	}
@@ -27,7 +27,7 @@ func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, 
 	}
 	_, err = s.change(ctx, &Request{
 		Verb: catalog.Verb_VERB_PUT, Name: entry.UploadName(name, id), IdempotencyKey: idempotencyKey, Tier: tier,
-		Body: strings.NewReader(""), Verify: func() (*entry.Label, error) { return label, nil },
+		Body: strings.NewReader(""), Verify: func() (*entry.Attributes, error) { return attributes, nil },
 	})
 	return id, err
 }
@@ -82,13 +82,13 @@ func (s *Service) FindUpload(ctx context.Context, name, id string, after int64, 
 	if err != nil {
 		return Upload{}, err
 	}
-	turn, err := s.listings.Acquire(ctx, shareholder(ctx), listingWeight(limit))
+	turn, err := s.listings.Acquire(ctx, flowKeyOf(ctx), listingWeight(limit))
 	if err != nil {
 		return Upload{}, err
 	}
 	defer turn.Release()
 	parts := &catalog.ListParts{Name: name, After: min(after, catalog.MaxParts), Limit: int32(min(limit, catalog.MaxParts))}
-	v, err := s.find(ctx, &catalog.Look{Target: &catalog.Target{Name: name}}, func(ctx context.Context, shard uint32, _ *catalog.Look) (*catalog.Answer, error) {
+	v, err := s.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}}, func(ctx context.Context, shard uint32, _ *catalog.FileQuery) (*catalog.Answer, error) {
 		return s.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Parts{Parts: parts}})
 	})
 	if err != nil {

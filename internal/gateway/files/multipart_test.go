@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"testing"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -23,7 +23,7 @@ func TestTheMostPartsInReverse(t *testing.T) {
 		put := func(number int64, text string) {
 			part := request
 			part.Body, part.Length = bytes.NewReader([]byte(text)), int64(len(text))
-			part.Verify = func() (*entry.Label, error) { return &entry.Label{Tag: text}, nil }
+			part.Verify = func() (*entry.Attributes, error) { return &entry.Attributes{Tag: text}, nil }
 			_, err := c.Files.PutPart(ctx, part, id, number)
 			c.Must(err)
 		}

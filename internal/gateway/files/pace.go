@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // Whatever its size, a batch of small writes costs three fsyncs on the stores and a round on

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"io"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/codec"
 )
 
 const (
@@ -58,14 +58,14 @@ func (s *Service) Open(ctx context.Context, name string, part Range) (*Reader, e
 
 func (s *Service) open(ctx context.Context, target *catalog.Target, part Range, ask asker) (*Reader, error) {
 	for attempt := 0; ; attempt++ {
-		v, err := s.find(ctx, &catalog.Look{Target: target, Limit: catalog.MaxPage, From: part.From, To: part.To}, ask)
+		v, err := s.find(ctx, &catalog.FileQuery{Target: target, Limit: catalog.MaxPage, From: part.From, To: part.To}, ask)
 		if err != nil {
 			return nil, err
 		}
 		r := &Reader{Info: v.first.Result.Info, service: s, version: v, nextPage: v.pages(), offset: v.first.From}
 		r.Range = Range{v.first.From, max(v.first.To, v.first.From)}
 		r.ctx, r.cancel = context.WithCancel(ctx)
-		r.borrowed = s.readAheadMemory.Claim(shareholder(ctx))
+		r.borrowed = s.readAheadMemory.Claim(flowKeyOf(ctx))
 		if err = r.start(); err == nil {
 			return r, nil
 		}

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // route is a request's way from a name's shard to its file's.
@@ -19,13 +19,13 @@ type route struct {
 }
 
 func (s *Service) newRoute(target *catalog.Target) route {
-	return route{s.endorse(target), s.rt.Elapsed() + patience, task.Backoff{First: time.Millisecond, Longest: 200 * time.Millisecond}}
+	return route{s.stampVersions(target), s.rt.Elapsed() + retryTimeout, task.Backoff{First: time.Millisecond, Longest: 200 * time.Millisecond}}
 }
 
-// endorse notes on a target what the gateway knows of its bucket.
-func (s *Service) endorse(target *catalog.Target) *catalog.Target {
-	target.Roster = s.vouch(target.Name)
-	target.Rules = s.meta.Roster().Rulebook.GetRevision()
+// stampVersions notes on a target what the gateway knows of its bucket.
+func (s *Service) stampVersions(target *catalog.Target) *catalog.Target {
+	target.Roster = s.rosterVersionFor(target.Name)
+	target.Rules = s.meta.Roster().RuleSet.GetRevision()
 	return target
 }
 
@@ -37,8 +37,8 @@ func (s *Service) shardOf(target *catalog.Target) uint32 {
 	return entry.ShardOfName(target.Name, s.meta.Shards())
 }
 
-// detour takes the turn that a result asks for, or returns the result as an error.
-func (s *Service) detour(ctx context.Context, r *route, result *catalog.Result) error {
+// redirect takes the turn that a result asks for, or returns the result as an error.
+func (s *Service) redirect(ctx context.Context, r *route, result *catalog.Result) error {
 	if s.rt.Elapsed() > r.deadline {
 		return fmt.Errorf("%w: gave up at %v", meta.ErrUnavailable, result.Outcome)
 	}
@@ -74,13 +74,13 @@ func (s *Service) detour(ctx context.Context, r *route, result *catalog.Result) 
 	default:
 		return refusal(result)
 	}
-	r.target = s.endorse(next)
+	r.target = s.stampVersions(next)
 	return nil
 }
 
-func isDetour(outcome catalog.Outcome) bool {
+func isRedirect(outcome catalog.Outcome) bool {
 	switch outcome {
-	case catalog.Outcome_OUTCOME_ELSEWHERE, catalog.Outcome_OUTCOME_RETIRED, catalog.Outcome_OUTCOME_CHECK_FORMERS,
+	case catalog.Outcome_OUTCOME_ELSEWHERE, catalog.Outcome_OUTCOME_RETIRED, catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS,
 		catalog.Outcome_OUTCOME_BLOCKED, catalog.Outcome_OUTCOME_ABORTED, catalog.Outcome_OUTCOME_FENCED, catalog.Outcome_OUTCOME_NO_LEASE,
 		catalog.Outcome_OUTCOME_STALE_ROSTER, catalog.Outcome_OUTCOME_STALE_RULES, catalog.Outcome_OUTCOME_BUSY,
 		catalog.Outcome_OUTCOME_EDIT_PENDING:

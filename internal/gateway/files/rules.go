@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"unicode/utf8"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -15,12 +15,12 @@ const maxRuleNameBytes = 255
 // BucketRules returns a bucket's rules, which the caller must not change.
 func (s *Service) BucketRules(ctx context.Context, bucket string) ([]*entry.Rule, error) {
 	current, err := s.rosterWith(ctx, bucket)
-	return current.GetRulebook().In(bucket), err
+	return current.GetRuleSet().In(bucket), err
 }
 
 // announceRules hands the rules to every shard. One that this misses gets them from its reclaimer.
 func (s *Service) announceRules(ctx context.Context, current *roster.Roster) error {
-	if current.Rulebook == nil {
+	if current.RuleSet == nil {
 		return nil
 	}
 	if err := s.meta.DoEverywhere(ctx, adoptRules(current)); err != nil {
@@ -30,7 +30,7 @@ func (s *Service) announceRules(ctx context.Context, current *roster.Roster) err
 }
 
 func adoptRules(current *roster.Roster) *catalog.Command {
-	return &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.Rulebook}}
+	return &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.RuleSet}}
 }
 
 var errManyRules = fmt.Errorf("%w: all buckets together have at most %d rules", ErrInvalid, entry.MaxRules)

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -27,7 +27,7 @@ func TestRulesForABucketThatIsDeletedMeanwhileGoWithIt(t *testing.T) {
 			}
 		}
 		c.Must(c.Files.SetBucketRules(ctx, files.Call{Bucket: "brief"}, someRule))
-		c.Check(len(c.Meta.Roster().Rulebook.In("brief")) == 0, "the rules have outlived their bucket")
+		c.Check(len(c.Meta.Roster().RuleSet.In("brief")) == 0, "the rules have outlived their bucket")
 		err := c.Files.SetBucketRules(ctx, files.Call{Bucket: "brief"}, someRule)
 		c.Check(errors.Is(err, files.ErrNoSuchBucket) && proposals < 10, "%v, after %d proposals", err, proposals)
 	})

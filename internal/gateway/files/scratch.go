@@ -21,7 +21,7 @@ type scratchFile struct {
 }
 
 func (s *Service) newScratchFile(ctx context.Context) (scratchFile, error) {
-	claim, err := s.scratchFiles.Acquire(ctx, shareholder(ctx), 1)
+	claim, err := s.scratchFiles.Acquire(ctx, flowKeyOf(ctx), 1)
 	return scratchFile{dir: s.scratch, name: fmt.Sprintf("%s%016x", scratchPrefix, s.rt.Random()), claim: claim}, err
 }
 

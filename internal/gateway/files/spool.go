@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // spool keeps the pages of a long layout in a temporary file. A nil spool is empty.

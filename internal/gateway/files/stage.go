@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 const (
@@ -26,9 +26,9 @@ var (
 
 type commitReply = meta.Reply[*catalog.Result]
 
-// parcel is the writes of one request. They travel with a batch, to one slab and on
+// writeGroup is the writes of one request. They travel with a batch, to one slab and on
 // to their shards, and those for one shard share a log entry, in order.
-type parcel struct {
+type writeGroup struct {
 	writes     []*write
 	unanswered atomic.Int32
 	done       chan struct{}
@@ -37,14 +37,14 @@ type parcel struct {
 // stagedWrite is a write in its parcel.
 type stagedWrite struct {
 	*write
-	parcel *parcel
-	shard  uint32
+	writeGroup *writeGroup
+	shard      uint32
 }
 
 func (w stagedWrite) finish(reply commitReply) {
 	w.reply = reply
-	if w.parcel.unanswered.Add(-1) == 0 {
-		close(w.parcel.done)
+	if w.writeGroup.unanswered.Add(-1) == 0 {
+		close(w.writeGroup.done)
 	}
 }
 
@@ -55,7 +55,7 @@ func (s *Service) stageAndCommit(writes ...*write) {
 	bytes, commandBytes := 0, 0
 	for _, w := range writes {
 		bytes += len(w.body.small)
-		commandBytes += bookkeepingBytes + len(w.request.Name) + w.request.Conditions.SizeVT() + w.label.SizeVT()
+		commandBytes += bookkeepingBytes + len(w.request.Name) + w.request.Conditions.SizeVT() + w.attributes.SizeVT()
 		for _, field := range w.request.Fields {
 			commandBytes += field.SizeVT()
 		}
@@ -74,7 +74,7 @@ func (s *Service) stageAndCommit(writes ...*write) {
 	defer turn.Release()
 	s.pacer.begin()
 	defer s.pacer.end()
-	p := &parcel{writes: writes, done: make(chan struct{})}
+	p := &writeGroup{writes: writes, done: make(chan struct{})}
 	p.unanswered.Store(int32(len(writes)))
 	if !stager.Add(p, bytes+commandBytes) {
 		refuse(writes)
@@ -90,21 +90,21 @@ func refuse(writes []*write) {
 	}
 }
 
-func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*parcel] {
-	lanes := make([]*chunks.Lane, limits.Workers)
-	for i := range lanes {
-		lanes[i] = s.chunks.NewLane(catalog.SlabKind_SLAB_KIND_STAGING, 0)
+func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*writeGroup] {
+	slabWriters := make([]*chunks.SlabWriter, limits.Workers)
+	for i := range slabWriters {
+		slabWriters[i] = s.chunks.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)
 	}
-	return task.NewBatcher(s.rt, limits, func(worker int, parcels []*parcel) {
-		batch, payloads := make([]stagedWrite, 0, len(parcels)), make([][]byte, 0, len(parcels))
-		for _, p := range parcels {
+	return task.NewBatcher(s.rt, limits, func(worker int, groups []*writeGroup) {
+		batch, payloads := make([]stagedWrite, 0, len(groups)), make([][]byte, 0, len(groups))
+		for _, p := range groups {
 			for _, w := range p.writes {
-				batch, payloads = append(batch, stagedWrite{write: w, parcel: p}), append(payloads, w.body.small)
+				batch, payloads = append(batch, stagedWrite{write: w, writeGroup: p}), append(payloads, w.body.small)
 			}
 		}
 		began := s.rt.Elapsed()
-		s.rightOfWay.noteWrites(began, len(batch))
-		written, err := lanes[worker].Write(context.Background(), payloads)
+		s.readThrottle.noteWrites(began, len(batch))
+		written, err := slabWriters[worker].Write(context.Background(), payloads)
 		if limits.Pace != nil {
 			s.pacer.writeTime.Note(min(s.rt.Elapsed()-began, longestPace))
 		}
@@ -152,7 +152,7 @@ func nextCommit(writes []stagedWrite) int {
 	for count < MaxBatchAppends && sameShard(count) {
 		count++
 	}
-	for sameShard(count) && writes[count].parcel == writes[count-1].parcel {
+	for sameShard(count) && writes[count].writeGroup == writes[count-1].writeGroup {
 		count--
 	}
 	return count

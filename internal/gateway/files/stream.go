@@ -9,31 +9,31 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/storage/codec"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
-	// streamLanes is how many chunks of a long body are on their way at once.
-	streamLanes = 3
+	// streamWriters is how many chunks of a long body are on their way at once.
+	streamWriters = 3
 	// maxBodyBytes, 2 TiB, keeps the chunks of one commit within one message.
 	maxBodyBytes int64 = chunks.MaxLength << 18
 )
 
 var errLongBody = fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, maxBodyBytes)
 
-// streamLane is a lane, with the chunk that it is writing.
-type streamLane struct {
-	*chunks.Lane
+// streamWriter is a lane, with the chunk that it is writing.
+type streamWriter struct {
+	*chunks.SlabWriter
 	writing *task.Future[[]chunks.Written]
 }
 
 // write stores a chunk as it is, so that the client waits for no compression, and
 // notes whether a repack should come back for that.
-func (l *streamLane) write(ctx context.Context, data []byte) ([]chunks.Written, error) {
-	written, err := l.Write(ctx, [][]byte{data})
+func (w *streamWriter) write(ctx context.Context, data []byte) ([]chunks.Written, error) {
+	written, err := w.Write(ctx, [][]byte{data})
 	if err == nil {
 		written[0].Chunk.Compressible = codec.Promising(data)
 	}
@@ -41,12 +41,12 @@ func (l *streamLane) write(ctx context.Context, data []byte) ([]chunks.Written, 
 }
 
 // collect waits for the lane's chunk, and adds it to a body.
-func (l *streamLane) collect(b *body) error {
-	if l.writing == nil {
+func (w *streamWriter) collect(b *body) error {
+	if w.writing == nil {
 		return nil
 	}
-	written, err := l.writing.Result()
-	l.writing, b.written = nil, append(b.written, written...)
+	written, err := w.writing.Result()
+	w.writing, b.written = nil, append(b.written, written...)
 	return err
 }
 
@@ -55,30 +55,30 @@ func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, 
 	if request.Length > maxBodyBytes {
 		return errLongBody
 	}
-	chunkLength, lanes := int64(chunks.MaxLength), make([]streamLane, streamLanes)
+	chunkLength, slabWriters := int64(chunks.MaxLength), make([]streamWriter, streamWriters)
 	if request.Length >= 0 && request.Length <= 2*chunkLength {
-		chunkLength, lanes = min(chunkLength, request.Length), lanes[:1]
+		chunkLength, slabWriters = min(chunkLength, request.Length), slabWriters[:1]
 	}
-	in, err := s.newIntake(ctx, from, chunkLength)
+	in, err := s.newChunker(ctx, from, chunkLength)
 	if err != nil {
 		return err
 	}
 	defer in.onDisk.remove()
-	for i := range lanes {
-		lanes[i].Lane = s.chunks.NewUploadLane(s.shardOf(&catalog.Target{Name: request.Name}))
-		defer lanes[i].Close()
+	for i := range slabWriters {
+		slabWriters[i].SlabWriter = s.chunks.NewUploadWriter(s.shardOf(&catalog.Target{Name: request.Name}))
+		defer slabWriters[i].Close()
 	}
 	turn, hash := 0, xxhash.New()
 	defer func() {
-		for i := range lanes {
-			err = cmp.Or(err, lanes[(turn+i)%len(lanes)].collect(b))
+		for i := range slabWriters {
+			err = cmp.Or(err, slabWriters[(turn+i)%len(slabWriters)].collect(b))
 		}
 		b.hash = hash.Sum64()
 	}()
 
 	for total := int64(0); ; turn++ {
-		lane := &lanes[turn%len(lanes)]
-		if err := cmp.Or(lane.collect(b), request.sender.Check(ctx)); err != nil {
+		slabWriter := &slabWriters[turn%len(slabWriters)]
+		if err := cmp.Or(slabWriter.collect(b), request.sender.Check(ctx)); err != nil {
 			return err
 		}
 		chunk, err := in.next(ctx)
@@ -96,9 +96,9 @@ func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, 
 			return err
 		}
 		_, _ = hash.Write(chunk.data) // It cannot fail.
-		lane.writing = task.Start(s.rt, func() ([]chunks.Written, error) {
+		slabWriter.writing = task.Start(s.rt, func() ([]chunks.Written, error) {
 			defer chunk.release()
-			return lane.write(ctx, chunk.data)
+			return slabWriter.write(ctx, chunk.data)
 		})
 	}
 }

@@ -3,8 +3,8 @@ package files
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // transact drives a link or a rename that has begun, as catalog/transaction.go
@@ -17,7 +17,7 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 		_ = s.meta.Finish(context.WithoutCancel(ctx), held)
 	}()
 
-	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: s.vouch(t.Destination)}
+	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: s.rosterVersionFor(t.Destination)}
 	locked, err := s.meta.Do(ctx, entry.ShardOfName(t.Destination, s.meta.Shards()), &catalog.Command{Kind: &catalog.Command_Lock{Lock: lock}})
 	if locked.GetOutcome() == catalog.Outcome_OUTCOME_STALE_ROSTER {
 		return &catalog.Result{Outcome: catalog.Outcome_OUTCOME_ABORTED}, s.keepBucket(ctx, t.Destination)

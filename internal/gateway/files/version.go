@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -49,15 +49,15 @@ func (v *version) pages() func() (*catalog.Answer, error) {
 }
 
 // asker puts a look to a shard.
-type asker func(ctx context.Context, shard uint32, look *catalog.Look) (*catalog.Answer, error)
+type asker func(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery) (*catalog.Answer, error)
 
-func (s *Service) ask(ctx context.Context, shard uint32, look *catalog.Look) (*catalog.Answer, error) {
-	turn, err := s.lookups[shard].Acquire(ctx, shareholder(ctx), 1)
+func (s *Service) ask(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery) (*catalog.Answer, error) {
+	turn, err := s.lookups[shard].Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
 		return nil, err
 	}
 	defer turn.Release()
-	return s.meta.Ask(ctx, shard, look.Query())
+	return s.meta.Ask(ctx, shard, fileQuery.Query())
 }
 
 // confinement returns the bucket that a name's file must belong to, or "" if the
@@ -70,16 +70,16 @@ func confinement(ctx context.Context, name string) string {
 }
 
 // find follows a look to its file, and fetches all of the layout that it asks for.
-func (s *Service) find(ctx context.Context, look *catalog.Look, ask asker) (*version, error) {
-	r, confinedTo, limit := s.newRoute(look.Target), confinement(ctx, look.Target.Name), min(look.Limit, shortLayout)
+func (s *Service) find(ctx context.Context, fileQuery *catalog.FileQuery, ask asker) (*version, error) {
+	r, confinedTo, limit := s.newRoute(fileQuery.Target), confinement(ctx, fileQuery.Target.Name), min(fileQuery.Limit, shortLayout)
 	for {
-		look = &catalog.Look{Target: r.target, Reader: s.session.Holder(), Limit: limit, From: look.From, To: look.To, Detail: look.Detail}
-		look.ConfinedTo = confinedTo
+		fileQuery = &catalog.FileQuery{Target: r.target, Reader: s.session.Holder(), Limit: limit, From: fileQuery.From, To: fileQuery.To, Detail: fileQuery.Detail}
+		fileQuery.ConfinedTo = confinedTo
 		shard := s.shardOf(r.target)
-		v := &version{cover: s.session.BeginRead(shard), memory: s.readMemory.Claim(shareholder(ctx))}
+		v := &version{cover: s.session.BeginRead(shard), memory: s.readMemory.Claim(flowKeyOf(ctx))}
 		var err error
-		if v.first, err = ask(ctx, shard, look); err == nil && v.first.More {
-			err = s.fetchPages(ctx, shard, look, v)
+		if v.first, err = ask(ctx, shard, fileQuery); err == nil && v.first.More {
+			err = s.fetchPages(ctx, shard, fileQuery, v)
 		} else if err == nil {
 			v.cover.Needs(entry.Slabs(v.first.Extents))
 			err = v.memory.Grow(ctx, layoutBytes(len(v.first.Extents)))
@@ -90,7 +90,7 @@ func (s *Service) find(ctx context.Context, look *catalog.Look, ask asker) (*ver
 		v.close()
 		switch {
 		case err == nil:
-			err = s.detour(ctx, &r, v.first.Result)
+			err = s.redirect(ctx, &r, v.first.Result)
 		case errors.Is(err, meta.ErrScanLost) && s.rt.Elapsed() < r.deadline:
 			err = nil
 		}
@@ -105,20 +105,20 @@ func (s *Service) find(ctx context.Context, look *catalog.Look, ask asker) (*ver
 
 // fetchPages takes a long layout from the shard at once, so that a slow client
 // keeps no view open there, and a change of leader cannot break its read.
-func (s *Service) fetchPages(ctx context.Context, shard uint32, look *catalog.Look, v *version) error {
-	v.first, look.Limit = nil, catalog.MaxPage
-	turn, err := s.scans.Acquire(ctx, shareholder(ctx), 1)
+func (s *Service) fetchPages(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, v *version) error {
+	v.first, fileQuery.Limit = nil, catalog.MaxPage
+	turn, err := s.scans.Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
 		return err
 	}
 	defer turn.Release()
 	var slabs []uint64
-	err = s.meta.Scan(ctx, shard, look, func(page *catalog.Answer) error {
+	err = s.meta.Scan(ctx, shard, fileQuery, func(page *catalog.Answer) error {
 		slabs = append(slabs, entry.Slabs(page.Extents)...)
 		slices.Sort(slabs)
 		slabs = slices.Compact(slabs)
 		switch {
-		case v.first != nil && look.Detail:
+		case v.first != nil && fileQuery.Detail:
 			return v.rest.add(page)
 		case v.first != nil:
 			return v.rest.addInShortPages(page.Extents)
@@ -129,7 +129,7 @@ func (s *Service) fetchPages(ctx context.Context, shard uint32, look *catalog.Lo
 		if v.rest, err = s.newSpool(ctx); err != nil {
 			return err
 		}
-		if !look.Detail && len(page.Extents) > shortLayout {
+		if !fileQuery.Detail && len(page.Extents) > shortLayout {
 			if err := v.rest.addInShortPages(page.Extents[shortLayout:]); err != nil {
 				return err
 			}
@@ -155,7 +155,7 @@ func (s *Service) Stat(ctx context.Context, name string) (*catalog.Info, error) 
 }
 
 func (s *Service) stat(ctx context.Context, name string) (*catalog.Info, error) {
-	v, err := s.find(ctx, &catalog.Look{Target: &catalog.Target{Name: name}}, s.ask)
+	v, err := s.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}}, s.ask)
 	if err != nil {
 		return nil, err
 	}

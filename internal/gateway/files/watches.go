@@ -5,9 +5,9 @@ import (
 	"context"
 	"sync"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 // watches lets all followers of a file share one call that waits at its shard. However
@@ -66,12 +66,12 @@ func (s *Service) openNext(ctx context.Context, target *catalog.Target, part Ran
 		if !isNew && (!s.rt.Wait(ctx, w.done, task.Forever) || w.unchanged) {
 			continue
 		}
-		return s.openPatiently(ctx, target, part, func(ctx context.Context, shard uint32, look *catalog.Look) (answer *catalog.Answer, err error) {
-			look.ConfinedTo = id.confinedTo
+		return s.openWithRetry(ctx, target, part, func(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery) (answer *catalog.Answer, err error) {
+			fileQuery.ConfinedTo = id.confinedTo
 			if !isNew {
-				return s.ask(ctx, shard, look)
+				return s.ask(ctx, shard, fileQuery)
 			}
-			answer, err = s.meta.Watch(ctx, look, id.version)
+			answer, err = s.meta.Watch(ctx, fileQuery, id.version)
 			s.watches.end(id, w, err == nil && answer.Outcome() == catalog.Outcome_OUTCOME_DONE && answer.Result.Info.Version == id.version)
 			return answer, err
 		})

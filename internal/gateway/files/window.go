@@ -1,9 +1,9 @@
 package files
 
 import (
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 // window is a part of a read on its way to the client.
@@ -47,16 +47,16 @@ func (r *Reader) fetchAhead() error {
 		if err != nil {
 			return err
 		}
-		book := s.rightOfWay.book
+		reserve := s.readThrottle.reserve
 		if first {
-			book = s.rightOfWay.bookFirst
+			reserve = s.readThrottle.reserveFirst
 		}
-		wait := book(s.rt.Elapsed(), len(data))
+		wait := reserve(s.rt.Elapsed(), len(data))
 		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(s.rt, func() ([]byte, error) {
 			if wait > 0 && !task.Sleep(r.ctx, s.rt, wait) {
 				return nil, r.ctx.Err()
 			}
-			turn, err := s.fetches.Acquire(r.ctx, shareholder(r.ctx), fetchWeight(len(parts), len(data)))
+			turn, err := s.fetches.Acquire(r.ctx, flowKeyOf(r.ctx), fetchWeight(len(parts), len(data)))
 			if err != nil {
 				return nil, err
 			}

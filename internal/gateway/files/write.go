@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 )
 
@@ -19,7 +19,7 @@ type write struct {
 	fingerprint       uint64
 	otherFingerprints []uint64
 	body              body
-	label             *entry.Label
+	attributes        *entry.Attributes
 	route             route
 	// reply is to the last attempt that was made along with other writes.
 	reply commitReply
@@ -34,7 +34,7 @@ func (w *write) command(writer uint64) *catalog.Command {
 	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
 		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.fingerprint, Conditions: r.Conditions,
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
-		Attempt: w.attempt, Confined: r.sender.Scoped(), Label: w.label, MayBeMissing: r.MayBeMissing, Fields: r.Fields, Decoded: r.Decoded,
+		Attempt: w.attempt, Confined: r.sender.Scoped(), Attributes: w.attributes, MayBeMissing: r.MayBeMissing, Fields: r.Fields, Decoded: r.Decoded,
 		OtherFingerprints: w.otherFingerprints,
 	}}}
 }
@@ -79,9 +79,9 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 		if err == nil && result.Transaction != nil {
 			result, err = s.transact(ctx, w, result.Transaction)
 		}
-		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_FORMERS {
+		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS {
 			var replayed []*catalog.Result
-			if replayed, err = s.checkFormers(ctx, &w.route, result.Binding, w); err == nil && replayed[0] == nil {
+			if replayed, err = s.checkPreviousShards(ctx, &w.route, result.Binding, w); err == nil && replayed[0] == nil {
 				continue
 			}
 			result = replayed[0]
@@ -94,7 +94,7 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 			_ = s.meta.FinishEdit(ctx, result.Editing, w.route.deadline)
 			return result.Info, nil
 		}
-		if err := s.detour(ctx, &w.route, result); err != nil {
+		if err := s.redirect(ctx, &w.route, result); err != nil {
 			return nil, err
 		}
 		if result.Outcome == catalog.Outcome_OUTCOME_FENCED {
@@ -106,10 +106,10 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 	}
 }
 
-// checkFormers asks the shards that a name has lately led to whether one of them has
+// checkPreviousShards asks the shards that a name has lately led to whether one of them has
 // made these changes already. They can no longer make them, so a no is final. It
 // returns each write's first answer or nil, and routes the latter back to the name.
-func (s *Service) checkFormers(ctx context.Context, r *route, binding *catalog.Binding, writes ...*write) ([]*catalog.Result, error) {
+func (s *Service) checkPreviousShards(ctx context.Context, r *route, binding *catalog.Binding, writes ...*write) ([]*catalog.Result, error) {
 	replayed, commands := make([]*catalog.Result, len(writes)), make([]*catalog.Command, len(writes))
 	if s.rt.Elapsed() > r.deadline {
 		return replayed, fmt.Errorf("%w: the name keeps being given to other files", meta.ErrUnavailable)
@@ -117,8 +117,8 @@ func (s *Service) checkFormers(ctx context.Context, r *route, binding *catalog.B
 	for i, w := range writes {
 		commands[i] = &catalog.Command{Kind: &catalog.Command_Replay{Replay: &catalog.Replay{Key: w.key, Fingerprint: w.fingerprint}}}
 	}
-	for _, former := range binding.Formers {
-		results, err := s.meta.DoAll(ctx, former.Shard, commands)
+	for _, previous := range binding.PreviousShards {
+		results, err := s.meta.DoAll(ctx, previous.Shard, commands)
 		if err != nil {
 			return replayed, err
 		}
@@ -131,6 +131,6 @@ func (s *Service) checkFormers(ctx context.Context, r *route, binding *catalog.B
 			break
 		}
 	}
-	r.target = s.endorse(&catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision})
+	r.target = s.stampVersions(&catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision})
 	return replayed, nil
 }

@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 // authenticate finds the request's key, and has all that follows done for it.

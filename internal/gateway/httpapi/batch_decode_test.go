@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/keyring"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 func writeKey(t testing.TB) *keyring.Key {

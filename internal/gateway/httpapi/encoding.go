@@ -8,9 +8,9 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 const (
@@ -56,11 +56,11 @@ func (f fields) description(verb catalog.Verb) (kept []*entry.Field, err error) 
 }
 
 // showDescription is the reverse of description.
-func (x *exchange) showDescription(label *entry.Label) {
+func (x *exchange) showDescription(attributes *entry.Attributes) {
 	header := x.w.Header()
 	header.Set("Content-Type", defaultType)
 	for _, d := range describingHeaders {
-		if value := label.Field(d.field); value != "" {
+		if value := attributes.Field(d.field); value != "" {
 			header.Set(d.header, value)
 		}
 	}

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"net/http"
 
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/metadata/keyring"
-	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/maintenance/repack"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 func invalid(format string, arguments ...any) error {

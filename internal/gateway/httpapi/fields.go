@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // fields are the headers of a request, or of one append in a batch.

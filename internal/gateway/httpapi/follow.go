@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"net/http"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 func (x *exchange) follow() error {

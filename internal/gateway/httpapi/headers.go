@@ -4,9 +4,9 @@ import (
 	"strconv"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // showVersion sets the headers that describe a version. They are spelt as net/http

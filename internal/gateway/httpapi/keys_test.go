@@ -20,7 +20,7 @@ import (
 // awaitRefusal waits until the holder's gateway has learnt of a revocation.
 func (h holder) awaitRefusal() {
 	h.t.Helper()
-	testcluster.Eventually(h.t, testcluster.Patience, func() error {
+	testcluster.Eventually(h.t, testcluster.Timeout, func() error {
 		if answer := h.do("GET /v1/nothing", ""); answer.Status != http.StatusUnauthorized {
 			return errors.New(answer.String())
 		}

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 type extentJSON struct {
@@ -35,7 +35,7 @@ func (x *exchange) layout() error {
 		x.answering = true
 		_, err := fmt.Fprintf(x.w, `{"tier":%q,"links":%d,"extents":[`, tierNames[e.Tier], len(e.Links))
 		return err
-	}, func(piece files.Piece) error {
+	}, func(piece files.PlacedExtent) error {
 		line := extentJSON{
 			Offset: piece.Offset, Length: piece.Length, Chunk: fmt.Sprintf("%x-%x", piece.Chunk.Slab, piece.Chunk.Offset),
 			Stores: piece.Stores, Staged: piece.Chunk.Staged, Redundancy: piece.Chunk.Code.Label(),

@@ -73,7 +73,7 @@ func (h holder) do(request, body string, headers ...string) testcluster.Answer {
 // open leaves the answer's body to the caller.
 func (h holder) open(request string, body io.Reader) *http.Response {
 	h.t.Helper()
-	ctx, cancel := context.WithTimeout(h.t.Context(), testcluster.Patience)
+	ctx, cancel := context.WithTimeout(h.t.Context(), testcluster.Timeout)
 	h.t.Cleanup(cancel)
 	method, target, _ := strings.Cut(h.names.Replace(request), " ")
 	response, err := h.endpoint.Open(ctx, method, target, body)

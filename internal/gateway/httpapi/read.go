@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"strings"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // rangeIsStale reports whether If-Range names another version than this one.
@@ -74,7 +74,7 @@ func (x *exchange) admitRead(info *catalog.Info) error {
 	x.showVersion(info)
 	x.w.Header().Set("Quarry-Extents", strconv.FormatInt(info.Extents, 10))
 	if !changed.Met(info) {
-		if caching := info.Label.Field("cache-control"); caching != "" {
+		if caching := info.Attributes.Field("cache-control"); caching != "" {
 			x.w.Header().Set("Cache-Control", caching)
 		}
 		return errNotModified
@@ -97,7 +97,7 @@ func (x *exchange) beginRead(info *catalog.Info, part *files.Range) error {
 		header.Set("Content-Range", part.ContentRange(info.Size))
 		status, length = http.StatusPartialContent, part.To-part.From
 	}
-	x.showDescription(info.Label)
+	x.showDescription(info.Attributes)
 	header.Set("Content-Length", strconv.FormatInt(length, 10))
 	x.w.WriteHeader(status)
 	x.answering = true

@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 // route is one thing that can be asked of a path, by a method and perhaps a parameter.

@@ -33,7 +33,7 @@ const (
 // Long heads are parsed in turns. They need no key and cost a hundred times as much as
 // short ones, so a flood of them would otherwise keep the server from accepting anyone.
 type Admission struct {
-	lobby     *flow.Lobby
+	connLimit *flow.ConnLimit
 	requests  *flow.Limit
 	longHeads *flow.Limit
 }
@@ -42,7 +42,7 @@ type Admission struct {
 func NewAdmission(rt task.Runtime, connections int) *Admission {
 	capacity, operatorRoom := int64(connections)*connBytes, int64(min(operatorRequests, connections/16))*connBytes
 	return &Admission{
-		lobby:     flow.NewLobby(capacity),
+		connLimit: flow.NewConnLimit(capacity),
 		requests:  flow.NewLimit(rt, flow.Config{Capacity: capacity / 8 * 7, OperatorRoom: operatorRoom}),
 		longHeads: flow.NewSemaphore(rt, longHeadTurns),
 	}
@@ -69,7 +69,7 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 	if c.request, err = c.admission.requests.Acquire(context.Background(), key, c.weight); err != nil {
 		return err
 	}
-	if !c.seat.Pin(key) {
+	if !c.slot.Pin(key) {
 		c.request.Release()
 		return flow.ErrOverloaded
 	}
@@ -98,7 +98,7 @@ func Reserve(r *http.Request, bytes int64) error {
 func (c *conn) weigh(bytes int64) {
 	if bytes = max(bytes, connBytes); bytes != c.weight {
 		c.weight = bytes
-		c.seat.Resize(bytes)
+		c.slot.Resize(bytes)
 	}
 }
 
@@ -163,7 +163,7 @@ func (c *conn) beginRequest(r *http.Request) {
 // endRequest follows the handler. The connection may be closed to make room even while the end of its answer is sent.
 func (c *conn) endRequest() {
 	if c.request.Held() > 0 {
-		c.seat.Unpin()
+		c.slot.Unpin()
 		c.request.Release()
 	}
 }
@@ -191,7 +191,7 @@ func (c *conn) revocation() error {
 
 // Close may be called from any goroutine.
 func (c *conn) Close() error {
-	c.seat.Leave()
+	c.slot.Leave()
 	c.endTurn()
 	c.markClosed()
 	return c.socket.Close()

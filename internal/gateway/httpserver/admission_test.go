@@ -167,7 +167,7 @@ func (s *site) awaitWaitingHeads(count int) {
 	}
 }
 
-func TestOnlyLongHeadsWaitForATurnAndOnlyWhileTheyHaveASeat(t *testing.T) {
+func TestOnlyLongHeadsWaitForATurnAndOnlyWhileTheyHaveASlot(t *testing.T) {
 	forEachScheme(t, func(s *site) {
 		all, _ := s.admission.longHeads.TryAcquire(flow.NoKey, longHeadTurns)
 		defer all.Release()

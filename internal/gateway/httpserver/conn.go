@@ -53,11 +53,11 @@ func (l listener) Accept() (net.Conn, error) {
 	_ = accepted.SetDeadline(time.Now().Add(l.check))
 	address := flow.AddressKey(accepted.RemoteAddr().String())
 	open, markClosed := context.WithCancel(context.Background())
-	seat := l.admission.lobby.Enter(address, connBytes, eviction{accepted, markClosed})
+	slot := l.admission.connLimit.Enter(address, connBytes, eviction{accepted, markClosed})
 	holding := &holdingSocket{socket: accepted.(socket)}
 	return &conn{
 		socket: holding, holding: holding, check: l.check, writerStall: l.writerStall,
-		admission: l.admission, address: address, seat: seat, weight: connBytes, open: open, markClosed: markClosed,
+		admission: l.admission, address: address, slot: slot, weight: connBytes, open: open, markClosed: markClosed,
 	}, nil
 }
 
@@ -82,7 +82,7 @@ type conn struct {
 
 	admission *Admission
 	address   flow.Key
-	seat      *flow.Seat
+	slot      *flow.ConnSlot
 	// open ends when the connection is closed.
 	open       context.Context
 	markClosed context.CancelFunc

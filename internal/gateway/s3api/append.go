@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
@@ -18,7 +18,7 @@ func (x *exchange) append() error {
 	request := x.request(catalog.Verb_VERB_APPEND)
 	request.Conditions = x.conditions("")
 	request.Conditions.Size = &offset
-	label, err := x.labelOfAppend(request, offset)
+	attributes, err := x.attributesOfAppend(request, offset)
 	if err != nil {
 		return err
 	}
@@ -26,7 +26,7 @@ func (x *exchange) append() error {
 	if err != nil {
 		return err
 	}
-	b.attach(request, func() *entry.Label { return label })
+	b.attach(request, func() *entry.Attributes { return attributes })
 	info, err := x.Files.Change(x.ctx, request)
 	if unmet, ok := errors.AsType[*files.UnmetError](err); ok {
 		return x.explainAppend(unmet.Found)
@@ -34,13 +34,13 @@ func (x *exchange) append() error {
 		return b.explain(err)
 	}
 	x.showWritten(info)
-	x.showChecksum(b.label(nil))
+	x.showChecksum(b.attributes(nil))
 	return nil
 }
 
-// labelOfAppend lets the append at offset 0 give an object attributes. Later ones may only repeat them.
-func (x *exchange) labelOfAppend(request *files.Request, offset int64) (*entry.Label, error) {
-	fields, tier, err := x.attributes()
+// attributesOfAppend lets the append at offset 0 give an object attributes. Later ones may only repeat them.
+func (x *exchange) attributesOfAppend(request *files.Request, offset int64) (*entry.Attributes, error) {
+	fields, tier, err := x.requestedAttributes()
 	if err != nil || fields == nil && !x.has("X-Amz-Storage-Class") {
 		return nil, err
 	}
@@ -49,13 +49,13 @@ func (x *exchange) labelOfAppend(request *files.Request, offset int64) (*entry.L
 	}
 	if offset == 0 {
 		request.Tier = tier
-		return &entry.Label{Fields: fields}, nil
+		return &entry.Attributes{Fields: fields}, nil
 	}
 	info, err := x.Files.Stat(x.ctx, x.name())
 	if err != nil {
 		return nil, err
 	}
-	isNew := func(f *entry.Field) bool { return !slices.ContainsFunc(info.Label.GetFields(), f.EqualVT) }
+	isNew := func(f *entry.Field) bool { return !slices.ContainsFunc(info.Attributes.GetFields(), f.EqualVT) }
 	if slices.ContainsFunc(fields, isNew) || x.has("X-Amz-Storage-Class") && tier != info.Tier {
 		return nil, invalidRequest("an append cannot change an object's headers, metadata or storage class")
 	}

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 // body is some bytes on their way in, with all that was declared about them.
@@ -148,10 +148,10 @@ func (b *body) verify() error {
 	return nil
 }
 
-// label describes a body that has been verified.
-func (b *body) label(fields []*entry.Field) *entry.Label {
+// attributes describes a body that has been verified.
+func (b *body) attributes(fields []*entry.Field) *entry.Attributes {
 	checksum := &entry.Field{Name: string(b.algorithm), Value: base64Sum(b.checksum)}
-	return &entry.Label{Fields: fields, Tag: hex.EncodeToString(b.md5.Sum(nil)), Sums: []*entry.Field{checksum}}
+	return &entry.Attributes{Fields: fields, Tag: hex.EncodeToString(b.md5.Sum(nil)), Sums: []*entry.Field{checksum}}
 }
 
 // explain prefers the body's own failure to what the write made of it.

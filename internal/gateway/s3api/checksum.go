@@ -17,8 +17,8 @@ import (
 	"github.com/minio/crc64nvme"
 	"github.com/zeebo/xxh3"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // The two kinds of checksum that an object in parts can have.
@@ -88,8 +88,8 @@ func (x *exchange) takeChecksum() (found algorithm, value string, err error) {
 }
 
 // checksumOf returns the one checksum that a label may have.
-func checksumOf(label *entry.Label) (algorithm, string) {
-	if sums := label.GetSums(); len(sums) > 0 {
+func checksumOf(attributes *entry.Attributes) (algorithm, string) {
+	if sums := attributes.GetSums(); len(sums) > 0 {
 		return algorithm(sums[0].Name), sums[0].Value
 	}
 	return "", ""
@@ -105,21 +105,21 @@ func checksumType(value string) string {
 	return fullObject
 }
 
-func (x *exchange) showChecksum(label *entry.Label) {
-	if a, value := checksumOf(label); a != "" {
+func (x *exchange) showChecksum(attributes *entry.Attributes) {
+	if a, value := checksumOf(attributes); a != "" {
 		x.w.Header().Set(a.header(), value)
 	}
 }
 
-func (x *exchange) showObjectChecksum(label *entry.Label) {
-	if a, value := checksumOf(label); a != "" {
-		x.showChecksum(label)
+func (x *exchange) showObjectChecksum(attributes *entry.Attributes) {
+	if a, value := checksumOf(attributes); a != "" {
+		x.showChecksum(attributes)
 		x.w.Header().Set("X-Amz-Checksum-Type", checksumType(value))
 	}
 }
 
-func checksumElements(label *entry.Label) []element {
-	if a, value := checksumOf(label); a != "" {
+func checksumElements(attributes *entry.Attributes) []element {
+	if a, value := checksumOf(attributes); a != "" {
 		return []element{{xml.Name{Local: "Checksum" + string(a)}, value}}
 	}
 	return nil
@@ -136,7 +136,7 @@ func (a algorithm) check(value string) error {
 func base64Sum(h hash.Hash) string { return base64.StdEncoding.EncodeToString(h.Sum(nil)) }
 
 func rawChecksum(part *catalog.Part) []byte {
-	_, value := checksumOf(part.Label)
+	_, value := checksumOf(part.Attributes)
 	raw, _ := base64.StdEncoding.DecodeString(value) // base64Sum wrote it.
 	return raw
 }

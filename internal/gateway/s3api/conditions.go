@@ -4,8 +4,8 @@ import (
 	"errors"
 	"net/http"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // conditions returns those of the If-Match and If-None-Match that have a prefix.

@@ -6,9 +6,9 @@ import (
 	"net/url"
 	"strings"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
@@ -62,7 +62,7 @@ type copyResult struct {
 }
 
 func (x *exchange) copy() error {
-	fields, tier, err := x.attributes()
+	fields, tier, err := x.requestedAttributes()
 	named, namedErr := x.namedAlgorithm("X-Amz-Checksum-Algorithm")
 	directive := cmp.Or(x.header("X-Amz-Metadata-Directive"), "COPY")
 	if err := cmp.Or(err, namedErr); err != nil {
@@ -79,21 +79,21 @@ func (x *exchange) copy() error {
 	case err != nil:
 		return err
 	case ontoItself && directive == "REPLACE":
-		return x.copyOntoItself(from, &entry.Label{Fields: fields}, tier, named)
+		return x.copyOntoItself(from, &entry.Attributes{Fields: fields}, tier, named)
 	case from.name == x.name() && named == "" && !x.has("X-Amz-Storage-Class"):
 		return invalidRequest("a copy of an object onto itself must change its metadata or storage class")
 	case ontoItself:
 		return x.copyOntoItself(from, nil, tier, named)
 	case directive == "COPY":
-		fields = from.info.Label.GetFields()
+		fields = from.info.Attributes.GetFields()
 	}
-	inherited, _ := checksumOf(from.info.Label)
+	inherited, _ := checksumOf(from.info.Attributes)
 	b := newBody(from, from.length, cmp.Or(named, inherited))
 	info, err := x.store(b, fields, tier, x.conditions(""))
 	if err != nil {
 		return err
 	}
-	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ModifiedAt), checksumElements(b.label(nil)), fullObject})
+	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ModifiedAt), checksumElements(b.attributes(nil)), fullObject})
 }
 
 func (x *exchange) copyPart() error {
@@ -118,6 +118,6 @@ func (x *exchange) copyPart() error {
 	if err != nil {
 		return err
 	}
-	label := b.label(nil)
-	return x.answerDocument("CopyPartResult", copyResult{ETag: quoted(label.Tag), LastModified: timestamp(info.ModifiedAt), Checksums: checksumElements(label)})
+	attributes := b.attributes(nil)
+	return x.answerDocument("CopyPartResult", copyResult{ETag: quoted(attributes.Tag), LastModified: timestamp(info.ModifiedAt), Checksums: checksumElements(attributes)})
 }

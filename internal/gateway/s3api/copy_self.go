@@ -9,10 +9,10 @@ import (
 	"strconv"
 	"strings"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // To copy an object onto itself is S3's only way to change its metadata or storage class.
@@ -32,25 +32,25 @@ func (x *exchange) isDestination(from *source) (bool, error) {
 
 // copyOntoItself writes no byte. With a nil label the object keeps its metadata, and
 // without an algorithm its checksum.
-func (x *exchange) copyOntoItself(from *source, label *entry.Label, tier entry.Tier, a algorithm) error {
+func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, tier entry.Tier, a algorithm) error {
 	if !x.conditions("").Met(from.info) {
 		return files.ErrConditionFailed
 	}
-	request := x.request(catalog.Verb_VERB_RELABEL)
+	request := x.request(catalog.Verb_VERB_SET_ATTRIBUTES)
 	request.Tier, request.Conditions = tier, &catalog.Conditions{File: &from.info.File}
 	if a != "" || x.hasConditions() { // Then it rests on the content that was found.
 		request.Conditions.Match = []string{from.info.ETag()}
 	}
-	summed := from.info.Label
+	summed := from.info.Attributes
 	if a != "" {
 		b := newBody(from, from.length, a)
 		if _, err := io.Copy(io.Discard, b); err != nil {
 			return err
 		}
-		summed = b.label(nil)
-		label = &entry.Label{Fields: cmp.Or(label, from.info.Label).GetFields(), Sums: summed.Sums}
+		summed = b.attributes(nil)
+		attributes = &entry.Attributes{Fields: cmp.Or(attributes, from.info.Attributes).GetFields(), Sums: summed.Sums}
 	}
-	request.Label = label
+	request.Attributes = attributes
 	info, err := x.Files.Change(x.ctx, request)
 	if errors.Is(err, files.ErrConditionFailed) {
 		return problem.New(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
@@ -77,8 +77,8 @@ func noteSource(from *source) []*entry.Field {
 
 // commonSource returns the file that all of some parts were copied from, or zero.
 func commonSource(parts []*catalog.Part) uint64 {
-	source := parts[0].Label.Field(sourceField)
-	if slices.ContainsFunc(parts, func(p *catalog.Part) bool { return p.Label.Field(sourceField) != source }) {
+	source := parts[0].Attributes.Field(sourceField)
+	if slices.ContainsFunc(parts, func(p *catalog.Part) bool { return p.Attributes.Field(sourceField) != source }) {
 		return 0
 	}
 	file, _ := strconv.ParseUint(source, 10, 64) // Zero if they were uploaded.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 func heapBytes() int64 {
@@ -22,10 +22,10 @@ func heapBytes() int64 {
 
 // Each request here has decoded its document, and waits for a shard.
 func TestDecodedDocumentsStayWithinTheirMemory(t *testing.T) {
-	d := New(Config{}).(*door)
+	d := New(Config{}).(*handler)
 	var waiting []*completion
 	send := func(text string) error {
-		x := &exchange{door: d, ctx: t.Context(), signature: &signature{payload: unsignedPayload}}
+		x := &exchange{handler: d, ctx: t.Context(), signature: &signature{payload: unsignedPayload}}
 		x.r, waiting = httptest.NewRequest(http.MethodPost, "/", strings.NewReader(text)), append(waiting, &completion{})
 		return x.readDocument(waiting[len(waiting)-1])
 	}

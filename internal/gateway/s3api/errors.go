@@ -4,10 +4,10 @@ import (
 	"encoding/xml"
 	"net/http"
 
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 func badRequest(code, format string, arguments ...any) error {

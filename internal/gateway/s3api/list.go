@@ -91,7 +91,7 @@ func (x *exchange) listObjects(after string, shown *owner) (objectPage, error) {
 	}
 	objects := objectPage{page: p, Name: x.bucket, MaxKeys: p.limit}
 	for _, f := range p.files {
-		a, checksum := checksumOf(f.Info.Label)
+		a, checksum := checksumOf(f.Info.Attributes)
 		objects.Contents = append(objects.Contents, listedObject{
 			p.encode(f.Key), timestamp(f.Info.ModifiedAt), f.Info.ETag(), storageClasses[f.Info.Tier], string(a), checksumType(checksum), f.Size, shown,
 		})

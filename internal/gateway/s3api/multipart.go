@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"strings"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // An upload's label has the fields of the object to come, after these two if it is to have a checksum.
@@ -23,19 +23,19 @@ type plan struct {
 }
 
 func planOf(upload *catalog.Info) plan {
-	fields := upload.Label.GetFields()
+	fields := upload.Attributes.GetFields()
 	if len(fields) >= 2 && fields[0].Name == algorithmField {
 		return plan{algorithm(fields[0].Value), fields[1].Value, fields[2:]}
 	}
 	return plan{fields: fields}
 }
 
-func (p plan) label() *entry.Label {
+func (p plan) attributes() *entry.Attributes {
 	if p.algorithm == "" {
-		return &entry.Label{Fields: p.fields}
+		return &entry.Attributes{Fields: p.fields}
 	}
 	checksum := []*entry.Field{{Name: algorithmField, Value: string(p.algorithm)}, {Name: typeField, Value: p.checksumType}}
-	return &entry.Label{Fields: append(checksum, p.fields...)}
+	return &entry.Attributes{Fields: append(checksum, p.fields...)}
 }
 
 func (x *exchange) planChecksum() (p plan, err error) {
@@ -59,10 +59,10 @@ func (x *exchange) beginUpload() error {
 		return err
 	}
 	var tier entry.Tier
-	if p.fields, tier, err = x.attributes(); err != nil {
+	if p.fields, tier, err = x.requestedAttributes(); err != nil {
 		return err
 	}
-	id, err := x.Files.BeginUpload(x.ctx, x.name(), x.idempotencyKey(), p.label(), tier)
+	id, err := x.Files.BeginUpload(x.ctx, x.name(), x.idempotencyKey(), p.attributes(), tier)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (x *exchange) beginPart() (int64, algorithm, error) {
 
 func (x *exchange) storePart(b *body, number int64, fields []*entry.Field) (*catalog.Info, error) {
 	request := x.request(catalog.Verb_VERB_PUT_PART)
-	b.attach(request, func() *entry.Label { return b.label(fields) })
+	b.attach(request, func() *entry.Attributes { return b.attributes(fields) })
 	info, err := x.Files.PutPart(x.ctx, *request, x.uploadID(), number)
 	return info, b.explain(err)
 }
@@ -115,9 +115,9 @@ func (x *exchange) putPart() error {
 	if _, err := x.storePart(b, number, nil); err != nil {
 		return err
 	}
-	label := b.label(nil)
-	x.w.Header()["ETag"] = []string{quoted(label.Tag)}
-	x.showChecksum(label)
+	attributes := b.attributes(nil)
+	x.w.Header()["ETag"] = []string{quoted(attributes.Tag)}
+	x.showChecksum(attributes)
 	return nil
 }
 
@@ -150,7 +150,7 @@ func (x *exchange) listParts() error {
 	var parts []part
 	var last int64
 	for _, p := range upload.Parts[:min(len(upload.Parts), int(limit))] {
-		parts, last = append(parts, part{p.Number, p.Length, quoted(p.Label.Tag), timestamp(p.WrittenAt), checksumElements(p.Label)}), p.Number
+		parts, last = append(parts, part{p.Number, p.Length, quoted(p.Attributes.Tag), timestamp(p.WrittenAt), checksumElements(p.Attributes)}), p.Number
 	}
 	p := planOf(upload.Info)
 	return x.answerDocument("ListPartsResult", struct {

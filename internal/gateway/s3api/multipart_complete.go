@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"strings"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // leastPartBytes is what S3 asks of every part but the last.
@@ -80,8 +80,8 @@ func (x *exchange) completeUpload() error {
 		Location, Bucket, Key, ETag string
 		Checksums                   []element
 		ChecksumType                string `xml:",omitempty"`
-	}{Location: x.location(), Bucket: x.bucket, Key: x.key, ETag: info.ETag(), Checksums: checksumElements(whole.Label)}
-	_, checksum := checksumOf(whole.Label)
+	}{Location: x.location(), Bucket: x.bucket, Key: x.key, ETag: info.ETag(), Checksums: checksumElements(whole.Attributes)}
+	_, checksum := checksumOf(whole.Attributes)
 	result.ChecksumType = checksumType(checksum)
 	return x.answerDocument("CompleteMultipartUploadResult", result)
 }
@@ -96,12 +96,12 @@ func (x *exchange) location() string {
 // describeWhole checks what the client says of the parts, and describes the object that they make.
 func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c completion) error {
 	p := planOf(upload.Info)
-	label, tags := &entry.Label{Fields: p.fields}, md5.New()
+	attributes, tags := &entry.Attributes{Fields: p.fields}, md5.New()
 	var parts []*catalog.Part
 	var size int64
 	for i, choice := range whole.Parts {
 		at, found := slices.BinarySearchFunc(upload.Parts, choice.Number, func(p *catalog.Part, n int64) int { return cmp.Compare(p.Number, n) })
-		if !found || upload.Parts[at].Label.Tag != choice.Tag || !hasChecksums(upload.Parts[at], c.Part[i].Checksums) {
+		if !found || upload.Parts[at].Attributes.Tag != choice.Tag || !hasChecksums(upload.Parts[at], c.Part[i].Checksums) {
 			return fmt.Errorf("%w: number %d with that ETag and checksum", files.ErrNoSuchPart, choice.Number)
 		}
 		part := upload.Parts[at]
@@ -110,27 +110,27 @@ func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c
 		}
 		tag, _ := hex.DecodeString(choice.Tag) // It is the part's own.
 		tags.Write(tag)
-		label.AddPart(part.Length)
+		attributes.AddPart(part.Length)
 		parts, size = append(parts, part), size+part.Length
 	}
 	if x.has("X-Amz-Mp-Object-Size") && x.header("X-Amz-Mp-Object-Size") != strconv.FormatInt(size, 10) {
 		return invalidRequest("the parts have %d bytes, not x-amz-mp-object-size", size)
 	}
-	label.Tag = fmt.Sprintf("%x-%d", tags.Sum(nil), len(parts))
-	whole.Label, whole.CopyOf = label, commonSource(parts)
-	return x.sumWhole(label, p, c, parts)
+	attributes.Tag = fmt.Sprintf("%x-%d", tags.Sum(nil), len(parts))
+	whole.Attributes, whole.CopyOf = attributes, commonSource(parts)
+	return x.sumWhole(attributes, p, c, parts)
 }
 
 func hasChecksums(part *catalog.Part, declared []element) bool {
-	a, value := checksumOf(part.Label)
+	a, value := checksumOf(part.Attributes)
 	return !slices.ContainsFunc(declared, func(e element) bool {
 		return e.Text != "" && (e.XMLName.Local != "Checksum"+string(a) || e.Text != value)
 	})
 }
 
 // sumWhole adds the checksum that the upload was begun with, and holds the client's against it.
-func (x *exchange) sumWhole(label *entry.Label, p plan, c completion, parts []*catalog.Part) error {
-	unusual := func(part *catalog.Part) bool { a, _ := checksumOf(part.Label); return a != defaultAlgorithm }
+func (x *exchange) sumWhole(attributes *entry.Attributes, p plan, c completion, parts []*catalog.Part) error {
+	unusual := func(part *catalog.Part) bool { a, _ := checksumOf(part.Attributes); return a != defaultAlgorithm }
 	if p.algorithm == "" && !slices.ContainsFunc(parts, unusual) {
 		p.algorithm, p.checksumType = defaultAlgorithm, fullObject
 	}
@@ -149,6 +149,6 @@ func (x *exchange) sumWhole(label *entry.Label, p plan, c completion, parts []*c
 	if bare, _, _ := strings.Cut(sum, "-"); c.algorithm != "" && c.checksum != sum && c.checksum != bare {
 		return badRequest("BadDigest", "the parts do not have that %s", p.algorithm)
 	}
-	label.Sums = []*entry.Field{{Name: string(p.algorithm), Value: sum}}
+	attributes.Sums = []*entry.Field{{Name: string(p.algorithm), Value: sum}}
 	return nil
 }

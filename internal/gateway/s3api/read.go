@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"strconv"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // selection is the bytes of one version that a read asks for.
@@ -75,7 +75,7 @@ func (x *exchange) selectBytes(info *catalog.Info) (s selection, err error) {
 	if err != nil {
 		return s, err
 	}
-	s.From, s.To, s.parts = info.Label.FindPart(number)
+	s.From, s.To, s.parts = info.Attributes.FindPart(number)
 	switch {
 	case x.has("Range"):
 		return s, invalidRequest("ask for a Range or a partNumber, not both")
@@ -116,7 +116,7 @@ func (x *exchange) beginRead(info *catalog.Info) (bool, error) {
 		header.Set("X-Amz-Mp-Parts-Count", strconv.FormatInt(s.parts, 10))
 	}
 	if x.header("X-Amz-Checksum-Mode") == "ENABLED" && served.To-served.From == info.Size {
-		x.showObjectChecksum(info.Label)
+		x.showObjectChecksum(info.Attributes)
 	}
 	x.showAttributes(info)
 	header.Set("Accept-Ranges", "bytes")

@@ -32,11 +32,11 @@ type route struct {
 }
 
 const (
-	labelHeaders  = " x-amz-meta- x-amz-storage-class x-amz-acl"
-	matchHeaders  = " if-match if-none-match"
-	readHeaders   = matchHeaders + " if-modified-since if-unmodified-since range if-range x-amz-checksum-mode"
-	sourceHeaders = " x-amz-copy-source-if-match x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since"
-	renameHeaders = " x-amz-client-token x-amz-rename-source-if-match x-amz-rename-source-if-none-match"
+	attributeHeaders = " x-amz-meta- x-amz-storage-class x-amz-acl"
+	matchHeaders     = " if-match if-none-match"
+	readHeaders      = matchHeaders + " if-modified-since if-unmodified-since range if-range x-amz-checksum-mode"
+	sourceHeaders    = " x-amz-copy-source-if-match x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since"
+	renameHeaders    = " x-amz-client-token x-amz-rename-source-if-match x-amz-rename-source-if-none-match"
 	// Nothing is ever retained, so there is nothing to bypass.
 	deleteHeaders = " x-amz-bypass-governance-retention"
 
@@ -60,16 +60,16 @@ var routes = []route{
 	{"list", onBucket, "GET", "", "", needs(keyring.Read), (*exchange).listByMarker, "max-keys marker" + listOptions, ""},
 	{"delete_many", onBucket, "POST", "delete", "", needs(keyring.Write), (*exchange).deleteMany, "", deleteHeaders},
 
-	{"begin_upload", onObject, "POST", "uploads", "", needs(keyring.Write), (*exchange).beginUpload, "", "x-amz-checksum-type" + labelHeaders},
+	{"begin_upload", onObject, "POST", "uploads", "", needs(keyring.Write), (*exchange).beginUpload, "", "x-amz-checksum-type" + attributeHeaders},
 	{"copy_part", onObject, "PUT", "uploadId", "x-amz-copy-source", needs(keyring.Write), (*exchange).copyPart, "partNumber", "x-amz-copy-source-range" + sourceHeaders},
 	{"put_part", onObject, "PUT", "uploadId", "", needs(keyring.Write), (*exchange).putPart, "partNumber", ""},
 	{"complete_upload", onObject, "POST", "uploadId", "", needs(keyring.Write), (*exchange).completeUpload, "", "x-amz-checksum-type x-amz-mp-object-size" + matchHeaders},
 	{"abort_upload", onObject, "DELETE", "uploadId", "", needs(keyring.Write), (*exchange).abortUpload, "", ""},
 	{"list_parts", onObject, "GET", "uploadId", "", needs(keyring.Read), (*exchange).listParts, "max-parts part-number-marker", ""},
 	{"rename", onObject, "PUT", "renameObject", "x-amz-rename-source", needs(keyring.Write), (*exchange).rename, "", matchHeaders + renameHeaders},
-	{"copy", onObject, "PUT", "", "x-amz-copy-source", needs(keyring.Write), (*exchange).copy, "", "x-amz-metadata-directive x-amz-tagging-directive" + labelHeaders + matchHeaders + sourceHeaders},
-	{"append", onObject, "PUT", "", "x-amz-write-offset-bytes", needs(keyring.Append), (*exchange).append, "", "x-amz-checksum-type" + labelHeaders + matchHeaders},
-	{"put", onObject, "PUT", "", "", needs(keyring.Write), (*exchange).put, "", "x-amz-checksum-type" + labelHeaders + matchHeaders},
+	{"copy", onObject, "PUT", "", "x-amz-copy-source", needs(keyring.Write), (*exchange).copy, "", "x-amz-metadata-directive x-amz-tagging-directive" + attributeHeaders + matchHeaders + sourceHeaders},
+	{"append", onObject, "PUT", "", "x-amz-write-offset-bytes", needs(keyring.Append), (*exchange).append, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
+	{"put", onObject, "PUT", "", "", needs(keyring.Write), (*exchange).put, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
 	{"get_tagging", onObject, "GET", "tagging", "", needs(keyring.Read), (*exchange).getTagging, "", ""},
 	{"get", onObject, "GET", "", "", needs(keyring.Read), (*exchange).get, readOptions, readHeaders},
 	{"head", onObject, "HEAD", "", "", needs(keyring.Read), (*exchange).get, readOptions, readHeaders},

@@ -3,9 +3,9 @@ package s3api
 import (
 	"strconv"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // idempotencyKey is the invocation id, which the AWS SDKs give all attempts at one
@@ -18,18 +18,18 @@ func (x *exchange) request(verb catalog.Verb) *files.Request {
 }
 
 // attach makes a body the request's, and has it verified and labelled before it is committed.
-func (b *body) attach(request *files.Request, label func() *entry.Label) {
+func (b *body) attach(request *files.Request, attributes func() *entry.Attributes) {
 	request.Body, request.Length = b, b.length
-	request.Verify = func() (*entry.Label, error) {
+	request.Verify = func() (*entry.Attributes, error) {
 		if err := b.verify(); err != nil {
 			return nil, err
 		}
-		return label(), nil
+		return attributes(), nil
 	}
 }
 
 func (x *exchange) put() error {
-	fields, tier, err := x.attributes()
+	fields, tier, err := x.requestedAttributes()
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (x *exchange) put() error {
 		return err
 	}
 	x.showWritten(info)
-	x.showObjectChecksum(b.label(nil))
+	x.showObjectChecksum(b.attributes(nil))
 	return nil
 }
 
@@ -50,7 +50,7 @@ func (x *exchange) put() error {
 func (x *exchange) store(b *body, fields []*entry.Field, tier entry.Tier, conditions *catalog.Conditions) (*catalog.Info, error) {
 	request := x.request(catalog.Verb_VERB_PUT)
 	request.Tier, request.Conditions = tier, conditions
-	b.attach(request, func() *entry.Label { return b.label(fields) })
+	b.attach(request, func() *entry.Attributes { return b.attributes(fields) })
 	info, err := x.Files.Change(x.ctx, request)
 	return info, explainCondition(conditions, b.explain(err))
 }

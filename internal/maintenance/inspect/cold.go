@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // ColdStatus is the state of the cold tier.
@@ -33,7 +33,7 @@ func newColdStatus(nodes *roster.Roster) ColdStatus {
 	status.Reason = fmt.Sprintf("%s stripes need %d stores that are up and have room, and there are %d.", next.Label(), next.Width(), len(stores))
 	if len(stores) >= next.Width() {
 		status.Reason = fmt.Sprintf("%s stripes need %d stores with at most %d in any rack, and the racks are too few for that.",
-			next.Label(), next.Width(), next.Spare())
+			next.Label(), next.Width(), next.FailuresTolerated())
 	}
 	return status
 }

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 const inventoryPage = 4096
@@ -55,7 +55,7 @@ func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
 	errs := make([]error, len(stores))
 	task.Each(in.Runtime, len(stores), 16, func(i int) {
 		if stores[i].Serving() {
-			errs[i] = c.findStrays(ctx, stores[i].Target())
+			errs[i] = c.findOrphans(ctx, stores[i].Target())
 		}
 	})
 	err := errors.Join(append(errs, c.findUnrecorded(ctx))...)
@@ -87,7 +87,7 @@ func (c *check) audit(ctx context.Context, shard uint32) error {
 // second time, as they may just have been moved or deleted.
 func (c *check) compare(ctx context.Context, slabs []*catalog.Slab) error {
 	var doubtful []uint64
-	if err := c.tally(ctx, slabs, func(slab *catalog.Slab, _ int) { doubtful = append(doubtful, slab.Id) }); err != nil {
+	if err := c.countComplete(ctx, slabs, func(slab *catalog.Slab, _ int) { doubtful = append(doubtful, slab.Id) }); err != nil {
 		return err
 	}
 	records, err := c.Meta.Slabs(ctx, doubtful)
@@ -100,7 +100,7 @@ func (c *check) compare(ctx context.Context, slabs []*catalog.Slab) error {
 			again = append(again, record)
 		}
 	}
-	return c.tally(ctx, again, func(slab *catalog.Slab, copies int) {
+	return c.countComplete(ctx, again, func(slab *catalog.Slab, copies int) {
 		id := slab.Id
 		if copies < slab.Code.Needed() {
 			c.result.MissingChunks += max(c.extents[id], 1)
@@ -111,8 +111,8 @@ func (c *check) compare(ctx context.Context, slabs []*catalog.Slab) error {
 	})
 }
 
-// tally counts the slabs that have all their copies, and hands the others to lacking.
-func (c *check) tally(ctx context.Context, slabs []*catalog.Slab, lacking func(slab *catalog.Slab, copies int)) error {
+// countComplete counts the slabs that have all their copies, and hands the others to lacking.
+func (c *check) countComplete(ctx context.Context, slabs []*catalog.Slab, lacking func(slab *catalog.Slab, copies int)) error {
 	holdings, err := c.Holdings(ctx, slabs)
 	if err != nil {
 		return err

@@ -6,10 +6,10 @@ import (
 	"context"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/maintenance/inventory"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 const (
@@ -20,10 +20,10 @@ const (
 
 // Inspector looks at a cluster.
 type Inspector struct {
-	inventory.Taker
+	inventory.Checker
 	// NoteGone has this node report a slab that fsck found lost, so that the status knows of it too.
 	NoteGone func(slab uint64)
-	Harmless *Harmless
+	Unused   *UnusedSlabs
 }
 
 // observation is what could be learned in time. Whoever did not answer is nil.

@@ -61,7 +61,7 @@ func (*ReportRequest) Descriptor() ([]byte, []int) {
 // Report is a node's account of itself.
 type Report struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	Boot        uint64                 `protobuf:"varint,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	CpuSeconds  float64                `protobuf:"fixed64,2,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	MemoryBytes int64                  `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	StoredBytes int64                  `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
@@ -110,9 +110,9 @@ func (*Report) Descriptor() ([]byte, []int) {
 	return file_internal_maintenance_inspect_inspect_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Report) GetBoot() uint64 {
+func (x *Report) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Boot
+		return x.Incarnation
 	}
 	return 0
 }
@@ -322,17 +322,17 @@ type GroupReport struct {
 	Waiting string   `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Voters  []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// The rest is set by the leader.
-	Leads           bool     `protobuf:"varint,5,opt,name=leads,proto3" json:"leads,omitempty"`
-	CaughtUp        []uint64 `protobuf:"varint,6,rep,packed,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
-	SurveyedEpoch   uint64   `protobuf:"varint,7,opt,name=surveyed_epoch,json=surveyedEpoch,proto3" json:"surveyed_epoch,omitempty"`
-	EndangeredSlabs int64    `protobuf:"varint,8,opt,name=endangered_slabs,json=endangeredSlabs,proto3" json:"endangered_slabs,omitempty"`
-	UnreadableSlabs int64    `protobuf:"varint,9,opt,name=unreadable_slabs,json=unreadableSlabs,proto3" json:"unreadable_slabs,omitempty"`
+	Leads                bool     `protobuf:"varint,5,opt,name=leads,proto3" json:"leads,omitempty"`
+	CaughtUp             []uint64 `protobuf:"varint,6,rep,packed,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	ScannedEpoch         uint64   `protobuf:"varint,7,opt,name=scanned_epoch,json=scannedEpoch,proto3" json:"scanned_epoch,omitempty"`
+	UnderReplicatedSlabs int64    `protobuf:"varint,8,opt,name=under_replicated_slabs,json=underReplicatedSlabs,proto3" json:"under_replicated_slabs,omitempty"`
+	UnreadableSlabs      int64    `protobuf:"varint,9,opt,name=unreadable_slabs,json=unreadableSlabs,proto3" json:"unreadable_slabs,omitempty"`
 	// One for each store that the shard has barred and that is being drained.
 	Remainders []*Remainder `protobuf:"bytes,10,rep,name=remainders,proto3" json:"remainders,omitempty"`
 	// The last round of rebalancing of which the shard has done its part.
 	RebalancedRound uint64 `protobuf:"varint,11,opt,name=rebalanced_round,json=rebalancedRound,proto3" json:"rebalanced_round,omitempty"`
 	// It cannot tell the time.
-	Timeless bool `protobuf:"varint,20,opt,name=timeless,proto3" json:"timeless,omitempty"`
+	TimeUnknown bool `protobuf:"varint,20,opt,name=time_unknown,json=timeUnknown,proto3" json:"time_unknown,omitempty"`
 	// How long its oldest commit has been waiting.
 	BacklogSeconds float64 `protobuf:"fixed64,30,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
 	// Set by any replica: it waits because too few members answer.
@@ -418,16 +418,16 @@ func (x *GroupReport) GetCaughtUp() []uint64 {
 	return nil
 }
 
-func (x *GroupReport) GetSurveyedEpoch() uint64 {
+func (x *GroupReport) GetScannedEpoch() uint64 {
 	if x != nil {
-		return x.SurveyedEpoch
+		return x.ScannedEpoch
 	}
 	return 0
 }
 
-func (x *GroupReport) GetEndangeredSlabs() int64 {
+func (x *GroupReport) GetUnderReplicatedSlabs() int64 {
 	if x != nil {
-		return x.EndangeredSlabs
+		return x.UnderReplicatedSlabs
 	}
 	return 0
 }
@@ -453,9 +453,9 @@ func (x *GroupReport) GetRebalancedRound() uint64 {
 	return 0
 }
 
-func (x *GroupReport) GetTimeless() bool {
+func (x *GroupReport) GetTimeUnknown() bool {
 	if x != nil {
-		return x.Timeless
+		return x.TimeUnknown
 	}
 	return false
 }
@@ -561,9 +561,9 @@ var File_internal_maintenance_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"*internal/maintenance/inspect/inspect.proto\x12\x0equarry.inspect\x1a%internal/base/timeline/timeline.proto\"\x0f\n" +
-	"\rReportRequest\"\xaa\x03\n" +
-	"\x06Report\x12\x12\n" +
-	"\x04boot\x18\x01 \x01(\x04R\x04boot\x12\x1f\n" +
+	"\rReportRequest\"\xb8\x03\n" +
+	"\x06Report\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12!\n" +
@@ -586,23 +586,23 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xde\x04\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xee\x04\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12\x14\n" +
 	"\x05leads\x18\x05 \x01(\bR\x05leads\x12\x1b\n" +
-	"\tcaught_up\x18\x06 \x03(\x04R\bcaughtUp\x12%\n" +
-	"\x0esurveyed_epoch\x18\a \x01(\x04R\rsurveyedEpoch\x12)\n" +
-	"\x10endangered_slabs\x18\b \x01(\x03R\x0fendangeredSlabs\x12)\n" +
+	"\tcaught_up\x18\x06 \x03(\x04R\bcaughtUp\x12#\n" +
+	"\rscanned_epoch\x18\a \x01(\x04R\fscannedEpoch\x124\n" +
+	"\x16under_replicated_slabs\x18\b \x01(\x03R\x14underReplicatedSlabs\x12)\n" +
 	"\x10unreadable_slabs\x18\t \x01(\x03R\x0funreadableSlabs\x129\n" +
 	"\n" +
 	"remainders\x18\n" +
 	" \x03(\v2\x19.quarry.inspect.RemainderR\n" +
 	"remainders\x12)\n" +
-	"\x10rebalanced_round\x18\v \x01(\x04R\x0frebalancedRound\x12\x1a\n" +
-	"\btimeless\x18\x14 \x01(\bR\btimeless\x12'\n" +
+	"\x10rebalanced_round\x18\v \x01(\x04R\x0frebalancedRound\x12!\n" +
+	"\ftime_unknown\x18\x14 \x01(\bR\vtimeUnknown\x12'\n" +
 	"\x0fbacklog_seconds\x18\x1e \x01(\x01R\x0ebacklogSeconds\x12\x1b\n" +
 	"\tno_quorum\x18\x1f \x01(\bR\bnoQuorum\x128\n" +
 	"\tobjection\x18  \x01(\x0e2\x1a.quarry.timeline.ObjectionR\tobjection\x12'\n" +

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -30,7 +30,7 @@ func upload(c *rig.Cluster) (slab uint64) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // It cannot fail.
 	c.Must(c.Write(catalog.Verb_VERB_PUT, name, 0, content))
 	c.Sleep(time.Minute)
-	_, err := c.Files.Layout(context.Background(), name, func(*catalog.Info, *entry.Entry) error { return nil }, func(piece files.Piece) error {
+	_, err := c.Files.Layout(context.Background(), name, func(*catalog.Info, *entry.Entry) error { return nil }, func(piece files.PlacedExtent) error {
 		slab = piece.Chunk.Slab
 		return nil
 	})

@@ -44,7 +44,7 @@ func (m *Report) CloneVT() *Report {
 		return (*Report)(nil)
 	}
 	r := new(Report)
-	r.Boot = m.Boot
+	r.Incarnation = m.Incarnation
 	r.CpuSeconds = m.CpuSeconds
 	r.MemoryBytes = m.MemoryBytes
 	r.StoredBytes = m.StoredBytes
@@ -141,11 +141,11 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.Term = m.Term
 	r.Waiting = m.Waiting
 	r.Leads = m.Leads
-	r.SurveyedEpoch = m.SurveyedEpoch
-	r.EndangeredSlabs = m.EndangeredSlabs
+	r.ScannedEpoch = m.ScannedEpoch
+	r.UnderReplicatedSlabs = m.UnderReplicatedSlabs
 	r.UnreadableSlabs = m.UnreadableSlabs
 	r.RebalancedRound = m.RebalancedRound
-	r.Timeless = m.Timeless
+	r.TimeUnknown = m.TimeUnknown
 	r.BacklogSeconds = m.BacklogSeconds
 	r.NoQuorum = m.NoQuorum
 	r.Objection = m.Objection
@@ -220,7 +220,7 @@ func (this *Report) EqualVT(that *Report) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Boot != that.Boot {
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	if this.CpuSeconds != that.CpuSeconds {
@@ -401,10 +401,10 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 			return false
 		}
 	}
-	if this.SurveyedEpoch != that.SurveyedEpoch {
+	if this.ScannedEpoch != that.ScannedEpoch {
 		return false
 	}
-	if this.EndangeredSlabs != that.EndangeredSlabs {
+	if this.UnderReplicatedSlabs != that.UnderReplicatedSlabs {
 		return false
 	}
 	if this.UnreadableSlabs != that.UnreadableSlabs {
@@ -430,7 +430,7 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 	if this.RebalancedRound != that.RebalancedRound {
 		return false
 	}
-	if this.Timeless != that.Timeless {
+	if this.TimeUnknown != that.TimeUnknown {
 		return false
 	}
 	if this.BacklogSeconds != that.BacklogSeconds {
@@ -655,8 +655,8 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.Boot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Boot))
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -862,9 +862,9 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
-	if m.Timeless {
+	if m.TimeUnknown {
 		i--
-		if m.Timeless {
+		if m.TimeUnknown {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -896,13 +896,13 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.EndangeredSlabs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndangeredSlabs))
+	if m.UnderReplicatedSlabs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderReplicatedSlabs))
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.SurveyedEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurveyedEpoch))
+	if m.ScannedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScannedEpoch))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -1042,8 +1042,8 @@ func (m *Report) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Boot != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Boot))
+	if m.Incarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
 	if m.CpuSeconds != 0 {
 		n += 9
@@ -1171,11 +1171,11 @@ func (m *GroupReport) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.SurveyedEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SurveyedEpoch))
+	if m.ScannedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScannedEpoch))
 	}
-	if m.EndangeredSlabs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndangeredSlabs))
+	if m.UnderReplicatedSlabs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnderReplicatedSlabs))
 	}
 	if m.UnreadableSlabs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreadableSlabs))
@@ -1189,7 +1189,7 @@ func (m *GroupReport) SizeVT() (n int) {
 	if m.RebalancedRound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RebalancedRound))
 	}
-	if m.Timeless {
+	if m.TimeUnknown {
 		n += 3
 	}
 	if m.BacklogSeconds != 0 {
@@ -1314,9 +1314,9 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Boot = 0
+			m.Incarnation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1326,7 +1326,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Boot |= uint64(b&0x7F) << shift
+				m.Incarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2296,9 +2296,9 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SurveyedEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ScannedEpoch", wireType)
 			}
-			m.SurveyedEpoch = 0
+			m.ScannedEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2308,16 +2308,16 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SurveyedEpoch |= uint64(b&0x7F) << shift
+				m.ScannedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndangeredSlabs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderReplicatedSlabs", wireType)
 			}
-			m.EndangeredSlabs = 0
+			m.UnderReplicatedSlabs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2327,7 +2327,7 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EndangeredSlabs |= int64(b&0x7F) << shift
+				m.UnderReplicatedSlabs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2406,7 +2406,7 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timeless", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUnknown", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2423,7 +2423,7 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Timeless = bool(v != 0)
+			m.TimeUnknown = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BacklogSeconds", wireType)
@@ -2751,9 +2751,9 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Boot = 0
+			m.Incarnation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2763,7 +2763,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Boot |= uint64(b&0x7F) << shift
+				m.Incarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3745,9 +3745,9 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SurveyedEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ScannedEpoch", wireType)
 			}
-			m.SurveyedEpoch = 0
+			m.ScannedEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3757,16 +3757,16 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SurveyedEpoch |= uint64(b&0x7F) << shift
+				m.ScannedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndangeredSlabs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderReplicatedSlabs", wireType)
 			}
-			m.EndangeredSlabs = 0
+			m.UnderReplicatedSlabs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3776,7 +3776,7 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EndangeredSlabs |= int64(b&0x7F) << shift
+				m.UnderReplicatedSlabs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3855,7 +3855,7 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timeless", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUnknown", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3872,7 +3872,7 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Timeless = bool(v != 0)
+			m.TimeUnknown = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BacklogSeconds", wireType)

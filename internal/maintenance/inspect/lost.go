@@ -14,28 +14,28 @@ import (
 // beyond those that are promised for. No survey sees that, as surveys walk the records.
 // Whoever wants the slab does, and says so in its report.
 
-// Harmless remembers the reported slabs that no file needed, as nodes go on reporting
+// UnusedSlabs remembers the reported slabs that no file needed, as nodes go on reporting
 // them. It forgets each minute: a writer may yet commit to a slab whose record is gone.
-type Harmless struct {
+type UnusedSlabs struct {
 	mu    sync.Mutex
 	since time.Duration
 	slabs map[uint64]bool
 }
 
-func (h *Harmless) leaveOut(ids []uint64, now time.Duration) []uint64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.slabs == nil || now-h.since > time.Minute {
-		h.since, h.slabs = now, map[uint64]bool{}
+func (s *UnusedSlabs) leaveOut(ids []uint64, now time.Duration) []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.slabs == nil || now-s.since > time.Minute {
+		s.since, s.slabs = now, map[uint64]bool{}
 	}
-	return slices.DeleteFunc(ids, func(id uint64) bool { return h.slabs[id] })
+	return slices.DeleteFunc(ids, func(id uint64) bool { return s.slabs[id] })
 }
 
-func (h *Harmless) add(ids, but []uint64) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+func (s *UnusedSlabs) add(ids, but []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, id := range ids {
-		h.slabs[id] = !slices.Contains(but, id)
+		s.slabs[id] = !slices.Contains(but, id)
 	}
 }
 
@@ -46,7 +46,7 @@ func (in Inspector) countLost(ctx context.Context, reports []*Report) int {
 		gone = append(gone, report.GetGoneSlabs()...)
 	}
 	slices.Sort(gone)
-	gone = in.Harmless.leaveOut(slices.Compact(gone), in.Runtime.Elapsed())
+	gone = in.Unused.leaveOut(slices.Compact(gone), in.Runtime.Elapsed())
 	ctx, cancel := in.Runtime.WithTimeout(ctx, statusTimeout/4)
 	defer cancel()
 	var needed []uint64
@@ -55,7 +55,7 @@ func (in Inspector) countLost(ctx context.Context, reports []*Report) int {
 		if needed = append(needed, found...); err != nil {
 			break // A silent shard is a problem of its own.
 		}
-		in.Harmless.add(ids, found)
+		in.Unused.add(ids, found)
 	}
 	records, err := in.Meta.Slabs(ctx, needed)
 	if err != nil {

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // Objections returns, for each group that does not start for its folders' sake, the report with the gravest objection.

@@ -49,7 +49,7 @@ func (o observation) problems() []Problem {
 			problems = append(problems, Problem{node.Name + " is full.",
 				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", "Delete files, or add stores."})
 		// Without a root group no node can report, and that problem has been named already.
-		case leaders[roster.RootGroup] != nil && (node.Down || node.Boot != report.Boot):
+		case leaders[roster.RootGroup] != nil && (node.Down || node.Incarnation != report.Incarnation):
 			problems = append(problems, Problem{node.Name + " has not yet reported to the root group.",
 				"It tries every second.", "If this lasts, check that it can reach the meta nodes."})
 		case behind > 0:
@@ -75,39 +75,39 @@ func down(node *roster.Node) Problem {
 }
 
 func (o observation) clockProblems() []Problem {
-	timeless := 0
+	timeUnknown := 0
 	for _, leader := range Leaders(o.reports) {
-		if leader.Timeless {
-			timeless++
+		if leader.TimeUnknown {
+			timeUnknown++
 		}
 	}
-	if timeless == 0 {
+	if timeUnknown == 0 {
 		return nil
 	}
 	return []Problem{{
-		fmt.Sprintf("Metadata groups cannot tell the time (%d of %d): their nodes' clocks disagree, and the node that could settle it is missing.", timeless, len(o.roster.Groups)),
+		fmt.Sprintf("Metadata groups cannot tell the time (%d of %d): their nodes' clocks disagree, and the node that could settle it is missing.", timeUnknown, len(o.roster.Groups)),
 		"They refuse writes, and reads of files that may have expired, rather than let a file expire early.",
 		"Set the meta nodes' clocks, or bring back the one that is down.",
 	}}
 }
 
 func (o observation) slabProblems() (problems []Problem) {
-	var endangered, unreadable, unsurveyed int64
+	var underReplicated, unreadable, unsurveyed int64
 	epoch, current := o.roster.StoresEpoch(), map[uint32]*GroupReport{}
 	for _, report := range o.reports {
 		for _, group := range report.GetGroups() {
-			if group.SurveyedEpoch == epoch {
+			if group.ScannedEpoch == epoch {
 				current[group.Group] = group
 			}
 		}
 	}
 	for group, leader := range Leaders(o.reports) {
-		survey := leader
-		if survey.SurveyedEpoch != epoch && current[group] != nil {
-			survey = current[group] // The last leader's.
+		scan := leader
+		if scan.ScannedEpoch != epoch && current[group] != nil {
+			scan = current[group] // The last leader's.
 		}
-		endangered, unreadable = endangered+survey.EndangeredSlabs, unreadable+survey.UnreadableSlabs
-		if group != roster.RootGroup && survey.SurveyedEpoch != epoch {
+		underReplicated, unreadable = underReplicated+scan.UnderReplicatedSlabs, unreadable+scan.UnreadableSlabs
+		if group != roster.RootGroup && scan.ScannedEpoch != epoch {
 			unsurveyed++
 		}
 	}
@@ -120,8 +120,8 @@ func (o observation) slabProblems() (problems []Problem) {
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs have no copy within reach, or too few fragments.", unreadable),
 			"Reads that need them fail.", "Bring back the stores that are down, with their disks."})
 	}
-	if endangered > 0 {
-		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", endangered),
+	if underReplicated > 0 {
+		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", underReplicated),
 			"They are being copied, the most endangered first; those of a store that is down, after a minute.", "Keep at least three stores up, with free space; for stripes, as many as they are wide."})
 	}
 	if unsurveyed > 0 {

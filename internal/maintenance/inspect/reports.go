@@ -3,9 +3,9 @@ package inspect
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // Reports asks nodes for their accounts. That of one which does not answer soon is nil.

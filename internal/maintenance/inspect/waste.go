@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -48,8 +48,8 @@ func (c *check) countOrphan(info *store.CopyInfo, bytes int64) {
 	c.result.OldestOrphanSeconds = max(c.result.OldestOrphanSeconds, c.Runtime.Now().Unix()-info.ModifiedUnix)
 }
 
-// findStrays counts a store's copies that no record lists.
-func (c *check) findStrays(ctx context.Context, address string) error {
+// findOrphans counts a store's copies that no record lists.
+func (c *check) findOrphans(ctx context.Context, address string) error {
 	for request := (&store.ListRequest{Limit: inventoryPage}); ; {
 		listing, cancel := c.Runtime.WithTimeout(ctx, 5*statusTimeout)
 		copies, err := c.Stores.List(listing, address, request)

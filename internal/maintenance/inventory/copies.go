@@ -5,14 +5,14 @@ import (
 	"maps"
 	"slices"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 // Copies returns what the stores say about each copy of each slab, in the records'
 // order. A copy whose store is down or did not answer is nil.
-func (t Taker) Copies(ctx context.Context, slabs []*catalog.Slab) [][]*store.CopyInfo {
+func (t Checker) Copies(ctx context.Context, slabs []*catalog.Slab) [][]*store.CopyInfo {
 	infos := make([][]*store.CopyInfo, len(slabs))
 	ids, places := map[string][]*store.CopyID{}, map[string][]**store.CopyInfo{}
 	for i, slab := range slabs {

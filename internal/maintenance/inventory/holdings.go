@@ -17,10 +17,10 @@ type Holding struct {
 }
 
 // Holdings asks every shard that may name the slabs.
-func (t Taker) Holdings(ctx context.Context, slabs []*catalog.Slab) (map[uint64]Holding, error) {
+func (t Checker) Holdings(ctx context.Context, slabs []*catalog.Slab) (map[uint64]Holding, error) {
 	byShard := map[uint32][]uint64{}
 	for _, slab := range slabs {
-		for _, shard := range slab.Namers(t.Meta.Shards()) {
+		for _, shard := range slab.ReferringShards(t.Meta.Shards()) {
 			byShard[shard] = append(byShard[shard], slab.Id)
 		}
 	}

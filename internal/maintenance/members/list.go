@@ -6,8 +6,8 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/maintenance/inspect"
-	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // State is how far a node is on its way out.

@@ -12,8 +12,8 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/keyring"
-	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // The errors of an Operator that mean that nothing has changed.

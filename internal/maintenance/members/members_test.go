@@ -10,18 +10,18 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/maintenance/members"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -122,7 +122,7 @@ func TestNoSlabIsRecordedOnADrainedStore(t *testing.T) {
 	})
 }
 
-func TestADrainThatIsCalledOffAtOnceLeavesNoBar(t *testing.T) {
+func TestADrainThatIsCalledOffAtOnceLeavesNoCordon(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
 		for pause := time.Duration(0); pause < time.Second; pause += 25 * time.Millisecond {
 			c.Must(c.Operator().Drain(context.Background(), "store-4"))
@@ -187,7 +187,7 @@ func TestADrainThatEndsTheStripesNeedsRoomForTheirCopies(t *testing.T) {
 }
 
 // The attempts at lost slabs together take longer than the pause between surveys.
-func TestSlabsThatCannotBeMendedHoldUpNoOthersMoves(t *testing.T) {
+func TestSlabsThatCannotBeRepairedHoldUpNoOthersMoves(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 5}, func(c *rig.Cluster) {
 		ctx := context.Background()
 		fill(c, 30)

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 )
 
 // AcceptLoss has the metadata groups that the stores keep from starting go on from what

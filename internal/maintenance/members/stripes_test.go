@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/maintenance/repair"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/test/rig"
 )
 

@@ -9,7 +9,7 @@ import (
 
 // makeRoom has a full cluster empty slabs that are not yet half dead. It takes one a
 // pass, so that little is copied in vain once there is room again.
-func (s *shardChores) makeRoom(ctx context.Context) error {
+func (s *shardGC) makeRoom(ctx context.Context) error {
 	if !placement.Full(s.Meta.Roster()) {
 		return nil
 	}
@@ -18,7 +18,7 @@ func (s *shardChores) makeRoom(ctx context.Context) error {
 		return err
 	}
 	if s.afterHold = answer.LastId; len(answer.Holds) > 0 {
-		_, err = s.Meta.Do(ctx, s.shard, &catalog.Command{Kind: &catalog.Command_StrandSlab{StrandSlab: answer.Holds[0].Slab}})
+		_, err = s.Meta.Do(ctx, s.shard, &catalog.Command{Kind: &catalog.Command_EvacuateSlab{EvacuateSlab: answer.Holds[0].Slab}})
 	}
 	return err
 }

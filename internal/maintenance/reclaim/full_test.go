@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -71,7 +71,7 @@ func TestDeletingSomeFilesOfEachSlabMakesRoom(t *testing.T) {
 						name := fmt.Sprint("default/", written)
 						_, err := c.Files.Change(ctx, &files.Request{
 							Verb: catalog.Verb_VERB_PUT, Name: name, Body: bytes.NewReader(content), Length: int64(len(content)),
-							Tier: of.tier, Verify: func() (*entry.Label, error) { return &entry.Label{}, nil },
+							Tier: of.tier, Verify: func() (*entry.Attributes, error) { return &entry.Attributes{}, nil },
 						})
 						if errors.Is(err, chunks.ErrNoSpace) {
 							refusals++

@@ -16,13 +16,13 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
@@ -35,7 +35,7 @@ const (
 
 	// The longest that an orphan lives in a healthy cluster: its writer keeps the
 	// slab open, dies, and loses its lease; a few passes follow; a late write is swept.
-	longestOrphanLife = chunks.LongestSlabAge + lease.LongestPause + lease.Length + 4*((1+mostSkips)*passPause+passTimeout) + longestStraysPause
+	longestOrphanLife = chunks.LongestSlabAge + lease.LongestPause + lease.Length + 4*((1+mostSkips)*passPause+passTimeout) + longestOrphanPause
 
 	_ = uint64(10*time.Minute/3 - longestOrphanLife) // Asserts that the promised ten minutes have slack.
 )
@@ -51,9 +51,9 @@ type Reclaimer struct {
 
 // Run works until ctx ends.
 func (r Reclaimer) Run(ctx context.Context) {
-	shards := make([]shardChores, r.Meta.Shards())
+	shards := make([]shardGC, r.Meta.Shards())
 	for i := range shards {
-		shards[i] = shardChores{Reclaimer: r, shard: uint32(i + 1)}
+		shards[i] = shardGC{Reclaimer: r, shard: uint32(i + 1)}
 	}
 	task.Poll(ctx, r.Runtime, passPause, len(shards), func(i int) func() {
 		s := &shards[i]
@@ -74,8 +74,8 @@ func (r Reclaimer) Run(ctx context.Context) {
 	})
 }
 
-// shardChores is what is remembered between passes. Losing it only costs time.
-type shardChores struct {
+// shardGC is what is remembered between passes. Losing it only costs time.
+type shardGC struct {
 	Reclaimer
 	shard  uint32
 	timers leaseTimers
@@ -91,44 +91,44 @@ type shardChores struct {
 	skips int
 }
 
-// agenda is what one pass has to do.
-type agenda struct {
-	*catalog.Chores
+// workList is what one pass has to do.
+type workList struct {
+	*catalog.PendingGC
 	slabs []*catalog.Slab
-	// tidying are the chores that concern this shard alone.
-	tidying []*catalog.Command
+	// localWork are the chores that concern this shard alone.
+	localWork []*catalog.Command
 }
 
 // look returns nil if the shard has nothing to do, or another leader. It sends no message.
 // What it sees may be a little stale, which is no worse than a reclaimer that is a little late.
-func (s *shardChores) look() *agenda {
+func (s *shardGC) look() *workList {
 	term, leading := s.Local.Leading(s.shard)
 	if !leading {
 		return nil
 	}
-	answer, leading := s.Local.Peek(s.shard, &catalog.Query{Kind: &catalog.Query_Chores{Chores: &catalog.Page{After: s.after, AfterHold: s.afterDeadHold}}})
+	answer, leading := s.Local.Peek(s.shard, &catalog.Query{Kind: &catalog.Query_PendingGc{PendingGc: &catalog.Page{After: s.after, AfterHold: s.afterDeadHold}}})
 	if !leading {
 		return nil
 	}
 	if s.after = 0; answer.More {
 		s.after = answer.LastId
 	}
-	s.afterDeadHold = answer.Chores.LastHold
-	a := &agenda{Chores: answer.Chores, slabs: answer.Slabs, tidying: s.tidying(term, answer.Chores)}
+	s.afterDeadHold = answer.PendingGc.LastHold
+	a := &workList{PendingGC: answer.PendingGc, slabs: answer.Slabs, localWork: s.localWork(term, answer.PendingGc)}
 	if !a.Sweep {
 		s.sweepsBehind = 0
 	}
-	if !a.Sweep && len(a.slabs)+len(a.tidying)+len(a.Notices)+len(a.StalledTransactions) == 0 && !placement.Full(s.Meta.Roster()) {
+	if !a.Sweep && len(a.slabs)+len(a.localWork)+len(a.OutboxMessages)+len(a.StalledTransactions) == 0 && !placement.Full(s.Meta.Roster()) {
 		return nil
 	}
 	return a
 }
 
 // pass does one round of chores, and reports whether the next should follow at once.
-func (s *shardChores) pass(ctx context.Context, work *agenda) (again bool) {
+func (s *shardGC) pass(ctx context.Context, work *workList) (again bool) {
 	ctx, cancel := s.Runtime.WithTimeout(ctx, passTimeout)
 	defer cancel()
-	chores, byState := work.Chores, map[catalog.SlabState][]*catalog.Slab{}
+	pendingGC, byState := work.PendingGC, map[catalog.SlabState][]*catalog.Slab{}
 	var unfenced []*catalog.Slab
 	for _, slab := range work.slabs {
 		byState[slab.State] = append(byState[slab.State], slab)
@@ -138,10 +138,10 @@ func (s *shardChores) pass(ctx context.Context, work *agenda) (again bool) {
 	}
 	var errs [8]error
 	task.All(s.Runtime,
-		func() { _, errs[0] = s.Meta.DoAll(ctx, s.shard, work.tidying) },
-		func() { errs[1] = s.sweep(ctx, chores) },
-		func() { errs[2] = s.deliver(ctx, chores.Notices) },
-		func() { errs[3] = s.finish(ctx, chores.StalledTransactions) },
+		func() { _, errs[0] = s.Meta.DoAll(ctx, s.shard, work.localWork) },
+		func() { errs[1] = s.sweep(ctx, pendingGC) },
+		func() { errs[2] = s.deliver(ctx, pendingGC.OutboxMessages) },
+		func() { errs[3] = s.finish(ctx, pendingGC.StalledTransactions) },
 		func() { errs[4] = s.close(ctx, unfenced) },
 		func() { errs[5] = s.seal(ctx, byState[catalog.SlabState_SLAB_STATE_CLOSED]) },
 		func() { errs[6] = s.delete(ctx, byState[catalog.SlabState_SLAB_STATE_CONDEMNED]) },
@@ -154,36 +154,36 @@ func (s *shardChores) pass(ctx context.Context, work *agenda) (again bool) {
 	return err == nil && s.sweepsBehind > 0
 }
 
-func (s *shardChores) tidying(term uint64, chores *catalog.Chores) (commands []*catalog.Command) {
-	if rules := s.Meta.Roster().Rulebook; rules.GetRevision() > chores.RulesRevision {
+func (s *shardGC) localWork(term uint64, pendingGC *catalog.PendingGC) (commands []*catalog.Command) {
+	if rules := s.Meta.Roster().RuleSet; rules.GetRevision() > pendingGC.RulesRevision {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: rules}})
 	}
-	if awaited := chores.AwaitedCode; awaited.Striped() && awaited <= placement.ColdCode(s.Meta.Roster()) {
+	if awaited := pendingGC.AwaitedCode; awaited.Striped() && awaited <= placement.ColdCode(s.Meta.Roster()) {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_OfferCode{OfferCode: awaited}})
 	}
-	for _, lapsed := range s.timers.advance(term, s.Runtime.Elapsed(), chores.Leases) {
+	for _, lapsed := range s.timers.advance(term, s.Runtime.Elapsed(), pendingGC.Leases) {
 		s.Logger.Info("a lease has lapsed", "shard", s.shard, "holder", lapsed.Holder)
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_ExpireLease{ExpireLease: lapsed}})
 	}
-	for _, slab := range chores.ReleasableHolds {
+	for _, slab := range pendingGC.ReleasableHolds {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_ReleaseHold{ReleaseHold: slab}})
 	}
 	return commands
 }
 
 // deliver carries this shard's notices to the others, and then forgets them.
-func (s *shardChores) deliver(ctx context.Context, notices []*catalog.Notice) error {
-	byShard := map[uint32][]*catalog.Notice{}
-	for _, notice := range notices {
-		byShard[notice.Shard] = append(byShard[notice.Shard], notice)
+func (s *shardGC) deliver(ctx context.Context, messages []*catalog.OutboxMessage) error {
+	byShard := map[uint32][]*catalog.OutboxMessage{}
+	for _, message := range messages {
+		byShard[message.Shard] = append(byShard[message.Shard], message)
 	}
 	shards := slices.Sorted(maps.Keys(byShard))
 	errs := make([]error, len(shards))
 	task.Each(s.Runtime, len(shards), len(shards), func(i int) {
 		var commands, delivered []*catalog.Command
-		for _, notice := range byShard[shards[i]] {
-			commands = append(commands, notice.Command)
-			delivered = append(delivered, &catalog.Command{Kind: &catalog.Command_ForgetNotice{ForgetNotice: notice.Id}})
+		for _, message := range byShard[shards[i]] {
+			commands = append(commands, message.Command)
+			delivered = append(delivered, &catalog.Command{Kind: &catalog.Command_ForgetOutboxMessage{ForgetOutboxMessage: message.Id}})
 		}
 		if _, errs[i] = s.Meta.DoAll(ctx, shards[i], commands); errs[i] == nil {
 			_, errs[i] = s.Meta.DoAll(ctx, s.shard, delivered)
@@ -192,7 +192,7 @@ func (s *shardChores) deliver(ctx context.Context, notices []*catalog.Notice) er
 	return errors.Join(errs...)
 }
 
-func (s *shardChores) finish(ctx context.Context, transactions []uint64) error {
+func (s *shardGC) finish(ctx context.Context, transactions []uint64) error {
 	errs := make([]error, len(transactions))
 	task.Each(s.Runtime, len(transactions), 16, func(i int) {
 		errs[i] = s.Meta.Unblock(ctx, &catalog.Blocker{Transaction: transactions[i]})

@@ -6,14 +6,14 @@ import (
 	"maps"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/maintenance/inventory"
-	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // close fences slabs in the shards that have yet to, and tells their home shard the outcome.
-func (s *shardChores) close(ctx context.Context, slabs []*catalog.Slab) error {
+func (s *shardGC) close(ctx context.Context, slabs []*catalog.Slab) error {
 	if len(slabs) == 0 {
 		return nil
 	}
@@ -64,7 +64,7 @@ func closingOf(slab *catalog.Slab, asked []uint32, results map[uint32][]*catalog
 }
 
 // seal gives the copies of closed slabs their final shape.
-func (s *shardChores) seal(ctx context.Context, slabs []*catalog.Slab) error {
+func (s *shardGC) seal(ctx context.Context, slabs []*catalog.Slab) error {
 	nodes, commands := s.Meta.Roster(), make([]*catalog.Command, len(slabs))
 	sealing, cancel := s.Runtime.WithTimeout(ctx, passTimeout/2)
 	defer cancel()
@@ -89,7 +89,7 @@ func (s *shardChores) seal(ctx context.Context, slabs []*catalog.Slab) error {
 
 // delete removes the copies of condemned slabs, and then their records. A store
 // that misses this finds the verdict in its own sweep.
-func (s *shardChores) delete(ctx context.Context, slabs []*catalog.Slab) error {
+func (s *shardGC) delete(ctx context.Context, slabs []*catalog.Slab) error {
 	byStore := map[string][]*store.CopyID{}
 	var commands []*catalog.Command
 	for _, slab := range slabs {

@@ -5,27 +5,27 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 const (
-	// After a sweep, the shard is its users' for sweepRest times as long as the commit took.
-	sweepRest      = 6
-	leastSweepRest = 40 * time.Millisecond
-	mostSweepRest  = 100 * time.Millisecond
-	// For each patientPasses that a shard stays behind, a commit carries one sweep more:
+	// After a sweep, the shard is its users' for sweepIdleFactor times as long as the commit took.
+	sweepIdleFactor    = 6
+	shortestSweepPause = 40 * time.Millisecond
+	longestSweepPause  = 100 * time.Millisecond
+	// For each passesPerExtraSweep that a shard stays behind, a commit carries one sweep more:
 	// users come first, but cannot make garbage faster than it goes for ever.
-	patientPasses    = 300
-	mostSweepsAtOnce = 32
+	passesPerExtraSweep = 300
+	mostSweepsAtOnce    = 32
 )
 
 // sweep works off what has come due in the shard, in short commits with rests
 // between them, for about as long as a pause between passes.
-func (s *shardChores) sweep(ctx context.Context, chores *catalog.Chores) error {
+func (s *shardGC) sweep(ctx context.Context, pendingGC *catalog.PendingGC) error {
 	one := []*catalog.Command{{Kind: &catalog.Command_Sweep{Sweep: &catalog.Sweep{}}}}
-	commands := slices.Repeat(one, min(1+s.sweepsBehind/patientPasses, mostSweepsAtOnce))
-	for more, end := chores.Sweep, s.Runtime.Elapsed()+passPause; more; {
+	commands := slices.Repeat(one, min(1+s.sweepsBehind/passesPerExtraSweep, mostSweepsAtOnce))
+	for more, end := pendingGC.Sweep, s.Runtime.Elapsed()+passPause; more; {
 		began := s.Runtime.Elapsed()
 		if began > end {
 			s.sweepsBehind++
@@ -36,7 +36,7 @@ func (s *shardChores) sweep(ctx context.Context, chores *catalog.Chores) error {
 			return err
 		}
 		if more = results[len(results)-1].SweepAgain; more {
-			task.Sleep(ctx, s.Runtime, min(max(sweepRest*(s.Runtime.Elapsed()-began), leastSweepRest), mostSweepRest))
+			task.Sleep(ctx, s.Runtime, min(max(sweepIdleFactor*(s.Runtime.Elapsed()-began), shortestSweepPause), longestSweepPause))
 		}
 	}
 	s.sweepsBehind = 0

@@ -3,10 +3,10 @@ package repack
 import (
 	"slices"
 
-	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/codec"
 )
 
 // encodesAtOnce bounds the cores that one round takes.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/storage/placement"
 )
 
@@ -60,11 +60,11 @@ func (j *job) starved() bool {
 }
 
 // load reads and plans a window for each look whose file still exists.
-func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, looks []*catalog.Look, effort Effort) ([]*job, error) {
-	queries := make([]*catalog.Query, len(looks))
-	for i, look := range looks {
-		look.Reader, look.Limit, look.Detail = r.session.Holder(), catalog.MaxPage, true
-		queries[i] = look.Query()
+func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, fileQueries []*catalog.FileQuery, effort Effort) ([]*job, error) {
+	queries := make([]*catalog.Query, len(fileQueries))
+	for i, fileQuery := range fileQueries {
+		fileQuery.Reader, fileQuery.Limit, fileQuery.Detail = r.session.Holder(), catalog.MaxPage, true
+		queries[i] = fileQuery.Query()
 	}
 	answers, err := r.meta.AskAll(ctx, shard, queries)
 	leaseless := func(a *catalog.Answer) bool { return a.Outcome() == catalog.Outcome_OUTCOME_NO_LEASE }
@@ -113,23 +113,23 @@ func outlivesItsExpiries(e *entry.Entry) bool {
 	return e.Expiry.Slides() || e.Progress.PostponedUntil != 0 && e.ExpiresAt() > e.Progress.PostponedUntil
 }
 
-func (j *job) review() *catalog.Review {
+func (j *job) report() *catalog.RepackReport {
 	e := j.entry
-	review := &catalog.Review{
+	report := &catalog.RepackReport{
 		File: e.Id, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion,
 		Cursor: j.plan.Cursor, Tail: j.plan.Tail, Incomplete: j.plan.Incomplete, Code: j.code,
 	}
 	if j.postponed {
-		review.PostponeUntil = e.ExpiresAt()
+		report.PostponeUntil = e.ExpiresAt()
 	}
 	for _, s := range j.swaps {
-		review.Failed = review.Failed || s.failed()
+		report.Failed = report.Failed || s.failed()
 		if !s.proposed && s.refused() {
-			review.Refusals = append(review.Refusals, s.result.ChangedInput)
+			report.Refusals = append(report.Refusals, s.result.ChangedInput)
 		}
 	}
-	if review.Failed && review.Cursor != 0 {
-		review.Cursor = max(review.Cursor, j.swaps[len(j.swaps)-1].request.To)
+	if report.Failed && report.Cursor != 0 {
+		report.Cursor = max(report.Cursor, j.swaps[len(j.swaps)-1].request.To)
 	}
-	return review
+	return report
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 func TestRepacksKeepToTheUsersRateUnlessTheyAreLate(t *testing.T) {
@@ -21,7 +21,7 @@ func TestRepacksKeepToTheUsersRateUnlessTheyAreLate(t *testing.T) {
 		"one of two":       {200 * megabyte, 2, 0, 125 * megabyte},
 		"late":             {200 * megabyte, 1, lateStep, 450 * megabyte},
 		"beside a trickle": {1000, 1, 0, slowestPace},
-		"far behind":       {200 * megabyte, 1, unhinderedAfter + time.Second, math.Inf(1)},
+		"far behind":       {200 * megabyte, 1, unthrottledAfter + time.Second, math.Inf(1)},
 		"without users":    {0, 1, 0, math.Inf(1)},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,21 +4,21 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 const (
 	// planBytes bounds what one window's swaps copy. Each recent refusal halves it,
 	// down to leastPlanBytes, and quarters the extents that are looked at.
 	planBytes      = 32 << 20
-	leastPlanBytes = 2 * catalog.LargePiece
+	leastPlanBytes = 2 * catalog.LargeExtent
 	leastExtents   = 4
 
 	// largeHole is a hole that is left open. A smaller one is filled with zeros.
 	largeHole = 1 << 20
-	// tailPieces is how many small pieces may gather at a file's end.
-	tailPieces = 20
+	// tailExtents is how many small pieces may gather at a file's end.
+	tailExtents = 20
 
 	hotSpotAge   = time.Second
 	mostHotSpots = 8
@@ -76,7 +76,7 @@ const (
 
 // NewPlan decides which ranges to rewrite. Once a file has had its plans, no
 // piece is staged, in a sparse slab or in the wrong tier, no two small pieces are neighbours except
-// at the end, and there are at most tailPieces of those.
+// at the end, and there are at most tailExtents of those.
 func NewPlan(w Window, effort Effort) Plan {
 	var refusals uint32
 	if effort != Thorough {
@@ -95,7 +95,7 @@ func NewPlan(w Window, effort Effort) Plan {
 		}
 		run := nextRun(rest, budget, hot)
 		rest = rest[len(run):]
-		last, grows := len(rest) == 0, run.Length() < catalog.LargePiece
+		last, grows := len(rest) == 0, run.Length() < catalog.LargeExtent
 		plan.Tail = run.To()
 		if last && grows {
 			plan.Tail = run.From()
@@ -134,7 +134,7 @@ func (w Window) hotSpots(effort Effort) (hot []*entry.Extent) {
 	return hot
 }
 
-func large(x *entry.Extent) bool { return x.Length >= catalog.LargePiece }
+func large(x *entry.Extent) bool { return x.Length >= catalog.LargeExtent }
 
 // mustMove leaves a cold file's stripes alone that are wider than new ones could be.
 func (w Window) mustMove(x *entry.Extent) bool {
@@ -185,7 +185,7 @@ func (w Window) mergeTail(run Range) (ranges []Range) {
 		pieces[i] = run[starts[i]:starts[i+1]]
 	}
 	merged := len(pieces)
-	if len(pieces) > tailPieces {
+	if len(pieces) > tailExtents {
 		merged = firstToMerge(pieces)
 	}
 	for _, piece := range pieces[:merged] {
@@ -205,7 +205,7 @@ func (w Window) mergeTail(run Range) (ranges []Range) {
 func firstToMerge(pieces []Range) int {
 	const growth = 4
 	end := pieces[len(pieces)-1].To()
-	for i, piece := range pieces[:tailPieces-1] {
+	for i, piece := range pieces[:tailExtents-1] {
 		if growth*piece.Length() <= end-piece.To() {
 			return i
 		}

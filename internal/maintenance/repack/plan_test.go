@@ -6,9 +6,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/internal/base/entry"
 )
 
 // paperFile is a layout that plans are carried out on, without any bytes.
@@ -32,7 +32,7 @@ func (f *paperFile) replace(from, to int64, with ...*entry.Extent) {
 
 func (f *paperFile) write(offset, length int64) {
 	if offset != f.size {
-		f.dirty = min(f.dirty, max(min(offset, f.size)-2*catalog.LargePiece, 0))
+		f.dirty = min(f.dirty, max(min(offset, f.size)-2*catalog.LargeExtent, 0))
 	}
 	f.replace(offset, offset+length, &entry.Extent{Offset: offset, Length: length, Chunk: &entry.Chunk{Staged: length <= 1<<20}})
 	f.size, f.written = max(f.size, offset+length), f.written+length
@@ -48,7 +48,7 @@ func (f *paperFile) pass(t rapid.TB, effort Effort) {
 			From:  from, Extents: slices.Clone(f.extents[first:last]), More: last < len(f.extents),
 		}, effort)
 		for _, r := range plan.Ranges {
-			if r.Length() > planBytes+2*catalog.LargePiece {
+			if r.Length() > planBytes+2*catalog.LargeExtent {
 				t.Fatalf("a range of %d bytes", r.Length())
 			}
 			count := (r.Length() + chunks.MaxLength - 1) / chunks.MaxLength

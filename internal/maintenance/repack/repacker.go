@@ -9,12 +9,12 @@ import (
 	"log/slog"
 	"time"
 
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/metadata/lease"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 const (
@@ -38,10 +38,10 @@ type Repacker struct {
 	// reserves is held by the one shard that is being served in a full cluster.
 	reserves *flow.Limit
 	// requested shares the repacks that users ask for between their keys.
-	requested *flow.Limit
-	throttle  *throttle
-	lanes     lanes
-	buffers   rpc.BufferPool
+	requested   *flow.Limit
+	throttle    *throttle
+	slabWriters slabWriters
+	buffers     rpc.BufferPool
 }
 
 // New returns a Repacker that writes under the session's leases.

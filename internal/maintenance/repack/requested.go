@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/placement"
@@ -26,7 +26,7 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 	shard, setbacks := entry.ShardOf(info.File), 0
 	var planned *entry.Entry // The file as it was when this window was last planned.
 	for from := int64(0); ; {
-		j, err := r.window(ctx, shard, &catalog.Look{Target: byID(info.File), From: from, To: info.Size}, planned)
+		j, err := r.window(ctx, shard, &catalog.FileQuery{Target: byID(info.File), From: from, To: info.Size}, planned)
 		// If a store has gone meanwhile, the next plan has a narrower code.
 		if err != nil && (j == nil || setbacks == mostSetbacks || j.code <= placement.ColdCode(r.meta.Roster())) {
 			return err
@@ -38,8 +38,8 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 			from, planned = j.plan.Cursor, nil
 		case refused >= 0:
 			// This review has no round, and only counts the refusals.
-			review := &catalog.Review{File: info.File, Refusals: j.review().Refusals}
-			_, _ = r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_Review{Review: review}})
+			report := &catalog.RepackReport{File: info.File, Refusals: j.report().Refusals}
+			_, _ = r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_RepackReport{RepackReport: report}})
 			return fmt.Errorf("%w: its %v", ErrInputsChanged, entry.Input(j.swaps[refused].result.ChangedInput))
 		case setbacks == mostSetbacks:
 			return fmt.Errorf("%w: the swap ended with %v", meta.ErrUnavailable, j.swaps[failed].result.GetOutcome())
@@ -52,10 +52,10 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 
 // window repacks one window. A second plan of it would take in what a user has changed
 // since the first, so that must refuse the repack here.
-func (r *Repacker) window(ctx context.Context, shard uint32, look *catalog.Look, planned *entry.Entry) (*job, error) {
+func (r *Repacker) window(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, planned *entry.Entry) (*job, error) {
 	cover := r.session.BeginRead(shard)
 	defer cover.End()
-	jobs, err := r.load(ctx, shard, cover, []*catalog.Look{look}, Thorough)
+	jobs, err := r.load(ctx, shard, cover, []*catalog.FileQuery{fileQuery}, Thorough)
 	if err != nil {
 		return nil, err
 	}

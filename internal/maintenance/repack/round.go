@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/internal/base/flow"
 )
 
 // These bound one commit, and with it how long users' commits wait behind it.

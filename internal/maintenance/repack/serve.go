@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
@@ -42,7 +42,7 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 				backlogs, _ := r.meta.Backlogs(ctx, node) // If it is down, others will lead its shards.
 				for _, backlog := range backlogs {
 					r.throttle.observe(r.rt.Elapsed(), backlog, r.meta.Roster().Count(config.Repacker))
-					if backlog.Due && r.onDuty(name, backlog.Shard) {
+					if backlog.Due && r.shouldServe(name, backlog.Shard) {
 						shards.Start(backlog.Shard, func() { r.workOff(ctx, name, backlog.Shard) })
 					}
 				}
@@ -55,13 +55,13 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 
 // workOff serves a shard for as long as it has much to do.
 func (r *Repacker) workOff(ctx context.Context, name string, shard uint32) {
-	for ctx.Err() == nil && r.onDuty(name, shard) {
+	for ctx.Err() == nil && r.shouldServe(name, shard) {
 		if placement.Full(r.meta.Roster()) {
 			r.makeRoom(ctx, shard)
 			return
 		}
 		round, err := r.serve(ctx, shard, Tiered)
-		if r.restAfter(ctx, shard, round.rest, err); !round.more {
+		if r.pauseAfter(ctx, shard, round.pause, err); !round.more {
 			return
 		}
 	}
@@ -80,17 +80,17 @@ func (r *Repacker) makeRoom(ctx context.Context, shard uint32) {
 		if !round.busy && err == nil {
 			return
 		}
-		if r.restAfter(ctx, shard, round.rest, err); !round.busy {
+		if r.pauseAfter(ctx, shard, round.pause, err); !round.busy {
 			return
 		}
 	}
 }
 
-func (r *Repacker) restAfter(ctx context.Context, shard uint32, rest time.Duration, err error) {
+func (r *Repacker) pauseAfter(ctx context.Context, shard uint32, pause time.Duration, err error) {
 	if err != nil && ctx.Err() == nil {
 		r.logger.Warn("repack failed, and will be tried again", "shard", shard, "cause", err)
 	}
-	task.Sleep(ctx, r.rt, rest)
+	task.Sleep(ctx, r.rt, pause)
 }
 
 // served is what came of serving a shard once.
@@ -98,79 +98,79 @@ type served struct {
 	// busy is set if it made a swap, or lacked only the room for one.
 	busy bool
 	// more is set if the shard will have more files due after the rest.
-	more bool
-	rest time.Duration
+	more  bool
+	pause time.Duration
 }
 
 // serve repacks one window each of the files that are due.
 func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (result served, err error) {
 	if err := r.session.Ensure(ctx, shard); err != nil {
-		return served{rest: idlePause}, err
+		return served{pause: idlePause}, err
 	}
 	files, err := r.meta.Claim(ctx, shard, claimFiles)
 	switch {
 	case err != nil:
-		return served{rest: idlePause}, err
+		return served{pause: idlePause}, err
 	case len(files) == 0:
 		return served{}, nil
 	case len(files) == claimFiles:
 		result = served{more: true}
 	case len(files) >= manyFiles:
-		result = served{more: true, rest: busyPause}
+		result = served{more: true, pause: busyPause}
 	default:
-		result = served{rest: min(time.Duration(r.meta.Shards())*sparsePausePerShard, longestSparsePause)}
+		result = served{pause: min(time.Duration(r.meta.Shards())*sparsePausePerShard, longestSparsePause)}
 	}
 	for len(files) > 0 {
 		var jobs []*job
 		var failure error
 		jobs, files, failure = r.serveSome(ctx, shard, files, effort)
 		if err = errors.Join(err, failure); slices.ContainsFunc(jobs, (*job).starved) {
-			return served{busy: true, rest: meta.ClaimLength}, err // The same files then come first again.
+			return served{busy: true, pause: meta.ClaimLength}, err // The same files then come first again.
 		}
 		result.busy = result.busy || slices.ContainsFunc(jobs, (*job).swapped)
 		if slices.ContainsFunc(jobs, func(j *job) bool { return j.plan.Cursor != 0 }) {
-			result.more, result.rest = true, 0
+			result.more, result.pause = true, 0
 		}
 	}
 	if err != nil {
-		result.rest = idlePause
+		result.pause = idlePause
 	}
 	return result, err
 }
 
 // serveSome repacks and reviews as many files as memory allows, and returns the others.
 func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, effort Effort) (jobs []*job, others []uint64, err error) {
-	var reviews []*catalog.Review
+	var reports []*catalog.RepackReport
 	for extents := 0; len(files) > 0 && extents < heldExtents; {
 		cover := r.session.BeginRead(shard)
 		defer cover.End()
-		looks := make([]*catalog.Look, min(len(files), looksAtOnce))
-		for i := range looks {
-			looks[i] = &catalog.Look{Target: byID(files[i]), Resume: true, To: entry.MaxSize}
+		fileQueries := make([]*catalog.FileQuery, min(len(files), looksAtOnce))
+		for i := range fileQueries {
+			fileQueries[i] = &catalog.FileQuery{Target: byID(files[i]), Resume: true, To: entry.MaxSize}
 		}
-		loaded, err := r.load(ctx, shard, cover, looks, effort)
+		loaded, err := r.load(ctx, shard, cover, fileQueries, effort)
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, j := range loaded {
 			extents += j.extents
 		}
-		for _, file := range files[:len(looks)] {
+		for _, file := range files[:len(fileQueries)] {
 			if !slices.ContainsFunc(loaded, func(j *job) bool { return j.entry.Id == file }) {
-				reviews = append(reviews, &catalog.Review{File: file}) // If it has expired, this takes it out of the queue.
+				reports = append(reports, &catalog.RepackReport{File: file}) // If it has expired, this takes it out of the queue.
 			}
 		}
-		jobs, files = append(jobs, loaded...), files[len(looks):]
+		jobs, files = append(jobs, loaded...), files[len(fileQueries):]
 	}
 	err = r.carryOut(ctx, shard, jobs)
 	for _, j := range jobs {
 		if !j.starved() { // It keeps its place in the queue, so that slabs are emptied one after another.
-			reviews = append(reviews, j.review())
+			reports = append(reports, j.report())
 		}
 	}
-	commands := make([]*catalog.Command, len(reviews))
-	for i, review := range reviews {
-		commands[i] = &catalog.Command{Kind: &catalog.Command_Review{Review: review}}
+	commands := make([]*catalog.Command, len(reports))
+	for i, report := range reports {
+		commands[i] = &catalog.Command{Kind: &catalog.Command_RepackReport{RepackReport: report}}
 	}
 	_, reviewErr := r.meta.DoAll(ctx, shard, commands)
 	return jobs, files, errors.Join(err, reviewErr)

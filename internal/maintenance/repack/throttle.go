@@ -4,24 +4,24 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 // urgency says how hard the repacker may press on the disks for a shard.
 type urgency int32
 
 const (
-	// unhindered is for a shard that no user is writing to, or that is far behind:
+	// unthrottled is for a shard that no user is writing to, or that is far behind:
 	// users come first, but not for ever. It is also where a requested repack starts.
-	unhindered urgency = iota
+	unthrottled urgency = iota
 	firm
 	gentle
 
-	firmAfter       = 3 * time.Second
-	unhinderedAfter = 15 * time.Second
+	firmAfter        = 3 * time.Second
+	unthrottledAfter = 15 * time.Second
 	// quietAfter spans two looks at an idle shard.
 	quietAfter = 2 * idlePause
 )
@@ -43,7 +43,7 @@ type shardPressure struct {
 
 func newThrottle(rt task.Runtime, shards int) *throttle {
 	return &throttle{
-		writes: [...]*flow.Limit{unhindered: flow.NewSemaphore(rt, 12), firm: flow.NewSemaphore(rt, 2), gentle: flow.NewSemaphore(rt, 1)},
+		writes: [...]*flow.Limit{unthrottled: flow.NewSemaphore(rt, 12), firm: flow.NewSemaphore(rt, 2), gentle: flow.NewSemaphore(rt, 1)},
 		shards: make([]shardPressure, shards+1),
 	}
 }
@@ -57,8 +57,8 @@ func (t *throttle) observe(now time.Duration, backlog *meta.Backlog, repackers i
 		t.pacer.note(now, max(backlog.WrittenBytes-before, 0)/int64(max(repackers, 1)))
 	}
 	switch overdue := time.Duration(backlog.OverdueNanos); {
-	case !written || overdue > unhinderedAfter:
-		level = unhindered
+	case !written || overdue > unthrottledAfter:
+		level = unthrottled
 	case overdue > firmAfter:
 		level = firm
 	}
@@ -79,7 +79,7 @@ func (t *throttle) overdue(shard uint32) time.Duration {
 func (t *throttle) delay(now time.Duration, shard uint32, bytes int) time.Duration {
 	// Writes to any shard count: of hundreds, many have had none since the last poll.
 	usersWrite := t.lastWritten.Load() != 0 && !t.quiet.Load()
-	if !usersWrite || t.overdue(shard) > unhinderedAfter {
+	if !usersWrite || t.overdue(shard) > unthrottledAfter {
 		return 0
 	}
 	return t.pacer.book(now, bytes, t.overdue(shard))

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 func TestRepacksGoAtFullPaceOnlyWhileNoShardIsWritten(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 // class groups output that is likely to die at about the same time, so that
@@ -27,46 +27,46 @@ type class struct {
 }
 
 func classOf(shard uint32, s *swap) class {
-	return class{shard, s.code, len(s.data) < catalog.LargePiece, bits.Len64(uint64(max(s.remaining, 0)/int64(time.Minute))) / 2}
+	return class{shard, s.code, len(s.data) < catalog.LargeExtent, bits.Len64(uint64(max(s.remaining, 0)/int64(time.Minute))) / 2}
 }
 
-// lanes holds one lane for each class.
-type lanes struct {
+// slabWriters holds one lane for each class.
+type slabWriters struct {
 	mu      sync.Mutex
-	byClass map[class]*chunks.Lane
+	byClass map[class]*chunks.SlabWriter
 }
 
-func (r *Repacker) sharedLane(c class) *chunks.Lane {
-	r.lanes.mu.Lock()
-	defer r.lanes.mu.Unlock()
-	if r.lanes.byClass == nil {
-		r.lanes.byClass = map[class]*chunks.Lane{}
+func (r *Repacker) sharedSlabWriter(c class) *chunks.SlabWriter {
+	r.slabWriters.mu.Lock()
+	defer r.slabWriters.mu.Unlock()
+	if r.slabWriters.byClass == nil {
+		r.slabWriters.byClass = map[class]*chunks.SlabWriter{}
 	}
-	if r.lanes.byClass[c] == nil {
-		r.lanes.byClass[c] = r.chunks.NewPackLane(c.code, c.shard)
+	if r.slabWriters.byClass[c] == nil {
+		r.slabWriters.byClass[c] = r.chunks.NewPackWriter(c.code, c.shard)
 	}
-	return r.lanes.byClass[c]
+	return r.slabWriters.byClass[c]
 }
 
 // write makes the swaps' new chunks. Large output gets a slab of its own.
 func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error {
-	var used []*chunks.Lane
-	byLane := map[*chunks.Lane][]*swap{}
+	var used []*chunks.SlabWriter
+	bySlabWriter := map[*chunks.SlabWriter][]*swap{}
 	for _, s := range swaps {
-		var lane *chunks.Lane
+		var slabWriter *chunks.SlabWriter
 		if len(s.data) < chunks.MaxLength {
-			lane = r.sharedLane(classOf(shard, s))
+			slabWriter = r.sharedSlabWriter(classOf(shard, s))
 		} else {
-			lane = r.chunks.NewPackLane(s.code, shard)
-			defer lane.Close()
+			slabWriter = r.chunks.NewPackWriter(s.code, shard)
+			defer slabWriter.Close()
 		}
-		if !slices.Contains(used, lane) {
-			used = append(used, lane)
+		if !slices.Contains(used, slabWriter) {
+			used = append(used, slabWriter)
 		}
-		byLane[lane] = append(byLane[lane], s)
+		bySlabWriter[slabWriter] = append(bySlabWriter[slabWriter], s)
 	}
 	errs := make([]error, len(used))
-	task.Each(r.rt, len(used), len(used), func(i int) { errs[i] = r.writeLane(ctx, shard, used[i], byLane[used[i]]) })
+	task.Each(r.rt, len(used), len(used), func(i int) { errs[i] = r.writeBatches(ctx, shard, used[i], bySlabWriter[used[i]]) })
 	return errors.Join(errs...)
 }
 
@@ -74,8 +74,8 @@ func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error
 // than what is left of the reserves would be refused for ever.
 const freeingBatchBytes = 128 << 10
 
-// writeLane writes in batches of about one full chunk.
-func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lane, swaps []*swap) error {
+// writeBatches writes in batches of about one full chunk.
+func (r *Repacker) writeBatches(ctx context.Context, shard uint32, slabWriter *chunks.SlabWriter, swaps []*swap) error {
 	var payloads [][]byte
 	var outputs []*output
 	for _, s := range swaps {
@@ -103,7 +103,7 @@ func (r *Repacker) writeLane(ctx context.Context, shard uint32, lane *chunks.Lan
 		if err != nil {
 			return err
 		}
-		written, err := lane.WriteAtPace(ctx, payloads[:count], pace)
+		written, err := slabWriter.WriteAtPace(ctx, payloads[:count], pace)
 		turn.Release()
 		if err != nil {
 			for _, o := range outputs {

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // seeded is a runtime whose random numbers repeat.
@@ -72,7 +72,7 @@ func (w *warehouse) carryOut(t *testing.T, round placement.Round) (moved int64) 
 			if bins := round.GivingBins(m.from.Store, 1); round.Gives(m.from.Store, m.slab.Id, m.slab.Length) && !bins.Has(m.slab.Id) {
 				t.Fatalf("a survey would not have found slab %d on %s", m.slab.Id, m.from.Store)
 			}
-			if slices.Contains(m.slab.Stores(), m.to) || plan.racks > 1 && plan.inRackOf(m.to, m.slab, m.from) >= m.slab.Code.Spare() {
+			if slices.Contains(m.slab.Stores(), m.to) || plan.racks > 1 && plan.inRackOf(m.to, m.slab, m.from) >= m.slab.Code.FailuresTolerated() {
 				t.Fatalf("%s, or its rack, cannot take another fragment of %v", m.to, m.slab)
 			}
 			m.from.Store, moved = m.to, moved+m.slab.Length
@@ -89,14 +89,14 @@ func TestStripesAreEvenedOutBySize(t *testing.T) {
 			first := placement.PlanRebalance(nil, w.usages())
 			var moved int64
 			round := first
-			for ; len(round.Tilts) > 0 && round.Round < 30; round = placement.PlanRebalance(round, w.usages()) {
+			for ; len(round.Imbalances) > 0 && round.Round < 30; round = placement.PlanRebalance(round, w.usages()) {
 				moved += w.carryOut(t, placement.NewRound(round))
 			}
-			if len(round.Tilts) > 0 || moved > placement.Surplus(first) {
+			if len(round.Imbalances) > 0 || moved > placement.Surplus(first) {
 				t.Errorf("%d rounds moved %d bytes, where %d had to", round.Round, moved, placement.Surplus(first))
 			}
 			// The new store had nothing, so its first tilt is its share.
-			if got, share := w.usages()[0].StoredBytes, -first.Tilts[0].SurplusBytes; got < share*85/100 {
+			if got, share := w.usages()[0].StoredBytes, -first.Imbalances[0].SurplusBytes; got < share*85/100 {
 				t.Errorf("the new store got %d %% of its share", 100*got/share)
 			}
 		})

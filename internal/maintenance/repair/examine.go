@@ -4,28 +4,30 @@ import (
 	"context"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
-// patient is a slab whose stores have been asked about it.
-type patient struct {
+// checkedSlab is a slab whose stores have been asked about it.
+type checkedSlab struct {
 	slab *catalog.Slab
 	// bad holds the copies to replace.
 	bad  []*catalog.Copy
 	good int
 }
 
-// spare is how many more copies the slab can lose.
-func (p patient) spare() int { return p.good - p.slab.Code.Needed() }
+// failuresTolerated is how many more copies the slab can lose.
+func (s checkedSlab) failuresTolerated() int { return s.good - s.slab.Code.Needed() }
 
-// mendable reports whether a slab has copies to replace, and enough to make them from.
-func (p patient) mendable() bool { return len(p.bad) > 0 && p.spare() >= 0 && p.slab.Final() }
+// repairable reports whether a slab has copies to replace, and enough to make them from.
+func (s checkedSlab) repairable() bool {
+	return len(s.bad) > 0 && s.failuresTolerated() >= 0 && s.slab.Final()
+}
 
 // examine compares records with the stores, and leaves out the slabs that nobody
 // needs. With an error it also leaves out open ones that a shard did not answer for.
-func (r *Repairer) examine(ctx context.Context, slabs []*catalog.Slab) (patients []patient, err error) {
+func (r *Repairer) examine(ctx context.Context, slabs []*catalog.Slab) (checked []checkedSlab, err error) {
 	// An open slab has no length yet. What the shards have committed stands in for it.
 	holdings, err := r.Holdings(ctx, slices.DeleteFunc(slices.Clone(slabs), (*catalog.Slab).Final))
 	copies := r.Copies(ctx, slabs)
@@ -33,10 +35,10 @@ func (r *Repairer) examine(ctx context.Context, slabs []*catalog.Slab) (patients
 	for i, slab := range slabs {
 		length := max(slab.Length, holdings[slab.Id].End)
 		if length > 0 && !deleted[slab.Id] && (slab.Final() || holdings[slab.Id].LiveBytes > 0) {
-			patients = append(patients, r.diagnose(ctx, slab, length, copies[i]))
+			checked = append(checked, r.diagnose(ctx, slab, length, copies[i]))
 		}
 	}
-	return patients, err
+	return checked, err
 }
 
 // deletedMeanwhile tells which slabs lack copies because they were condemned after their
@@ -57,8 +59,8 @@ func (r *Repairer) deletedMeanwhile(ctx context.Context, slabs []*catalog.Slab, 
 	return records.Deleted
 }
 
-func (r *Repairer) diagnose(ctx context.Context, slab *catalog.Slab, length int64, infos []*store.CopyInfo) patient {
-	p := patient{slab: slab}
+func (r *Repairer) diagnose(ctx context.Context, slab *catalog.Slab, length int64, infos []*store.CopyInfo) checkedSlab {
+	p := checkedSlab{slab: slab}
 	for i, info := range infos {
 		held := slab.Copies[i]
 		switch {

@@ -3,27 +3,27 @@ package repair
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // The second half of a survey finds what to move among the slabs that the tallies
 // vouch for. It reads their records, and asks no store.
 
-// patrolPages is how many pages of records a survey reads for no particular reason.
-const patrolPages = 16
+// rackScanPages is how many pages of records a survey reads for no particular reason.
+const rackScanPages = 16
 
 // planDrain goes through all that is on a draining store, as its copies must be counted.
-func (s *survey) planDrain(ctx context.Context, store *roster.Node) error {
+func (s *scan) planDrain(ctx context.Context, store *roster.Node) error {
 	if !store.Draining() {
 		return nil
 	}
 	left := Remainder{Store: store.Name, DrainedAt: store.DrainedAt}
 	err := s.EachPageOn(ctx, s.shard, store.Name, entry.AllBins(), func(slabs []*catalog.Slab) error {
 		left.Copies += int64(len(slabs))
-		_, _ = s.Meta.DoAll(ctx, s.shard, s.strands.byDrain(slabs)) // The next survey tries again.
+		_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byDrain(slabs)) // The next survey tries again.
 		s.considerWhole(slabs)
 		return nil
 	})
@@ -32,7 +32,7 @@ func (s *survey) planDrain(ctx context.Context, store *roster.Node) error {
 }
 
 // planGiving goes through what a store gives in this round of rebalancing.
-func (s *survey) planGiving(ctx context.Context, store string) error {
+func (s *scan) planGiving(ctx context.Context, store string) error {
 	bins := s.plan.round.GivingBins(store, s.shard)
 	if bins.Empty() {
 		return nil
@@ -45,21 +45,21 @@ func (s *survey) planGiving(ctx context.Context, store string) error {
 	})
 }
 
-// patrol goes on round all records, for the slabs that crowd a rack: a shard knows no
+// rackScan goes on round all records, for the slabs that crowd a rack: a shard knows no
 // racks, and so cannot find those. A round of two million takes about an hour.
-func (s *survey) patrol(ctx context.Context, after uint64) error {
+func (s *scan) rackScan(ctx context.Context, after uint64) error {
 	pages := 0
 	return s.EachPageAfter(ctx, s.shard, after, func(slabs []*catalog.Slab) error {
 		s.considerWhole(slabs)
-		if pages++; pages < patrolPages || len(slabs) == 0 {
+		if pages++; pages < rackScanPages || len(slabs) == 0 {
 			return nil
 		}
-		s.plan.patrolledTo = slabs[len(slabs)-1].Id
+		s.plan.rackScannedTo = slabs[len(slabs)-1].Id
 		return inventory.ErrEnough
 	})
 }
 
-func (s *survey) considerWhole(slabs []*catalog.Slab) {
+func (s *scan) considerWhole(slabs []*catalog.Slab) {
 	for _, slab := range slabs {
 		if slab.Final() && !s.wasExamined(slab) {
 			s.plan.consider(slab)

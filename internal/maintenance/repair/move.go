@@ -5,10 +5,10 @@ import (
 	"context"
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // mostMoves bounds the moves that one survey leads to.
@@ -38,8 +38,8 @@ type movePlan struct {
 	remainders []Remainder
 	// cutShort says that there were more moves than fit.
 	cutShort bool
-	// patrolledTo is the slab after which the patrol goes on, once the moves are made.
-	patrolledTo uint64
+	// rackScannedTo is the slab after which the patrol goes on, once the moves are made.
+	rackScannedTo uint64
 }
 
 // Remainder is what a shard still has on a store that it has barred.
@@ -61,7 +61,7 @@ func (r *Repairer) beginPlan(ctx context.Context, shard uint32) (*movePlan, erro
 	if !slices.ContainsFunc(current.WithRole(config.Store), (*roster.Node).Draining) {
 		return p, nil
 	}
-	return p, r.Meta.BarStores(ctx, shard, current)
+	return p, r.Meta.CordonStores(ctx, shard, current)
 }
 
 func newMovePlan(current *roster.Roster, picker *placement.Picker, round placement.Round) *movePlan {

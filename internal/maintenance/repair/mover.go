@@ -24,8 +24,8 @@ type mover struct {
 	// creditBytes is what the throttle allows to be moved.
 	creditBytes float64
 	succeeded   bool
-	// patrolledTo is that of the last plan that was carried out whole.
-	patrolledTo uint64
+	// rackScannedTo is that of the last plan that was carried out whole.
+	rackScannedTo uint64
 }
 
 // advance reports whether the plan has just ended, and is worth a new survey.
@@ -48,7 +48,7 @@ func (m *mover) advance(ctx context.Context, r *Repairer, shard uint32) bool {
 		return false
 	}
 	if health := r.Health(shard); !p.cutShort || !m.succeeded {
-		health.RebalancedRound, m.patrolledTo = p.roster.Rebalance.GetRound(), p.patrolledTo
+		health.RebalancedRound, m.rackScannedTo = p.roster.Rebalance.GetRound(), p.rackScannedTo
 		r.setHealth(shard, health)
 	}
 	succeeded := m.succeeded

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/maintenance/repair"
-	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -86,7 +86,7 @@ func stageTogetherInFirstShard(c *rig.Cluster, content []byte, first, second str
 func remove(c *rig.Cluster, name string) { c.Must(c.Write(catalog.Verb_VERB_DELETE, name, 0, nil)) }
 
 func slabOf(c *rig.Cluster, name string) (slab uint64) {
-	_, err := c.Files.Layout(context.Background(), name, func(*catalog.Info, *entry.Entry) error { return nil }, func(piece files.Piece) error {
+	_, err := c.Files.Layout(context.Background(), name, func(*catalog.Info, *entry.Entry) error { return nil }, func(piece files.PlacedExtent) error {
 		slab = piece.Chunk.Slab
 		return nil
 	})

@@ -12,12 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 const (
@@ -32,20 +32,20 @@ const (
 type Health struct {
 	// Epoch is the roster's StoresEpoch when the survey began.
 	Epoch uint64
-	// Endangered slabs lack a good copy, and unreadable ones have none within reach.
-	Endangered, Unreadable int64
-	Remainders             []Remainder
+	// UnderReplicated slabs lack a good copy, and unreadable ones have none within reach.
+	UnderReplicated, Unreadable int64
+	Remainders                  []Remainder
 	// RebalancedRound is the last round of rebalancing of which the shard has done its part.
 	RebalancedRound uint64
 }
 
 // Repairer looks after the slabs of the shards that a meta node leads.
 type Repairer struct {
-	inventory.Taker
-	logger *slog.Logger
-	local  meta.Local
-	picker *placement.Picker
-	mended atomic.Int64
+	inventory.Checker
+	logger   *slog.Logger
+	local    meta.Local
+	picker   *placement.Picker
+	repaired atomic.Int64
 
 	mu       sync.Mutex
 	health   map[uint32]Health
@@ -55,10 +55,10 @@ type Repairer struct {
 }
 
 // New returns a Repairer.
-func New(taker inventory.Taker, local meta.Local, logger *slog.Logger) *Repairer {
+func New(checker inventory.Checker, local meta.Local, logger *slog.Logger) *Repairer {
 	return &Repairer{
-		Taker: taker, logger: logger, local: local,
-		picker: placement.NewPicker(taker.Runtime, taker.Meta.Roster), health: map[uint32]Health{},
+		Checker: checker, logger: logger, local: local,
+		picker: placement.NewPicker(checker.Runtime, checker.Meta.Roster), health: map[uint32]Health{},
 	}
 }
 
@@ -69,8 +69,8 @@ func (r *Repairer) Health(shard uint32) Health {
 	return r.health[shard]
 }
 
-// Mended returns how many slabs this node has mended since it started.
-func (r *Repairer) Mended() int64 { return r.mended.Load() }
+// Repaired returns how many slabs this node has mended since it started.
+func (r *Repairer) Repaired() int64 { return r.repaired.Load() }
 
 func (r *Repairer) setHealth(shard uint32, health Health) {
 	r.mu.Lock()
@@ -80,17 +80,17 @@ func (r *Repairer) setHealth(shard uint32, health Health) {
 
 // Run works until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	task.All(r.Runtime, func() { r.keepBars(ctx) }, func() { r.watchShards(ctx) }, func() { r.scrub(ctx) })
+	task.All(r.Runtime, func() { r.keepCordons(ctx) }, func() { r.watchShards(ctx) }, func() { r.scrub(ctx) })
 }
 
-// sight is what a survey was made under. A change of it calls for another.
-type sight struct {
+// topology is what a survey was made under. A change of it calls for another.
+type topology struct {
 	epoch, round uint64
 	lostStores   int
 }
 
 // observeStores notes since when each store has been out of service.
-func (r *Repairer) observeStores() sight {
+func (r *Repairer) observeStores() topology {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if current := r.Meta.Roster(); current != r.seen {
@@ -104,7 +104,7 @@ func (r *Repairer) observeStores() sight {
 		}
 		r.seen, r.epoch, r.outSince = current, current.StoresEpoch(), outSince
 	}
-	now := sight{epoch: r.epoch, round: r.seen.Rebalance.GetRound()}
+	now := topology{epoch: r.epoch, round: r.seen.Rebalance.GetRound()}
 	for store := range r.outSince {
 		if r.outFor(store, Grace) {
 			now.lostStores++
@@ -127,8 +127,8 @@ func (r *Repairer) lost(store string) bool {
 	return r.outFor(store, Grace) || r.outFor(store, 0) && node.Draining() || node.GetDisk().OutOfService()
 }
 
-// forsaken reports whether a store is no longer worth keeping a stripe's width for.
-func (r *Repairer) forsaken(store string) bool {
+// dead reports whether a store is no longer worth keeping a stripe's width for.
+func (r *Repairer) dead(store string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.outFor(store, StripeGrace)

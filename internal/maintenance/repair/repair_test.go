@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/maintenance/repair"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/lease"
-	"fernhill.example/quarry/internal/maintenance/repair"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -32,7 +32,7 @@ func TestAShardThatIsDownHoldsUpNoOtherShardsRepairs(t *testing.T) {
 }
 
 // Every store has a staging slab in doubt, about which the shard that is down would have to be asked.
-func TestASurveyWaitsOnlyOnceForAShardThatIsDown(t *testing.T) {
+func TestAScanWaitsOnlyOnceForAShardThatIsDown(t *testing.T) {
 	const stores = 20
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: stores}, func(c *rig.Cluster) {
 		ctx := context.Background()

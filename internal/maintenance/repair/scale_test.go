@@ -7,17 +7,17 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/maintenance/repair"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/maintenance/repair"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
 
-// overhearSurveys returns the set of slabs that stores are asked about from now on.
-func overhearSurveys(c *rig.Cluster) map[uint64]bool {
+// overhearScans returns the set of slabs that stores are asked about from now on.
+func overhearScans(c *rig.Cluster) map[uint64]bool {
 	asked := map[uint64]bool{}
 	c.Overhear = func(_ string, _, response rpc.Message) {
 		list, _ := response.(*store.CopyInfoList)
@@ -40,7 +40,7 @@ func TestADeadStoreCostsOnlyItsOwnSlabs(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 5}, func(c *rig.Cluster) {
 		others := c.PlantSlabs(500, "store-1", "store-2", "store-3")
 		own := c.PlantSlabs(1500, "store-1", "store-2", "store-4") // More than a page.
-		asked := overhearSurveys(c)
+		asked := overhearScans(c)
 		c.Processes["store-4"].Kill()
 		c.Until("the repair", repair.Grace+2*time.Minute, func() bool { return countOn(c, "store-4") == 0 })
 		c.Check(countOn(c, "store-3")+countOn(c, "store-5") == len(others)+len(own), "copies are missing")
@@ -51,7 +51,7 @@ func TestADeadStoreCostsOnlyItsOwnSlabs(t *testing.T) {
 func TestAStoreThatReturnsCostsOnlyTheBinsInWhichItLacksSomething(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		lost := c.PlantSlabs(1000, "store-1", "store-2", "store-3")[0]
-		asked := overhearSurveys(c)
+		asked := overhearScans(c)
 		restart := func(meanwhile func()) {
 			c.Processes["store-1"].Kill()
 			meanwhile()

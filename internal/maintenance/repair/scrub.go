@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 const (
@@ -59,10 +59,10 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
 }
 
 // verify has each store check all frames of its copy.
-func (r *Repairer) verify(ctx context.Context, slab *catalog.Slab) patient {
+func (r *Repairer) verify(ctx context.Context, slab *catalog.Slab) checkedSlab {
 	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	p := patient{slab: slab}
+	p := checkedSlab{slab: slab}
 	for _, held := range slab.Copies {
 		if !r.Meta.Roster().Node(held.Store).Serving() {
 			continue

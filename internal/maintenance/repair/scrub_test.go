@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/maintenance/repair"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/maintenance/repair"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
@@ -88,7 +88,7 @@ func TestASuspectThatCannotBeClearedIsNotReadWithoutPause(t *testing.T) {
 }
 
 // The store comes back just after the suspect was read in vain, when nearly all of the rest lies ahead.
-func TestAStoresReturnCutsASuspectsRestShort(t *testing.T) {
+func TestAStoresReturnCutsASuspectsPauseShort(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const fileBytes, pieceBytes, rest = 48 << 20, 64 << 10, 12 * time.Second // At 4 MiB a second.
 		c.Must(c.Repacker.Pause(context.Background()))

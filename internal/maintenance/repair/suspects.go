@@ -16,11 +16,11 @@ type suspectQueue struct {
 	after uint64
 	// left counts those that stay suspects in this round, and leftBefore in the last.
 	left, leftBefore int64
-	// restUntil keeps those from being read again faster than the scrub reads a store.
-	restUntil time.Duration
+	// pausedUntil keeps those from being read again faster than the scrub reads a store.
+	pausedUntil time.Duration
 }
 
-func (q *suspectQueue) unmended() int64 { return max(q.left, q.leftBefore) }
+func (q *suspectQueue) unrepaired() int64 { return max(q.left, q.leftBefore) }
 
 func suspectsQuery(after uint64) *catalog.Query {
 	return &catalog.Query{Kind: &catalog.Query_Suspects{Suspects: &catalog.Page{After: after}}}
@@ -38,9 +38,9 @@ func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *sus
 	if err != nil {
 		return false
 	}
-	before, end, page := queue.unmended(), r.Runtime.Elapsed()+suspectsTurn, answer.Slabs
+	before, end, page := queue.unrepaired(), r.Runtime.Elapsed()+suspectsTurn, answer.Slabs
 	var rest time.Duration
-	for ; len(page) > 0 && rest < troubledSurveyPause && r.Runtime.Elapsed() < end; page = page[1:] {
+	for ; len(page) > 0 && rest < troubledScanPause && r.Runtime.Elapsed() < end; page = page[1:] {
 		if queue.after = page[0].Id; !r.clear(ctx, shard, page[0]) {
 			queue.left++
 			rest += time.Duration(page[0].Length) * time.Second / scrubBytesPerSecond
@@ -49,8 +49,8 @@ func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *sus
 	if len(page) == 0 && !answer.More {
 		*queue = suspectQueue{leftBefore: queue.left}
 	}
-	queue.restUntil = r.Runtime.Elapsed() + rest
-	return queue.unmended() != before
+	queue.pausedUntil = r.Runtime.Elapsed() + rest
+	return queue.unrepaired() != before
 }
 
 // clear reports whether all copies of a suspect were found sound, or have been replaced.
@@ -58,7 +58,7 @@ func (r *Repairer) clear(ctx context.Context, shard uint32, slab *catalog.Slab) 
 	if !slab.Final() {
 		return false
 	}
-	if p := r.verify(ctx, slab); !r.mend(ctx, p) || p.good+len(p.bad) < len(slab.Copies) {
+	if p := r.verify(ctx, slab); !r.repair(ctx, p) || p.good+len(p.bad) < len(slab.Copies) {
 		return false
 	}
 	// If this is lost, the slab is examined again.

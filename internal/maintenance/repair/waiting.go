@@ -13,19 +13,21 @@ const mostWaiting = 1 << 17
 type waitingList []waiter
 
 type waiter struct {
-	slab  uint64
-	spare int
+	slab              uint64
+	failuresTolerated int
 }
 
-func (l *waitingList) add(p patient) {
-	if *l = append(*l, waiter{p.slab.Id, p.spare()}); len(*l) == 2*mostWaiting {
+func (l *waitingList) add(p checkedSlab) {
+	if *l = append(*l, waiter{p.slab.Id, p.failuresTolerated()}); len(*l) == 2*mostWaiting {
 		l.order()
 	}
 }
 
 // order puts the most endangered first, and leaves the least so to the next survey.
 func (l *waitingList) order() {
-	slices.SortFunc(*l, func(a, b waiter) int { return cmp.Or(cmp.Compare(a.spare, b.spare), cmp.Compare(a.slab, b.slab)) })
+	slices.SortFunc(*l, func(a, b waiter) int {
+		return cmp.Or(cmp.Compare(a.failuresTolerated, b.failuresTolerated), cmp.Compare(a.slab, b.slab))
+	})
 	*l = (*l)[:min(len(*l), mostWaiting)]
 }
 

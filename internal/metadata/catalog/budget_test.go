@@ -162,7 +162,7 @@ func TestNoCommandsWorkGrowsWithItsFile(t *testing.T) {
 		"put over":                       plain(Verb_VERB_PUT, "f", 0),
 		"deleted":                        plain(Verb_VERB_DELETE, "f", 0),
 		"tier set":                       plain(Verb_VERB_SET_TIER, "f", 0),
-		"relabelled":                     plain(Verb_VERB_RELABEL, "f", 0),
+		"relabelled":                     plain(Verb_VERB_SET_ATTRIBUTES, "f", 0),
 		"a long part replaced":           plain(Verb_VERB_PUT_PART, longUpload, longParts),
 		"upload aborted":                 plain(Verb_VERB_DELETE, longUpload, 0),
 		"upload completed":               complete(1, longParts),
@@ -186,7 +186,7 @@ func TestNoCommandsWorkGrowsWithItsFile(t *testing.T) {
 		},
 		"its slab emptied": func(m *metered) *Result {
 			m.do(&Command_ExpireLease{&ExpireLease{Holder: 1, RenewedAt: m.view().leases.get(m.store, 1).RenewedAt}})
-			return m.do(&Command_StrandSlab{packedSlab})
+			return m.do(&Command_EvacuateSlab{packedSlab})
 		},
 		"gone cold under a rule": func(m *metered) *Result {
 			return m.do(&Command_AdoptRules{m.view().rules().With("b", []*entry.Rule{{Bucket: "b", ColdAfter: 1}})})
@@ -308,7 +308,7 @@ func TestNoCommandsWorkGrowsWithItsShard(t *testing.T) {
 		full.apply(puts...)
 		closings = append(closings, &Command{Kind: &Command_CloseSlab{&CloseSlab{Slab: slab.Id, Holders: []uint32{1}}}})
 	}
-	for i := range uint64(chorePage) {
+	for i := range uint64(pendingGCPage) {
 		full.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 2 + i%leases, Sequence: i}, Ticket: new(uint64(0))}})
 		releases = append(releases, &Command{Kind: &Command_ReleaseHold{entry.NewID(2, i)}})
 	}

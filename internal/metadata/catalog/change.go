@@ -16,12 +16,12 @@ func (s *Shard) change(c *Change) *Result {
 	if refused := s.replayRefusal(c); refused != nil {
 		return refused
 	}
-	if detour := s.checkFormers(c.Target); detour != nil {
-		return detour
+	if redirect := s.checkPreviousShards(c.Target); redirect != nil {
+		return redirect
 	}
-	e, link, detour := s.locate(c.Target)
-	if detour != nil {
-		return detour
+	e, link, redirect := s.locate(c.Target)
+	if redirect != nil {
+		return redirect
 	}
 	if c.Confined && link.GetGuest() && c.Verb != Verb_VERB_DELETE {
 		return s.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
@@ -48,7 +48,7 @@ func (s *Shard) change(c *Change) *Result {
 
 	if e == nil {
 		e = s.create(c.Target.Name, s.expiryOf(c, c.Target.Name))
-		e.Label = c.newLabel()
+		e.Attributes = c.newAttributes()
 	}
 	offset := s.alter(e, c)
 	s.entries.put(e.Id, e)
@@ -94,19 +94,19 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		s.coverExpiry(e)
 	case Verb_VERB_SET_TIER:
 		s.setTier(e, c.Tier)
-		e.WarmedAt = s.summary.Now
-		s.planCooling(e)
-	case Verb_VERB_RELABEL:
-		if e.Label = e.Label.Amended(c.Label); c.Tier != e.Tier {
+		e.TierSetAt = s.summary.Now
+		s.planTransition(e)
+	case Verb_VERB_SET_ATTRIBUTES:
+		if e.Attributes = e.Attributes.Amended(c.Attributes); c.Tier != e.Tier {
 			s.setTier(e, c.Tier)
 		}
-		e.WarmedAt = s.summary.Now
-		s.planCooling(e)
+		e.TierSetAt = s.summary.Now
+		s.planTransition(e)
 	case Verb_VERB_PUT_PART:
 		s.putPart(e, c)
 	}
-	if c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && c.Label != nil {
-		s.relabel(e, c)
+	if c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && c.Attributes != nil {
+		s.setAttributes(e, c)
 	}
 	return offset
 }
@@ -120,9 +120,9 @@ func (c *Change) wellFormed() bool {
 		(c.Verb != Verb_VERB_PUT_PART || entry.IsUpload(c.Target.Name) && c.Offset <= MaxParts)
 }
 
-// checkFormers stops a request to a name that has lately led to other shards,
+// checkPreviousShards stops a request to a name that has lately led to other shards,
 // until its sender has seen that none of them carried it out already.
-func (s *Shard) checkFormers(target *Target) *Result {
+func (s *Shard) checkPreviousShards(target *Target) *Result {
 	if target.Pointer != nil {
 		return nil
 	}
@@ -130,10 +130,10 @@ func (s *Shard) checkFormers(target *Target) *Result {
 		s.unbind(target.Name, target.Retired)
 	}
 	binding := s.bindings.get(s.r, target.Name)
-	if len(binding.GetFormers()) == 0 || binding.Revision == target.CheckedRevision {
+	if len(binding.GetPreviousShards()) == 0 || binding.Revision == target.CheckedRevision {
 		return nil
 	}
-	return &Result{Outcome: Outcome_OUTCOME_CHECK_FORMERS, Binding: binding.CloneVT()}
+	return &Result{Outcome: Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS, Binding: binding.CloneVT()}
 }
 
 // refuse says why a change to a file, nil if there is none, cannot be made.
@@ -153,7 +153,7 @@ func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
 	case c.Conditions != nil && !c.Conditions.Met(describe(e)):
 		return Outcome_OUTCOME_CONDITION_FAILED
-	case c.Decoded && e.GetLabel().IsEncoded():
+	case c.Decoded && e.GetAttributes().IsEncoded():
 		return Outcome_OUTCOME_ENCODED_FILE
 	case startsAnew && c.Expiry.Deadline(now, now) <= now,
 		c.Verb == Verb_VERB_SET_EXPIRY && c.Expiry.Deadline(e.CreatedAt, e.ModifiedAt) <= now:
@@ -175,13 +175,13 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 		Links:    []*entry.Link{{Name: name, Generation: id, Origin: id}},
 		Progress: &entry.Progress{Round: 1, Marks: 1},
 	}
-	s.planCooling(e)
+	s.planTransition(e)
 	return e
 }
 
 // write records a change of content, and lays its chunks over what was there.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
-	e.ContentVersion, e.ModifiedAt, e.Label = e.Version, s.summary.Now, e.Label.AfterChange()
+	e.ContentVersion, e.ModifiedAt, e.Attributes = e.Version, s.summary.Now, e.Attributes.AfterChange()
 	s.prepareToGrow(e, len(c.Chunks))
 	s.coverExpiry(e)
 	if len(c.Chunks) > 0 {
@@ -199,19 +199,19 @@ func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 	s.wantRepack(e)
 }
 
-// newLabel is the label of a file that a change creates or replaces.
-func (c *Change) newLabel() *entry.Label {
-	if c.Label == nil && len(c.Fields) > 0 {
-		return &entry.Label{Fields: c.Fields}
+// newAttributes is the label of a file that a change creates or replaces.
+func (c *Change) newAttributes() *entry.Attributes {
+	if c.Attributes == nil && len(c.Fields) > 0 {
+		return &entry.Attributes{Fields: c.Fields}
 	}
-	return c.Label
+	return c.Attributes
 }
 
-// relabel replaces a file's label, and its tier too if the change has a whole label.
-func (s *Shard) relabel(e *entry.Entry, c *Change) {
-	if e.Label = c.newLabel(); c.Label != nil && c.Tier != e.Tier {
+// setAttributes replaces a file's label, and its tier too if the change has a whole label.
+func (s *Shard) setAttributes(e *entry.Entry, c *Change) {
+	if e.Attributes = c.newAttributes(); c.Attributes != nil && c.Tier != e.Tier {
 		s.setTier(e, c.Tier)
-		s.planCooling(e)
+		s.planTransition(e)
 	}
 }
 

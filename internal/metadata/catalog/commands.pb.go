@@ -39,7 +39,7 @@ const (
 	Verb_VERB_PUT_PART Verb = 9
 	// Sets the tier and, if the change has a label, the file's fields and any checksums that
 	// it has. The content, its ETag and the expiry stay.
-	Verb_VERB_RELABEL Verb = 10
+	Verb_VERB_SET_ATTRIBUTES Verb = 10
 )
 
 // Enum value maps for Verb.
@@ -55,20 +55,20 @@ var (
 		7:  "VERB_LINK",
 		8:  "VERB_RENAME",
 		9:  "VERB_PUT_PART",
-		10: "VERB_RELABEL",
+		10: "VERB_SET_ATTRIBUTES",
 	}
 	Verb_value = map[string]int32{
-		"VERB_APPEND":     0,
-		"VERB_PUT":        1,
-		"VERB_OVERWRITE":  2,
-		"VERB_TRUNCATE":   3,
-		"VERB_DELETE":     4,
-		"VERB_SET_EXPIRY": 5,
-		"VERB_SET_TIER":   6,
-		"VERB_LINK":       7,
-		"VERB_RENAME":     8,
-		"VERB_PUT_PART":   9,
-		"VERB_RELABEL":    10,
+		"VERB_APPEND":         0,
+		"VERB_PUT":            1,
+		"VERB_OVERWRITE":      2,
+		"VERB_TRUNCATE":       3,
+		"VERB_DELETE":         4,
+		"VERB_SET_EXPIRY":     5,
+		"VERB_SET_TIER":       6,
+		"VERB_LINK":           7,
+		"VERB_RENAME":         8,
+		"VERB_PUT_PART":       9,
+		"VERB_SET_ATTRIBUTES": 10,
 	}
 )
 
@@ -121,7 +121,7 @@ const (
 	// The pointer leads nowhere any more: tell the name's shard.
 	Outcome_OUTCOME_RETIRED Outcome = 11
 	// Look for a receipt in the former shards first.
-	Outcome_OUTCOME_CHECK_FORMERS Outcome = 12
+	Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS Outcome = 12
 	// A transaction is in the way.
 	Outcome_OUTCOME_BLOCKED Outcome = 13
 	Outcome_OUTCOME_ABORTED Outcome = 14
@@ -166,7 +166,7 @@ var (
 		40: "OUTCOME_ENCODED_FILE",
 		10: "OUTCOME_ELSEWHERE",
 		11: "OUTCOME_RETIRED",
-		12: "OUTCOME_CHECK_FORMERS",
+		12: "OUTCOME_CHECK_PREVIOUS_SHARDS",
 		13: "OUTCOME_BLOCKED",
 		14: "OUTCOME_ABORTED",
 		15: "OUTCOME_FENCED",
@@ -185,36 +185,36 @@ var (
 		31: "OUTCOME_EDIT_PENDING",
 	}
 	Outcome_value = map[string]int32{
-		"OUTCOME_DONE":             0,
-		"OUTCOME_NOT_FOUND":        1,
-		"OUTCOME_CONDITION_FAILED": 2,
-		"OUTCOME_EXISTS":           3,
-		"OUTCOME_KEY_REUSED":       4,
-		"OUTCOME_EXPIRY_IN_PAST":   5,
-		"OUTCOME_TOO_LARGE":        6,
-		"OUTCOME_TOO_MANY_LINKS":   7,
-		"OUTCOME_MALFORMED":        8,
-		"OUTCOME_NO_SUCH_PART":     9,
-		"OUTCOME_ENCODED_FILE":     40,
-		"OUTCOME_ELSEWHERE":        10,
-		"OUTCOME_RETIRED":          11,
-		"OUTCOME_CHECK_FORMERS":    12,
-		"OUTCOME_BLOCKED":          13,
-		"OUTCOME_ABORTED":          14,
-		"OUTCOME_FENCED":           15,
-		"OUTCOME_STILL_OPEN":       16,
-		"OUTCOME_NO_LEASE":         17,
-		"OUTCOME_STALE_ROSTER":     18,
-		"OUTCOME_STALE_RULES":      26,
-		"OUTCOME_INPUTS_CHANGED":   19,
-		"OUTCOME_OVERTAKEN":        20,
-		"OUTCOME_SHORT_LIVED":      21,
-		"OUTCOME_PAUSED":           22,
-		"OUTCOME_TIME_UNCOMMITTED": 23,
-		"OUTCOME_TIME_UNKNOWN":     25,
-		"OUTCOME_OTHER_BUCKET":     24,
-		"OUTCOME_BUSY":             30,
-		"OUTCOME_EDIT_PENDING":     31,
+		"OUTCOME_DONE":                  0,
+		"OUTCOME_NOT_FOUND":             1,
+		"OUTCOME_CONDITION_FAILED":      2,
+		"OUTCOME_EXISTS":                3,
+		"OUTCOME_KEY_REUSED":            4,
+		"OUTCOME_EXPIRY_IN_PAST":        5,
+		"OUTCOME_TOO_LARGE":             6,
+		"OUTCOME_TOO_MANY_LINKS":        7,
+		"OUTCOME_MALFORMED":             8,
+		"OUTCOME_NO_SUCH_PART":          9,
+		"OUTCOME_ENCODED_FILE":          40,
+		"OUTCOME_ELSEWHERE":             10,
+		"OUTCOME_RETIRED":               11,
+		"OUTCOME_CHECK_PREVIOUS_SHARDS": 12,
+		"OUTCOME_BLOCKED":               13,
+		"OUTCOME_ABORTED":               14,
+		"OUTCOME_FENCED":                15,
+		"OUTCOME_STILL_OPEN":            16,
+		"OUTCOME_NO_LEASE":              17,
+		"OUTCOME_STALE_ROSTER":          18,
+		"OUTCOME_STALE_RULES":           26,
+		"OUTCOME_INPUTS_CHANGED":        19,
+		"OUTCOME_OVERTAKEN":             20,
+		"OUTCOME_SHORT_LIVED":           21,
+		"OUTCOME_PAUSED":                22,
+		"OUTCOME_TIME_UNCOMMITTED":      23,
+		"OUTCOME_TIME_UNKNOWN":          25,
+		"OUTCOME_OTHER_BUCKET":          24,
+		"OUTCOME_BUSY":                  30,
+		"OUTCOME_EDIT_PENDING":          31,
 	}
 )
 
@@ -309,9 +309,9 @@ type Command struct {
 	//	*Command_Unbind
 	//	*Command_RequireRoster
 	//	*Command_Swap
-	//	*Command_Review
+	//	*Command_RepackReport
 	//	*Command_OfferCode
-	//	*Command_StrandSlab
+	//	*Command_EvacuateSlab
 	//	*Command_PauseRepack
 	//	*Command_Renew
 	//	*Command_ExpireLease
@@ -328,12 +328,12 @@ type Command struct {
 	//	*Command_ReserveCopy
 	//	*Command_ReplaceCopy
 	//	*Command_AbandonCopy
-	//	*Command_BarStores
+	//	*Command_CordonStores
 	//	*Command_Sweep
-	//	*Command_ForgetNotice
+	//	*Command_ForgetOutboxMessage
 	//	*Command_ScrubbedTo
 	//	*Command_AdoptRules
-	//	*Command_Reconsider
+	//	*Command_RecheckRules
 	//	*Command_ContinueEdit
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -494,10 +494,10 @@ func (x *Command) GetSwap() *Swap {
 	return nil
 }
 
-func (x *Command) GetReview() *Review {
+func (x *Command) GetRepackReport() *RepackReport {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Review); ok {
-			return x.Review
+		if x, ok := x.Kind.(*Command_RepackReport); ok {
+			return x.RepackReport
 		}
 	}
 	return nil
@@ -512,10 +512,10 @@ func (x *Command) GetOfferCode() entry.Code {
 	return entry.Code(0)
 }
 
-func (x *Command) GetStrandSlab() uint64 {
+func (x *Command) GetEvacuateSlab() uint64 {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_StrandSlab); ok {
-			return x.StrandSlab
+		if x, ok := x.Kind.(*Command_EvacuateSlab); ok {
+			return x.EvacuateSlab
 		}
 	}
 	return 0
@@ -665,10 +665,10 @@ func (x *Command) GetAbandonCopy() *AbandonCopy {
 	return nil
 }
 
-func (x *Command) GetBarStores() *BarredStores {
+func (x *Command) GetCordonStores() *CordonedStores {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_BarStores); ok {
-			return x.BarStores
+		if x, ok := x.Kind.(*Command_CordonStores); ok {
+			return x.CordonStores
 		}
 	}
 	return nil
@@ -683,10 +683,10 @@ func (x *Command) GetSweep() *Sweep {
 	return nil
 }
 
-func (x *Command) GetForgetNotice() uint64 {
+func (x *Command) GetForgetOutboxMessage() uint64 {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_ForgetNotice); ok {
-			return x.ForgetNotice
+		if x, ok := x.Kind.(*Command_ForgetOutboxMessage); ok {
+			return x.ForgetOutboxMessage
 		}
 	}
 	return 0
@@ -701,7 +701,7 @@ func (x *Command) GetScrubbedTo() uint64 {
 	return 0
 }
 
-func (x *Command) GetAdoptRules() *entry.Rulebook {
+func (x *Command) GetAdoptRules() *entry.RuleSet {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AdoptRules); ok {
 			return x.AdoptRules
@@ -710,10 +710,10 @@ func (x *Command) GetAdoptRules() *entry.Rulebook {
 	return nil
 }
 
-func (x *Command) GetReconsider() *Reconsider {
+func (x *Command) GetRecheckRules() *RecheckRules {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Reconsider); ok {
-			return x.Reconsider
+		if x, ok := x.Kind.(*Command_RecheckRules); ok {
+			return x.RecheckRules
 		}
 	}
 	return nil
@@ -788,8 +788,8 @@ type Command_Swap struct {
 	Swap *Swap `protobuf:"bytes,13,opt,name=swap,proto3,oneof"`
 }
 
-type Command_Review struct {
-	Review *Review `protobuf:"bytes,14,opt,name=review,proto3,oneof"`
+type Command_RepackReport struct {
+	RepackReport *RepackReport `protobuf:"bytes,14,opt,name=repack_report,json=repackReport,proto3,oneof"`
 }
 
 type Command_OfferCode struct {
@@ -797,9 +797,9 @@ type Command_OfferCode struct {
 	OfferCode entry.Code `protobuf:"varint,15,opt,name=offer_code,json=offerCode,proto3,enum=quarry.entry.Code,oneof"`
 }
 
-type Command_StrandSlab struct {
+type Command_EvacuateSlab struct {
 	// This slab is to be emptied: it cannot keep its stores, or its dead room is needed.
-	StrandSlab uint64 `protobuf:"varint,16,opt,name=strand_slab,json=strandSlab,proto3,oneof"`
+	EvacuateSlab uint64 `protobuf:"varint,16,opt,name=evacuate_slab,json=evacuateSlab,proto3,oneof"`
 }
 
 type Command_PauseRepack struct {
@@ -868,8 +868,8 @@ type Command_AbandonCopy struct {
 	AbandonCopy *AbandonCopy `protobuf:"bytes,31,opt,name=abandon_copy,json=abandonCopy,proto3,oneof"`
 }
 
-type Command_BarStores struct {
-	BarStores *BarredStores `protobuf:"bytes,32,opt,name=bar_stores,json=barStores,proto3,oneof"`
+type Command_CordonStores struct {
+	CordonStores *CordonedStores `protobuf:"bytes,32,opt,name=cordon_stores,json=cordonStores,proto3,oneof"`
 }
 
 type Command_Sweep struct {
@@ -877,8 +877,8 @@ type Command_Sweep struct {
 	Sweep *Sweep `protobuf:"bytes,33,opt,name=sweep,proto3,oneof"`
 }
 
-type Command_ForgetNotice struct {
-	ForgetNotice uint64 `protobuf:"varint,34,opt,name=forget_notice,json=forgetNotice,proto3,oneof"`
+type Command_ForgetOutboxMessage struct {
+	ForgetOutboxMessage uint64 `protobuf:"varint,34,opt,name=forget_outbox_message,json=forgetOutboxMessage,proto3,oneof"`
 }
 
 type Command_ScrubbedTo struct {
@@ -887,11 +887,11 @@ type Command_ScrubbedTo struct {
 
 type Command_AdoptRules struct {
 	// Buckets' rules.
-	AdoptRules *entry.Rulebook `protobuf:"bytes,36,opt,name=adopt_rules,json=adoptRules,proto3,oneof"`
+	AdoptRules *entry.RuleSet `protobuf:"bytes,36,opt,name=adopt_rules,json=adoptRules,proto3,oneof"`
 }
 
-type Command_Reconsider struct {
-	Reconsider *Reconsider `protobuf:"bytes,37,opt,name=reconsider,proto3,oneof"`
+type Command_RecheckRules struct {
+	RecheckRules *RecheckRules `protobuf:"bytes,37,opt,name=recheck_rules,json=recheckRules,proto3,oneof"`
 }
 
 type Command_ContinueEdit struct {
@@ -925,11 +925,11 @@ func (*Command_RequireRoster) isCommand_Kind() {}
 
 func (*Command_Swap) isCommand_Kind() {}
 
-func (*Command_Review) isCommand_Kind() {}
+func (*Command_RepackReport) isCommand_Kind() {}
 
 func (*Command_OfferCode) isCommand_Kind() {}
 
-func (*Command_StrandSlab) isCommand_Kind() {}
+func (*Command_EvacuateSlab) isCommand_Kind() {}
 
 func (*Command_PauseRepack) isCommand_Kind() {}
 
@@ -963,17 +963,17 @@ func (*Command_ReplaceCopy) isCommand_Kind() {}
 
 func (*Command_AbandonCopy) isCommand_Kind() {}
 
-func (*Command_BarStores) isCommand_Kind() {}
+func (*Command_CordonStores) isCommand_Kind() {}
 
 func (*Command_Sweep) isCommand_Kind() {}
 
-func (*Command_ForgetNotice) isCommand_Kind() {}
+func (*Command_ForgetOutboxMessage) isCommand_Kind() {}
 
 func (*Command_ScrubbedTo) isCommand_Kind() {}
 
 func (*Command_AdoptRules) isCommand_Kind() {}
 
-func (*Command_Reconsider) isCommand_Kind() {}
+func (*Command_RecheckRules) isCommand_Kind() {}
 
 func (*Command_ContinueEdit) isCommand_Kind() {}
 
@@ -1098,7 +1098,7 @@ type Change struct {
 	// change might otherwise succeed after those behind it, which must not overtake it.
 	Attempt uint64 `protobuf:"fixed64,12,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Of a part; or else it, and the tier with it, become the file's.
-	Label *entry.Label `protobuf:"bytes,13,opt,name=label,proto3" json:"label,omitempty"`
+	Attributes *entry.Attributes `protobuf:"bytes,13,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The sender has a right to the name's bucket only, so none to a guest's file.
 	Confined bool `protobuf:"varint,14,opt,name=confined,proto3" json:"confined,omitempty"`
 	// Deleting a name that is free is a success too, with a receipt but no Info.
@@ -1227,9 +1227,9 @@ func (x *Change) GetAttempt() uint64 {
 	return 0
 }
 
-func (x *Change) GetLabel() *entry.Label {
+func (x *Change) GetAttributes() *entry.Attributes {
 	if x != nil {
-		return x.Label
+		return x.Attributes
 	}
 	return nil
 }
@@ -1592,8 +1592,8 @@ func (x *Decide) GetAssembly() *Assembly {
 type Assembly struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By rising number. Each must still have the tag that it has here.
-	Parts []*ChosenPart `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
-	Label *entry.Label  `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	Parts      []*ChosenPart     `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	Attributes *entry.Attributes `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The file that all of the parts were copied from, or zero.
 	CopyOf uint64 `protobuf:"varint,3,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	// Present if the upload replaces that very file. It then expires as that would have.
@@ -1639,9 +1639,9 @@ func (x *Assembly) GetParts() []*ChosenPart {
 	return nil
 }
 
-func (x *Assembly) GetLabel() *entry.Label {
+func (x *Assembly) GetAttributes() *entry.Attributes {
 	if x != nil {
-		return x.Label
+		return x.Attributes
 	}
 	return nil
 }
@@ -2122,8 +2122,8 @@ func (x *Swap) GetRewriteVersion() uint64 {
 	return 0
 }
 
-// Review reports on one window of a file, and moves the file in the queue.
-type Review struct {
+// RepackReport reports on one window of a file, and moves the file in the queue.
+type RepackReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	// The entry's progress round, marks and content version, as the window showed them.
@@ -2148,20 +2148,20 @@ type Review struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Review) Reset() {
-	*x = Review{}
+func (x *RepackReport) Reset() {
+	*x = RepackReport{}
 	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Review) String() string {
+func (x *RepackReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Review) ProtoMessage() {}
+func (*RepackReport) ProtoMessage() {}
 
-func (x *Review) ProtoReflect() protoreflect.Message {
+func (x *RepackReport) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2173,82 +2173,82 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Review.ProtoReflect.Descriptor instead.
-func (*Review) Descriptor() ([]byte, []int) {
+// Deprecated: Use RepackReport.ProtoReflect.Descriptor instead.
+func (*RepackReport) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *Review) GetFile() uint64 {
+func (x *RepackReport) GetFile() uint64 {
 	if x != nil {
 		return x.File
 	}
 	return 0
 }
 
-func (x *Review) GetRound() uint64 {
+func (x *RepackReport) GetRound() uint64 {
 	if x != nil {
 		return x.Round
 	}
 	return 0
 }
 
-func (x *Review) GetMarks() uint64 {
+func (x *RepackReport) GetMarks() uint64 {
 	if x != nil {
 		return x.Marks
 	}
 	return 0
 }
 
-func (x *Review) GetContentVersion() uint64 {
+func (x *RepackReport) GetContentVersion() uint64 {
 	if x != nil {
 		return x.ContentVersion
 	}
 	return 0
 }
 
-func (x *Review) GetCursor() int64 {
+func (x *RepackReport) GetCursor() int64 {
 	if x != nil {
 		return x.Cursor
 	}
 	return 0
 }
 
-func (x *Review) GetTail() int64 {
+func (x *RepackReport) GetTail() int64 {
 	if x != nil {
 		return x.Tail
 	}
 	return 0
 }
 
-func (x *Review) GetFailed() bool {
+func (x *RepackReport) GetFailed() bool {
 	if x != nil {
 		return x.Failed
 	}
 	return false
 }
 
-func (x *Review) GetRefusals() []uint32 {
+func (x *RepackReport) GetRefusals() []uint32 {
 	if x != nil {
 		return x.Refusals
 	}
 	return nil
 }
 
-func (x *Review) GetPostponeUntil() int64 {
+func (x *RepackReport) GetPostponeUntil() int64 {
 	if x != nil {
 		return x.PostponeUntil
 	}
 	return 0
 }
 
-func (x *Review) GetIncomplete() bool {
+func (x *RepackReport) GetIncomplete() bool {
 	if x != nil {
 		return x.Incomplete
 	}
 	return false
 }
 
-func (x *Review) GetCode() entry.Code {
+func (x *RepackReport) GetCode() entry.Code {
 	if x != nil {
 		return x.Code
 	}
@@ -2860,8 +2860,8 @@ func (*Sweep) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
-// Reconsider has a file checked against the rules, once they have reached this revision.
-type Reconsider struct {
+// RecheckRules has a file checked against the rules, once they have reached this revision.
+type RecheckRules struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -2869,20 +2869,20 @@ type Reconsider struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reconsider) Reset() {
-	*x = Reconsider{}
+func (x *RecheckRules) Reset() {
+	*x = RecheckRules{}
 	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reconsider) String() string {
+func (x *RecheckRules) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reconsider) ProtoMessage() {}
+func (*RecheckRules) ProtoMessage() {}
 
-func (x *Reconsider) ProtoReflect() protoreflect.Message {
+func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2894,27 +2894,27 @@ func (x *Reconsider) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reconsider.ProtoReflect.Descriptor instead.
-func (*Reconsider) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
+func (*RecheckRules) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
-func (x *Reconsider) GetFile() uint64 {
+func (x *RecheckRules) GetFile() uint64 {
 	if x != nil {
 		return x.File
 	}
 	return 0
 }
 
-func (x *Reconsider) GetRevision() uint64 {
+func (x *RecheckRules) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-// Notice is a command that this shard owes another.
-type Notice struct {
+// OutboxMessage is a command that this shard owes another.
+type OutboxMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2923,20 +2923,20 @@ type Notice struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Notice) Reset() {
-	*x = Notice{}
+func (x *OutboxMessage) Reset() {
+	*x = OutboxMessage{}
 	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Notice) String() string {
+func (x *OutboxMessage) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Notice) ProtoMessage() {}
+func (*OutboxMessage) ProtoMessage() {}
 
-func (x *Notice) ProtoReflect() protoreflect.Message {
+func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2948,26 +2948,26 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
-func (*Notice) Descriptor() ([]byte, []int) {
+// Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
+func (*OutboxMessage) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *Notice) GetId() uint64 {
+func (x *OutboxMessage) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Notice) GetShard() uint32 {
+func (x *OutboxMessage) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *Notice) GetCommand() *Command {
+func (x *OutboxMessage) GetCommand() *Command {
 	if x != nil {
 		return x.Command
 	}
@@ -3206,7 +3206,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xb1\x0f\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xe5\x0f\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
@@ -3221,12 +3221,11 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x11forgetTransaction\x120\n" +
 	"\x06unbind\x18\v \x01(\v2\x16.quarry.catalog.UnbindH\x00R\x06unbind\x12'\n" +
 	"\x0erequire_roster\x18\f \x01(\x04H\x00R\rrequireRoster\x12*\n" +
-	"\x04swap\x18\r \x01(\v2\x14.quarry.catalog.SwapH\x00R\x04swap\x120\n" +
-	"\x06review\x18\x0e \x01(\v2\x16.quarry.catalog.ReviewH\x00R\x06review\x123\n" +
+	"\x04swap\x18\r \x01(\v2\x14.quarry.catalog.SwapH\x00R\x04swap\x12C\n" +
+	"\rrepack_report\x18\x0e \x01(\v2\x1c.quarry.catalog.RepackReportH\x00R\frepackReport\x123\n" +
 	"\n" +
-	"offer_code\x18\x0f \x01(\x0e2\x12.quarry.entry.CodeH\x00R\tofferCode\x12!\n" +
-	"\vstrand_slab\x18\x10 \x01(\x04H\x00R\n" +
-	"strandSlab\x12#\n" +
+	"offer_code\x18\x0f \x01(\x0e2\x12.quarry.entry.CodeH\x00R\tofferCode\x12%\n" +
+	"\revacuate_slab\x18\x10 \x01(\x04H\x00R\fevacuateSlab\x12#\n" +
 	"\fpause_repack\x18\x11 \x01(\bH\x00R\vpauseRepack\x12-\n" +
 	"\x05renew\x18\x12 \x01(\v2\x15.quarry.catalog.RenewH\x00R\x05renew\x12@\n" +
 	"\fexpire_lease\x18\x13 \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12-\n" +
@@ -3247,18 +3246,15 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rclear_suspect\x18\x1c \x01(\x04H\x00R\fclearSuspect\x12@\n" +
 	"\freserve_copy\x18\x1d \x01(\v2\x1b.quarry.catalog.ReserveCopyH\x00R\vreserveCopy\x12@\n" +
 	"\freplace_copy\x18\x1e \x01(\v2\x1b.quarry.catalog.ReplaceCopyH\x00R\vreplaceCopy\x12@\n" +
-	"\fabandon_copy\x18\x1f \x01(\v2\x1b.quarry.catalog.AbandonCopyH\x00R\vabandonCopy\x12=\n" +
-	"\n" +
-	"bar_stores\x18  \x01(\v2\x1c.quarry.catalog.BarredStoresH\x00R\tbarStores\x12-\n" +
-	"\x05sweep\x18! \x01(\v2\x15.quarry.catalog.SweepH\x00R\x05sweep\x12%\n" +
-	"\rforget_notice\x18\" \x01(\x04H\x00R\fforgetNotice\x12!\n" +
+	"\fabandon_copy\x18\x1f \x01(\v2\x1b.quarry.catalog.AbandonCopyH\x00R\vabandonCopy\x12E\n" +
+	"\rcordon_stores\x18  \x01(\v2\x1e.quarry.catalog.CordonedStoresH\x00R\fcordonStores\x12-\n" +
+	"\x05sweep\x18! \x01(\v2\x15.quarry.catalog.SweepH\x00R\x05sweep\x124\n" +
+	"\x15forget_outbox_message\x18\" \x01(\x04H\x00R\x13forgetOutboxMessage\x12!\n" +
 	"\vscrubbed_to\x18# \x01(\x04H\x00R\n" +
-	"scrubbedTo\x129\n" +
-	"\vadopt_rules\x18$ \x01(\v2\x16.quarry.entry.RulebookH\x00R\n" +
-	"adoptRules\x12<\n" +
-	"\n" +
-	"reconsider\x18% \x01(\v2\x1a.quarry.catalog.ReconsiderH\x00R\n" +
-	"reconsider\x12%\n" +
+	"scrubbedTo\x128\n" +
+	"\vadopt_rules\x18$ \x01(\v2\x15.quarry.entry.RuleSetH\x00R\n" +
+	"adoptRules\x12C\n" +
+	"\rrecheck_rules\x18% \x01(\v2\x1c.quarry.catalog.RecheckRulesH\x00R\frecheckRules\x12%\n" +
 	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEditB\x06\n" +
 	"\x04kind\"\xda\x01\n" +
 	"\x06Target\x12\x12\n" +
@@ -3268,7 +3264,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x10checked_revision\x18\x04 \x01(\x04R\x0fcheckedRevision\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
-	"\x05rules\x18\a \x01(\x04R\x05rules\"\xa9\x05\n" +
+	"\x05rules\x18\a \x01(\x04R\x05rules\"\xb8\x05\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -3284,8 +3280,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x04tier\x18\n" +
 	" \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12 \n" +
 	"\vdestination\x18\v \x01(\tR\vdestination\x12\x18\n" +
-	"\aattempt\x18\f \x01(\x06R\aattempt\x12)\n" +
-	"\x05label\x18\r \x01(\v2\x13.quarry.entry.LabelR\x05label\x12\x1a\n" +
+	"\aattempt\x18\f \x01(\x06R\aattempt\x128\n" +
+	"\n" +
+	"attributes\x18\r \x01(\v2\x18.quarry.entry.AttributesR\n" +
+	"attributes\x12\x1a\n" +
 	"\bconfined\x18\x0e \x01(\bR\bconfined\x12$\n" +
 	"\x0emay_be_missing\x18\x0f \x01(\bR\fmayBeMissing\x12+\n" +
 	"\x06fields\x18\x10 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x18\n" +
@@ -3312,10 +3310,12 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"mayReplace\x12\x1c\n" +
 	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x14\n" +
 	"\x05unmet\x18\x05 \x01(\bR\x05unmet\x124\n" +
-	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\"\xb8\x01\n" +
+	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\"\xc7\x01\n" +
 	"\bAssembly\x120\n" +
-	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x12)\n" +
-	"\x05label\x18\x02 \x01(\v2\x13.quarry.entry.LabelR\x05label\x12\x17\n" +
+	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x128\n" +
+	"\n" +
+	"attributes\x18\x02 \x01(\v2\x18.quarry.entry.AttributesR\n" +
+	"attributes\x12\x17\n" +
 	"\acopy_of\x18\x03 \x01(\x04R\x06copyOf\x126\n" +
 	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\"x\n" +
 	"\bLifespan\x12,\n" +
@@ -3354,8 +3354,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.quarry.catalog.NewChunkR\x06chunks\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1c\n" +
 	"\trequested\x18\b \x01(\bR\trequested\x12'\n" +
-	"\x0frewrite_version\x18\t \x01(\x04R\x0erewriteVersion\"\xc0\x02\n" +
-	"\x06Review\x12\x12\n" +
+	"\x0frewrite_version\x18\t \x01(\x04R\x0erewriteVersion\"\xc6\x02\n" +
+	"\fRepackReport\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05marks\x18\x03 \x01(\x04R\x05marks\x12'\n" +
@@ -3408,12 +3408,11 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vAbandonCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\rR\x04copy\"\a\n" +
-	"\x05Sweep\"<\n" +
-	"\n" +
-	"Reconsider\x12\x12\n" +
+	"\x05Sweep\">\n" +
+	"\fRecheckRules\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"a\n" +
-	"\x06Notice\x12\x0e\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"h\n" +
+	"\rOutboxMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x121\n" +
 	"\acommand\x18\x03 \x01(\v2\x17.quarry.catalog.CommandR\acommand\"r\n" +
@@ -3439,7 +3438,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\blifespan\x18\x14 \x01(\v2\x18.quarry.catalog.LifespanR\blifespan\x12\x1f\n" +
 	"\vsweep_again\x18\f \x01(\bR\n" +
 	"sweepAgain\x12\x18\n" +
-	"\aediting\x18\x1e \x01(\x04R\aediting*\xca\x01\n" +
+	"\aediting\x18\x1e \x01(\x04R\aediting*\xd1\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vVERB_APPEND\x10\x00\x12\f\n" +
 	"\bVERB_PUT\x10\x01\x12\x12\n" +
@@ -3450,9 +3449,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rVERB_SET_TIER\x10\x06\x12\r\n" +
 	"\tVERB_LINK\x10\a\x12\x0f\n" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
-	"\rVERB_PUT_PART\x10\t\x12\x10\n" +
-	"\fVERB_RELABEL\x10\n" +
-	"*\xda\x05\n" +
+	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
+	"\x13VERB_SET_ATTRIBUTES\x10\n" +
+	"*\xe2\x05\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -3467,8 +3466,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x14OUTCOME_ENCODED_FILE\x10(\x12\x15\n" +
 	"\x11OUTCOME_ELSEWHERE\x10\n" +
 	"\x12\x13\n" +
-	"\x0fOUTCOME_RETIRED\x10\v\x12\x19\n" +
-	"\x15OUTCOME_CHECK_FORMERS\x10\f\x12\x13\n" +
+	"\x0fOUTCOME_RETIRED\x10\v\x12!\n" +
+	"\x1dOUTCOME_CHECK_PREVIOUS_SHARDS\x10\f\x12\x13\n" +
 	"\x0fOUTCOME_BLOCKED\x10\r\x12\x13\n" +
 	"\x0fOUTCOME_ABORTED\x10\x0e\x12\x12\n" +
 	"\x0eOUTCOME_FENCED\x10\x0f\x12\x16\n" +
@@ -3501,57 +3500,57 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
-	(Verb)(0),              // 0: quarry.catalog.Verb
-	(Outcome)(0),           // 1: quarry.catalog.Outcome
-	(*Batch)(nil),          // 2: quarry.catalog.Batch
-	(*Command)(nil),        // 3: quarry.catalog.Command
-	(*Target)(nil),         // 4: quarry.catalog.Target
-	(*Change)(nil),         // 5: quarry.catalog.Change
-	(*Replay)(nil),         // 6: quarry.catalog.Replay
-	(*Remember)(nil),       // 7: quarry.catalog.Remember
-	(*Lock)(nil),           // 8: quarry.catalog.Lock
-	(*Freeze)(nil),         // 9: quarry.catalog.Freeze
-	(*Decide)(nil),         // 10: quarry.catalog.Decide
-	(*Assembly)(nil),       // 11: quarry.catalog.Assembly
-	(*Lifespan)(nil),       // 12: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),     // 13: quarry.catalog.ChosenPart
-	(*Resolve)(nil),        // 14: quarry.catalog.Resolve
-	(*Thaw)(nil),           // 15: quarry.catalog.Thaw
-	(*Unlock)(nil),         // 16: quarry.catalog.Unlock
-	(*Unbind)(nil),         // 17: quarry.catalog.Unbind
-	(*Swap)(nil),           // 18: quarry.catalog.Swap
-	(*Review)(nil),         // 19: quarry.catalog.Review
-	(*Renew)(nil),          // 20: quarry.catalog.Renew
-	(*ExpireLease)(nil),    // 21: quarry.catalog.ExpireLease
-	(*Fence)(nil),          // 22: quarry.catalog.Fence
-	(*LeaveSlab)(nil),      // 23: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),      // 24: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),     // 25: quarry.catalog.MarkSealed
-	(*Released)(nil),       // 26: quarry.catalog.Released
-	(*ReserveCopy)(nil),    // 27: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),    // 28: quarry.catalog.ReplaceCopy
-	(*AbandonCopy)(nil),    // 29: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),          // 30: quarry.catalog.Sweep
-	(*Reconsider)(nil),     // 31: quarry.catalog.Reconsider
-	(*Notice)(nil),         // 32: quarry.catalog.Notice
-	(*Blocker)(nil),        // 33: quarry.catalog.Blocker
-	(*Result)(nil),         // 34: quarry.catalog.Result
-	(entry.Code)(0),        // 35: quarry.entry.Code
-	(*Slab)(nil),           // 36: quarry.catalog.Slab
-	(*BarredStores)(nil),   // 37: quarry.catalog.BarredStores
-	(*entry.Rulebook)(nil), // 38: quarry.entry.Rulebook
-	(*Pointer)(nil),        // 39: quarry.catalog.Pointer
-	(*Conditions)(nil),     // 40: quarry.catalog.Conditions
-	(*NewChunk)(nil),       // 41: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),   // 42: quarry.entry.Expiry
-	(entry.Tier)(0),        // 43: quarry.entry.Tier
-	(*entry.Label)(nil),    // 44: quarry.entry.Label
-	(*entry.Field)(nil),    // 45: quarry.entry.Field
-	(*Lease)(nil),          // 46: quarry.catalog.Lease
-	(*Info)(nil),           // 47: quarry.catalog.Info
-	(*Binding)(nil),        // 48: quarry.catalog.Binding
-	(*Transaction)(nil),    // 49: quarry.catalog.Transaction
-	(*Hold)(nil),           // 50: quarry.catalog.Hold
+	(Verb)(0),                // 0: quarry.catalog.Verb
+	(Outcome)(0),             // 1: quarry.catalog.Outcome
+	(*Batch)(nil),            // 2: quarry.catalog.Batch
+	(*Command)(nil),          // 3: quarry.catalog.Command
+	(*Target)(nil),           // 4: quarry.catalog.Target
+	(*Change)(nil),           // 5: quarry.catalog.Change
+	(*Replay)(nil),           // 6: quarry.catalog.Replay
+	(*Remember)(nil),         // 7: quarry.catalog.Remember
+	(*Lock)(nil),             // 8: quarry.catalog.Lock
+	(*Freeze)(nil),           // 9: quarry.catalog.Freeze
+	(*Decide)(nil),           // 10: quarry.catalog.Decide
+	(*Assembly)(nil),         // 11: quarry.catalog.Assembly
+	(*Lifespan)(nil),         // 12: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),       // 13: quarry.catalog.ChosenPart
+	(*Resolve)(nil),          // 14: quarry.catalog.Resolve
+	(*Thaw)(nil),             // 15: quarry.catalog.Thaw
+	(*Unlock)(nil),           // 16: quarry.catalog.Unlock
+	(*Unbind)(nil),           // 17: quarry.catalog.Unbind
+	(*Swap)(nil),             // 18: quarry.catalog.Swap
+	(*RepackReport)(nil),     // 19: quarry.catalog.RepackReport
+	(*Renew)(nil),            // 20: quarry.catalog.Renew
+	(*ExpireLease)(nil),      // 21: quarry.catalog.ExpireLease
+	(*Fence)(nil),            // 22: quarry.catalog.Fence
+	(*LeaveSlab)(nil),        // 23: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),        // 24: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),       // 25: quarry.catalog.MarkSealed
+	(*Released)(nil),         // 26: quarry.catalog.Released
+	(*ReserveCopy)(nil),      // 27: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),      // 28: quarry.catalog.ReplaceCopy
+	(*AbandonCopy)(nil),      // 29: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),            // 30: quarry.catalog.Sweep
+	(*RecheckRules)(nil),     // 31: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),    // 32: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),          // 33: quarry.catalog.Blocker
+	(*Result)(nil),           // 34: quarry.catalog.Result
+	(entry.Code)(0),          // 35: quarry.entry.Code
+	(*Slab)(nil),             // 36: quarry.catalog.Slab
+	(*CordonedStores)(nil),   // 37: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),    // 38: quarry.entry.RuleSet
+	(*Pointer)(nil),          // 39: quarry.catalog.Pointer
+	(*Conditions)(nil),       // 40: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 41: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 42: quarry.entry.Expiry
+	(entry.Tier)(0),          // 43: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 44: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 45: quarry.entry.Field
+	(*Lease)(nil),            // 46: quarry.catalog.Lease
+	(*Info)(nil),             // 47: quarry.catalog.Info
+	(*Binding)(nil),          // 48: quarry.catalog.Binding
+	(*Transaction)(nil),      // 49: quarry.catalog.Transaction
+	(*Hold)(nil),             // 50: quarry.catalog.Hold
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -3566,7 +3565,7 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	16, // 9: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
 	17, // 10: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
 	18, // 11: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	19, // 12: quarry.catalog.Command.review:type_name -> quarry.catalog.Review
+	19, // 12: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
 	35, // 13: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
 	20, // 14: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
 	21, // 15: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
@@ -3579,10 +3578,10 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	27, // 22: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
 	28, // 23: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
 	29, // 24: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	37, // 25: quarry.catalog.Command.bar_stores:type_name -> quarry.catalog.BarredStores
+	37, // 25: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
 	30, // 26: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	38, // 27: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.Rulebook
-	31, // 28: quarry.catalog.Command.reconsider:type_name -> quarry.catalog.Reconsider
+	38, // 27: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	31, // 28: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
 	39, // 29: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
 	0,  // 30: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
 	4,  // 31: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
@@ -3590,20 +3589,20 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	41, // 33: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
 	42, // 34: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
 	43, // 35: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	44, // 36: quarry.catalog.Change.label:type_name -> quarry.entry.Label
+	44, // 36: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
 	45, // 37: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
 	39, // 38: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
 	39, // 39: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
 	11, // 40: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
 	13, // 41: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	44, // 42: quarry.catalog.Assembly.label:type_name -> quarry.entry.Label
+	44, // 42: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
 	12, // 43: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
 	42, // 44: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
 	39, // 45: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
 	41, // 46: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	35, // 47: quarry.catalog.Review.code:type_name -> quarry.entry.Code
+	35, // 47: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
 	46, // 48: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 49: quarry.catalog.Notice.command:type_name -> quarry.catalog.Command
+	3,  // 49: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
 	39, // 50: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
 	1,  // 51: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
 	47, // 52: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
@@ -3641,9 +3640,9 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_Unbind)(nil),
 		(*Command_RequireRoster)(nil),
 		(*Command_Swap)(nil),
-		(*Command_Review)(nil),
+		(*Command_RepackReport)(nil),
 		(*Command_OfferCode)(nil),
-		(*Command_StrandSlab)(nil),
+		(*Command_EvacuateSlab)(nil),
 		(*Command_PauseRepack)(nil),
 		(*Command_Renew)(nil),
 		(*Command_ExpireLease)(nil),
@@ -3660,12 +3659,12 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_ReserveCopy)(nil),
 		(*Command_ReplaceCopy)(nil),
 		(*Command_AbandonCopy)(nil),
-		(*Command_BarStores)(nil),
+		(*Command_CordonStores)(nil),
 		(*Command_Sweep)(nil),
-		(*Command_ForgetNotice)(nil),
+		(*Command_ForgetOutboxMessage)(nil),
 		(*Command_ScrubbedTo)(nil),
 		(*Command_AdoptRules)(nil),
-		(*Command_Reconsider)(nil),
+		(*Command_RecheckRules)(nil),
 		(*Command_ContinueEdit)(nil),
 	}
 	file_internal_metadata_catalog_commands_proto_msgTypes[18].OneofWrappers = []any{}

@@ -182,12 +182,12 @@ func (m *Command_Swap) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_Review) CloneVT() isCommand_Kind {
+func (m *Command_RepackReport) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_Review)(nil)
+		return (*Command_RepackReport)(nil)
 	}
-	r := new(Command_Review)
-	r.Review = m.Review.CloneVT()
+	r := new(Command_RepackReport)
+	r.RepackReport = m.RepackReport.CloneVT()
 	return r
 }
 
@@ -200,12 +200,12 @@ func (m *Command_OfferCode) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_StrandSlab) CloneVT() isCommand_Kind {
+func (m *Command_EvacuateSlab) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_StrandSlab)(nil)
+		return (*Command_EvacuateSlab)(nil)
 	}
-	r := new(Command_StrandSlab)
-	r.StrandSlab = m.StrandSlab
+	r := new(Command_EvacuateSlab)
+	r.EvacuateSlab = m.EvacuateSlab
 	return r
 }
 
@@ -353,12 +353,12 @@ func (m *Command_AbandonCopy) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_BarStores) CloneVT() isCommand_Kind {
+func (m *Command_CordonStores) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_BarStores)(nil)
+		return (*Command_CordonStores)(nil)
 	}
-	r := new(Command_BarStores)
-	r.BarStores = m.BarStores.CloneVT()
+	r := new(Command_CordonStores)
+	r.CordonStores = m.CordonStores.CloneVT()
 	return r
 }
 
@@ -371,12 +371,12 @@ func (m *Command_Sweep) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_ForgetNotice) CloneVT() isCommand_Kind {
+func (m *Command_ForgetOutboxMessage) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_ForgetNotice)(nil)
+		return (*Command_ForgetOutboxMessage)(nil)
 	}
-	r := new(Command_ForgetNotice)
-	r.ForgetNotice = m.ForgetNotice
+	r := new(Command_ForgetOutboxMessage)
+	r.ForgetOutboxMessage = m.ForgetOutboxMessage
 	return r
 }
 
@@ -395,21 +395,21 @@ func (m *Command_AdoptRules) CloneVT() isCommand_Kind {
 	}
 	r := new(Command_AdoptRules)
 	if rhs := m.AdoptRules; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Rulebook }); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.RuleSet }); ok {
 			r.AdoptRules = vtpb.CloneVT()
 		} else {
-			r.AdoptRules = proto.Clone(rhs).(*entry.Rulebook)
+			r.AdoptRules = proto.Clone(rhs).(*entry.RuleSet)
 		}
 	}
 	return r
 }
 
-func (m *Command_Reconsider) CloneVT() isCommand_Kind {
+func (m *Command_RecheckRules) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_Reconsider)(nil)
+		return (*Command_RecheckRules)(nil)
 	}
-	r := new(Command_Reconsider)
-	r.Reconsider = m.Reconsider.CloneVT()
+	r := new(Command_RecheckRules)
+	r.RecheckRules = m.RecheckRules.CloneVT()
 	return r
 }
 
@@ -481,11 +481,11 @@ func (m *Change) CloneVT() *Change {
 			r.Expiry = proto.Clone(rhs).(*entry.Expiry)
 		}
 	}
-	if rhs := m.Label; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Label }); ok {
-			r.Label = vtpb.CloneVT()
+	if rhs := m.Attributes; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
+			r.Attributes = vtpb.CloneVT()
 		} else {
-			r.Label = proto.Clone(rhs).(*entry.Label)
+			r.Attributes = proto.Clone(rhs).(*entry.Attributes)
 		}
 	}
 	if rhs := m.Fields; rhs != nil {
@@ -633,11 +633,11 @@ func (m *Assembly) CloneVT() *Assembly {
 		}
 		r.Parts = tmpContainer
 	}
-	if rhs := m.Label; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Label }); ok {
-			r.Label = vtpb.CloneVT()
+	if rhs := m.Attributes; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
+			r.Attributes = vtpb.CloneVT()
 		} else {
-			r.Label = proto.Clone(rhs).(*entry.Label)
+			r.Attributes = proto.Clone(rhs).(*entry.Attributes)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -804,11 +804,11 @@ func (m *Swap) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Review) CloneVT() *Review {
+func (m *RepackReport) CloneVT() *RepackReport {
 	if m == nil {
-		return (*Review)(nil)
+		return (*RepackReport)(nil)
 	}
-	r := new(Review)
+	r := new(RepackReport)
 	r.File = m.File
 	r.Round = m.Round
 	r.Marks = m.Marks
@@ -831,7 +831,7 @@ func (m *Review) CloneVT() *Review {
 	return r
 }
 
-func (m *Review) CloneMessageVT() proto.Message {
+func (m *RepackReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1047,11 +1047,11 @@ func (m *Sweep) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Reconsider) CloneVT() *Reconsider {
+func (m *RecheckRules) CloneVT() *RecheckRules {
 	if m == nil {
-		return (*Reconsider)(nil)
+		return (*RecheckRules)(nil)
 	}
-	r := new(Reconsider)
+	r := new(RecheckRules)
 	r.File = m.File
 	r.Revision = m.Revision
 	if len(m.unknownFields) > 0 {
@@ -1061,15 +1061,15 @@ func (m *Reconsider) CloneVT() *Reconsider {
 	return r
 }
 
-func (m *Reconsider) CloneMessageVT() proto.Message {
+func (m *RecheckRules) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Notice) CloneVT() *Notice {
+func (m *OutboxMessage) CloneVT() *OutboxMessage {
 	if m == nil {
-		return (*Notice)(nil)
+		return (*OutboxMessage)(nil)
 	}
-	r := new(Notice)
+	r := new(OutboxMessage)
 	r.Id = m.Id
 	r.Shard = m.Shard
 	r.Command = m.Command.CloneVT()
@@ -1080,7 +1080,7 @@ func (m *Notice) CloneVT() *Notice {
 	return r
 }
 
-func (m *Notice) CloneMessageVT() proto.Message {
+func (m *OutboxMessage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1502,8 +1502,8 @@ func (this *Command_Swap) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_Review) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_Review)
+func (this *Command_RepackReport) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_RepackReport)
 	if !ok {
 		return false
 	}
@@ -1513,12 +1513,12 @@ func (this *Command_Review) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Review, that.Review; p != q {
+	if p, q := this.RepackReport, that.RepackReport; p != q {
 		if p == nil {
-			p = &Review{}
+			p = &RepackReport{}
 		}
 		if q == nil {
-			q = &Review{}
+			q = &RepackReport{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1544,8 +1544,8 @@ func (this *Command_OfferCode) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_StrandSlab) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_StrandSlab)
+func (this *Command_EvacuateSlab) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_EvacuateSlab)
 	if !ok {
 		return false
 	}
@@ -1555,7 +1555,7 @@ func (this *Command_StrandSlab) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if this.StrandSlab != that.StrandSlab {
+	if this.EvacuateSlab != that.EvacuateSlab {
 		return false
 	}
 	return true
@@ -1896,8 +1896,8 @@ func (this *Command_AbandonCopy) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_BarStores) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_BarStores)
+func (this *Command_CordonStores) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_CordonStores)
 	if !ok {
 		return false
 	}
@@ -1907,12 +1907,12 @@ func (this *Command_BarStores) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.BarStores, that.BarStores; p != q {
+	if p, q := this.CordonStores, that.CordonStores; p != q {
 		if p == nil {
-			p = &BarredStores{}
+			p = &CordonedStores{}
 		}
 		if q == nil {
-			q = &BarredStores{}
+			q = &CordonedStores{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1946,8 +1946,8 @@ func (this *Command_Sweep) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_ForgetNotice) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_ForgetNotice)
+func (this *Command_ForgetOutboxMessage) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_ForgetOutboxMessage)
 	if !ok {
 		return false
 	}
@@ -1957,7 +1957,7 @@ func (this *Command_ForgetNotice) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if this.ForgetNotice != that.ForgetNotice {
+	if this.ForgetOutboxMessage != that.ForgetOutboxMessage {
 		return false
 	}
 	return true
@@ -1993,12 +1993,12 @@ func (this *Command_AdoptRules) EqualVT(thatIface isCommand_Kind) bool {
 	}
 	if p, q := this.AdoptRules, that.AdoptRules; p != q {
 		if p == nil {
-			p = &entry.Rulebook{}
+			p = &entry.RuleSet{}
 		}
 		if q == nil {
-			q = &entry.Rulebook{}
+			q = &entry.RuleSet{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*entry.Rulebook) bool }); ok {
+		if equal, ok := interface{}(p).(interface{ EqualVT(*entry.RuleSet) bool }); ok {
 			if !equal.EqualVT(q) {
 				return false
 			}
@@ -2009,8 +2009,8 @@ func (this *Command_AdoptRules) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_Reconsider) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_Reconsider)
+func (this *Command_RecheckRules) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_RecheckRules)
 	if !ok {
 		return false
 	}
@@ -2020,12 +2020,12 @@ func (this *Command_Reconsider) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Reconsider, that.Reconsider; p != q {
+	if p, q := this.RecheckRules, that.RecheckRules; p != q {
 		if p == nil {
-			p = &Reconsider{}
+			p = &RecheckRules{}
 		}
 		if q == nil {
-			q = &Reconsider{}
+			q = &RecheckRules{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2173,11 +2173,11 @@ func (this *Change) EqualVT(that *Change) bool {
 	if this.Attempt != that.Attempt {
 		return false
 	}
-	if equal, ok := interface{}(this.Label).(interface{ EqualVT(*entry.Label) bool }); ok {
-		if !equal.EqualVT(that.Label) {
+	if equal, ok := interface{}(this.Attributes).(interface{ EqualVT(*entry.Attributes) bool }); ok {
+		if !equal.EqualVT(that.Attributes) {
 			return false
 		}
-	} else if !proto.Equal(this.Label, that.Label) {
+	} else if !proto.Equal(this.Attributes, that.Attributes) {
 		return false
 	}
 	if this.Confined != that.Confined {
@@ -2380,11 +2380,11 @@ func (this *Assembly) EqualVT(that *Assembly) bool {
 			}
 		}
 	}
-	if equal, ok := interface{}(this.Label).(interface{ EqualVT(*entry.Label) bool }); ok {
-		if !equal.EqualVT(that.Label) {
+	if equal, ok := interface{}(this.Attributes).(interface{ EqualVT(*entry.Attributes) bool }); ok {
+		if !equal.EqualVT(that.Attributes) {
 			return false
 		}
-	} else if !proto.Equal(this.Label, that.Label) {
+	} else if !proto.Equal(this.Attributes, that.Attributes) {
 		return false
 	}
 	if this.CopyOf != that.CopyOf {
@@ -2608,7 +2608,7 @@ func (this *Swap) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Review) EqualVT(that *Review) bool {
+func (this *RepackReport) EqualVT(that *RepackReport) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -2656,8 +2656,8 @@ func (this *Review) EqualVT(that *Review) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Review) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Review)
+func (this *RepackReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RepackReport)
 	if !ok {
 		return false
 	}
@@ -2926,7 +2926,7 @@ func (this *Sweep) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Reconsider) EqualVT(that *Reconsider) bool {
+func (this *RecheckRules) EqualVT(that *RecheckRules) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -2941,14 +2941,14 @@ func (this *Reconsider) EqualVT(that *Reconsider) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Reconsider) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Reconsider)
+func (this *RecheckRules) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RecheckRules)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *Notice) EqualVT(that *Notice) bool {
+func (this *OutboxMessage) EqualVT(that *OutboxMessage) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -2966,8 +2966,8 @@ func (this *Notice) EqualVT(that *Notice) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Notice) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Notice)
+func (this *OutboxMessage) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OutboxMessage)
 	if !ok {
 		return false
 	}
@@ -3423,15 +3423,15 @@ func (m *Command_Swap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_Review) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_RepackReport) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_Review) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_RepackReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Review != nil {
-		size, err := m.Review.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RepackReport != nil {
+		size, err := m.RepackReport.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3458,14 +3458,14 @@ func (m *Command_OfferCode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x78
 	return len(dAtA) - i, nil
 }
-func (m *Command_StrandSlab) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_EvacuateSlab) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_StrandSlab) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_EvacuateSlab) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandSlab))
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvacuateSlab))
 	i--
 	dAtA[i] = 0x1
 	i--
@@ -3817,15 +3817,15 @@ func (m *Command_AbandonCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_BarStores) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_CordonStores) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_BarStores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_CordonStores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.BarStores != nil {
-		size, err := m.BarStores.MarshalToSizedBufferVT(dAtA[:i])
+	if m.CordonStores != nil {
+		size, err := m.CordonStores.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3871,14 +3871,14 @@ func (m *Command_Sweep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_ForgetNotice) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_ForgetOutboxMessage) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_ForgetNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_ForgetOutboxMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgetNotice))
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgetOutboxMessage))
 	i--
 	dAtA[i] = 0x2
 	i--
@@ -3938,15 +3938,15 @@ func (m *Command_AdoptRules) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_Reconsider) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_RecheckRules) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_Reconsider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_RecheckRules) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Reconsider != nil {
-		size, err := m.Reconsider.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RecheckRules != nil {
+		size, err := m.RecheckRules.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4180,8 +4180,8 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.Label != nil {
-		if vtmsg, ok := interface{}(m.Label).(interface {
+	if m.Attributes != nil {
+		if vtmsg, ok := interface{}(m.Attributes).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -4191,7 +4191,7 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Label)
+			encoded, err := proto.Marshal(m.Attributes)
 			if err != nil {
 				return 0, err
 			}
@@ -4630,8 +4630,8 @@ func (m *Assembly) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Label != nil {
-		if vtmsg, ok := interface{}(m.Label).(interface {
+	if m.Attributes != nil {
+		if vtmsg, ok := interface{}(m.Attributes).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -4641,7 +4641,7 @@ func (m *Assembly) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Label)
+			encoded, err := proto.Marshal(m.Attributes)
 			if err != nil {
 				return 0, err
 			}
@@ -5075,7 +5075,7 @@ func (m *Swap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Review) MarshalVT() (dAtA []byte, err error) {
+func (m *RepackReport) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -5088,12 +5088,12 @@ func (m *Review) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Review) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RepackReport) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Review) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RepackReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -5713,7 +5713,7 @@ func (m *Sweep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Reconsider) MarshalVT() (dAtA []byte, err error) {
+func (m *RecheckRules) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -5726,12 +5726,12 @@ func (m *Reconsider) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Reconsider) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RecheckRules) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Reconsider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RecheckRules) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -5756,7 +5756,7 @@ func (m *Reconsider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Notice) MarshalVT() (dAtA []byte, err error) {
+func (m *OutboxMessage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -5769,12 +5769,12 @@ func (m *Notice) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Notice) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OutboxMessage) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OutboxMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -6263,14 +6263,14 @@ func (m *Command_Swap) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_Review) SizeVT() (n int) {
+func (m *Command_RepackReport) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Review != nil {
-		l = m.Review.SizeVT()
+	if m.RepackReport != nil {
+		l = m.RepackReport.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -6286,13 +6286,13 @@ func (m *Command_OfferCode) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.OfferCode))
 	return n
 }
-func (m *Command_StrandSlab) SizeVT() (n int) {
+func (m *Command_EvacuateSlab) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandSlab))
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.EvacuateSlab))
 	return n
 }
 func (m *Command_PauseRepack) SizeVT() (n int) {
@@ -6480,14 +6480,14 @@ func (m *Command_AbandonCopy) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_BarStores) SizeVT() (n int) {
+func (m *Command_CordonStores) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.BarStores != nil {
-		l = m.BarStores.SizeVT()
+	if m.CordonStores != nil {
+		l = m.CordonStores.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -6508,13 +6508,13 @@ func (m *Command_Sweep) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_ForgetNotice) SizeVT() (n int) {
+func (m *Command_ForgetOutboxMessage) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgetNotice))
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgetOutboxMessage))
 	return n
 }
 func (m *Command_ScrubbedTo) SizeVT() (n int) {
@@ -6546,14 +6546,14 @@ func (m *Command_AdoptRules) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_Reconsider) SizeVT() (n int) {
+func (m *Command_RecheckRules) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Reconsider != nil {
-		l = m.Reconsider.SizeVT()
+	if m.RecheckRules != nil {
+		l = m.RecheckRules.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -6672,13 +6672,13 @@ func (m *Change) SizeVT() (n int) {
 	if m.Attempt != 0 {
 		n += 9
 	}
-	if m.Label != nil {
-		if size, ok := interface{}(m.Label).(interface {
+	if m.Attributes != nil {
+		if size, ok := interface{}(m.Attributes).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Label)
+			l = proto.Size(m.Attributes)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6827,13 +6827,13 @@ func (m *Assembly) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Label != nil {
-		if size, ok := interface{}(m.Label).(interface {
+	if m.Attributes != nil {
+		if size, ok := interface{}(m.Attributes).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Label)
+			l = proto.Size(m.Attributes)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -7008,7 +7008,7 @@ func (m *Swap) SizeVT() (n int) {
 	return n
 }
 
-func (m *Review) SizeVT() (n int) {
+func (m *RepackReport) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -7250,7 +7250,7 @@ func (m *Sweep) SizeVT() (n int) {
 	return n
 }
 
-func (m *Reconsider) SizeVT() (n int) {
+func (m *RecheckRules) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -7266,7 +7266,7 @@ func (m *Reconsider) SizeVT() (n int) {
 	return n
 }
 
-func (m *Notice) SizeVT() (n int) {
+func (m *OutboxMessage) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -7977,7 +7977,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Review", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackReport", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8004,16 +8004,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_Review); ok {
-				if err := oneof.Review.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_RepackReport); ok {
+				if err := oneof.RepackReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Review{}
+				v := &RepackReport{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_Review{Review: v}
+				m.Kind = &Command_RepackReport{RepackReport: v}
 			}
 			iNdEx = postIndex
 		case 15:
@@ -8038,7 +8038,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			m.Kind = &Command_OfferCode{OfferCode: v}
 		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StrandSlab", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EvacuateSlab", wireType)
 			}
 			var v uint64
 			for shift := uint(0); ; shift += 7 {
@@ -8055,7 +8055,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Kind = &Command_StrandSlab{StrandSlab: v}
+			m.Kind = &Command_EvacuateSlab{EvacuateSlab: v}
 		case 17:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PauseRepack", wireType)
@@ -8569,7 +8569,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 32:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BarStores", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CordonStores", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8596,16 +8596,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_BarStores); ok {
-				if err := oneof.BarStores.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_CordonStores); ok {
+				if err := oneof.CordonStores.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &BarredStores{}
+				v := &CordonedStores{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_BarStores{BarStores: v}
+				m.Kind = &Command_CordonStores{CordonStores: v}
 			}
 			iNdEx = postIndex
 		case 33:
@@ -8651,7 +8651,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 34:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForgetNotice", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgetOutboxMessage", wireType)
 			}
 			var v uint64
 			for shift := uint(0); ; shift += 7 {
@@ -8668,7 +8668,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Kind = &Command_ForgetNotice{ForgetNotice: v}
+			m.Kind = &Command_ForgetOutboxMessage{ForgetOutboxMessage: v}
 		case 35:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedTo", wireType)
@@ -8731,7 +8731,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 			} else {
-				v := &entry.Rulebook{}
+				v := &entry.RuleSet{}
 				if unmarshal, ok := interface{}(v).(interface {
 					UnmarshalVT([]byte) error
 				}); ok {
@@ -8748,7 +8748,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 37:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reconsider", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecheckRules", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8775,16 +8775,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_Reconsider); ok {
-				if err := oneof.Reconsider.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_RecheckRules); ok {
+				if err := oneof.RecheckRules.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Reconsider{}
+				v := &RecheckRules{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_Reconsider{Reconsider: v}
+				m.Kind = &Command_RecheckRules{RecheckRules: v}
 			}
 			iNdEx = postIndex
 		case 45:
@@ -9434,7 +9434,7 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9461,17 +9461,17 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Label == nil {
-				m.Label = &entry.Label{}
+			if m.Attributes == nil {
+				m.Attributes = &entry.Attributes{}
 			}
-			if unmarshal, ok := interface{}(m.Label).(interface {
+			if unmarshal, ok := interface{}(m.Attributes).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Label); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Attributes); err != nil {
 					return err
 				}
 			}
@@ -10374,7 +10374,7 @@ func (m *Assembly) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10401,17 +10401,17 @@ func (m *Assembly) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Label == nil {
-				m.Label = &entry.Label{}
+			if m.Attributes == nil {
+				m.Attributes = &entry.Attributes{}
 			}
-			if unmarshal, ok := interface{}(m.Label).(interface {
+			if unmarshal, ok := interface{}(m.Attributes).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Label); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Attributes); err != nil {
 					return err
 				}
 			}
@@ -11439,7 +11439,7 @@ func (m *Swap) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Review) UnmarshalVT(dAtA []byte) error {
+func (m *RepackReport) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11462,10 +11462,10 @@ func (m *Review) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Review: wiretype end group for non-group")
+			return fmt.Errorf("proto: RepackReport: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Review: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RepackReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12939,7 +12939,7 @@ func (m *Sweep) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Reconsider) UnmarshalVT(dAtA []byte) error {
+func (m *RecheckRules) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -12962,10 +12962,10 @@ func (m *Reconsider) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Reconsider: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecheckRules: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Reconsider: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecheckRules: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -13028,7 +13028,7 @@ func (m *Reconsider) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Notice) UnmarshalVT(dAtA []byte) error {
+func (m *OutboxMessage) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -13051,10 +13051,10 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Notice: wiretype end group for non-group")
+			return fmt.Errorf("proto: OutboxMessage: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Notice: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OutboxMessage: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -14372,7 +14372,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Review", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackReport", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -14399,16 +14399,16 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_Review); ok {
-				if err := oneof.Review.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_RepackReport); ok {
+				if err := oneof.RepackReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Review{}
+				v := &RepackReport{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_Review{Review: v}
+				m.Kind = &Command_RepackReport{RepackReport: v}
 			}
 			iNdEx = postIndex
 		case 15:
@@ -14433,7 +14433,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Kind = &Command_OfferCode{OfferCode: v}
 		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StrandSlab", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EvacuateSlab", wireType)
 			}
 			var v uint64
 			for shift := uint(0); ; shift += 7 {
@@ -14450,7 +14450,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Kind = &Command_StrandSlab{StrandSlab: v}
+			m.Kind = &Command_EvacuateSlab{EvacuateSlab: v}
 		case 17:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PauseRepack", wireType)
@@ -14964,7 +14964,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 32:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BarStores", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CordonStores", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -14991,16 +14991,16 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_BarStores); ok {
-				if err := oneof.BarStores.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_CordonStores); ok {
+				if err := oneof.CordonStores.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &BarredStores{}
+				v := &CordonedStores{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_BarStores{BarStores: v}
+				m.Kind = &Command_CordonStores{CordonStores: v}
 			}
 			iNdEx = postIndex
 		case 33:
@@ -15046,7 +15046,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 34:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForgetNotice", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgetOutboxMessage", wireType)
 			}
 			var v uint64
 			for shift := uint(0); ; shift += 7 {
@@ -15063,7 +15063,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Kind = &Command_ForgetNotice{ForgetNotice: v}
+			m.Kind = &Command_ForgetOutboxMessage{ForgetOutboxMessage: v}
 		case 35:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedTo", wireType)
@@ -15126,7 +15126,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 			} else {
-				v := &entry.Rulebook{}
+				v := &entry.RuleSet{}
 				if unmarshal, ok := interface{}(v).(interface {
 					UnmarshalVTUnsafe([]byte) error
 				}); ok {
@@ -15143,7 +15143,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 37:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reconsider", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecheckRules", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -15170,16 +15170,16 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_Reconsider); ok {
-				if err := oneof.Reconsider.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_RecheckRules); ok {
+				if err := oneof.RecheckRules.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Reconsider{}
+				v := &RecheckRules{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_Reconsider{Reconsider: v}
+				m.Kind = &Command_RecheckRules{RecheckRules: v}
 			}
 			iNdEx = postIndex
 		case 45:
@@ -15834,7 +15834,7 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -15861,17 +15861,17 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Label == nil {
-				m.Label = &entry.Label{}
+			if m.Attributes == nil {
+				m.Attributes = &entry.Attributes{}
 			}
-			if unmarshal, ok := interface{}(m.Label).(interface {
+			if unmarshal, ok := interface{}(m.Attributes).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Label); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Attributes); err != nil {
 					return err
 				}
 			}
@@ -16776,7 +16776,7 @@ func (m *Assembly) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -16803,17 +16803,17 @@ func (m *Assembly) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Label == nil {
-				m.Label = &entry.Label{}
+			if m.Attributes == nil {
+				m.Attributes = &entry.Attributes{}
 			}
-			if unmarshal, ok := interface{}(m.Label).(interface {
+			if unmarshal, ok := interface{}(m.Attributes).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Label); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Attributes); err != nil {
 					return err
 				}
 			}
@@ -17850,7 +17850,7 @@ func (m *Swap) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Review) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RepackReport) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -17873,10 +17873,10 @@ func (m *Review) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Review: wiretype end group for non-group")
+			return fmt.Errorf("proto: RepackReport: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Review: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RepackReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -19354,7 +19354,7 @@ func (m *Sweep) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Reconsider) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RecheckRules) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -19377,10 +19377,10 @@ func (m *Reconsider) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Reconsider: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecheckRules: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Reconsider: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecheckRules: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -19443,7 +19443,7 @@ func (m *Reconsider) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Notice) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *OutboxMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -19466,10 +19466,10 @@ func (m *Notice) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Notice: wiretype end group for non-group")
+			return fmt.Errorf("proto: OutboxMessage: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Notice: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OutboxMessage: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

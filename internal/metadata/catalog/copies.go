@@ -16,7 +16,7 @@ func (s *Shard) reserveCopy(c *ReserveCopy) *Result {
 	if !slab.Final() {
 		return ended(Outcome_OUTCOME_NOT_FOUND)
 	}
-	if s.barred(&Copy{Store: c.Store}) {
+	if s.cordoned(&Copy{Store: c.Store}) {
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	}
 	slab.Pending = &Copy{Store: c.Store, Id: slab.Code.CopyID(entry.FragmentOf(c.Old), slab.NextCopy)}

@@ -46,7 +46,7 @@ func TestTheDecoderReusesMemoryWithoutATrace(t *testing.T) {
 			for _, command := range got.Commands {
 				c := command.GetChange()
 				if c != nil && c.Verb == Verb_VERB_APPEND {
-					c = &Change{Expiry: c.Expiry, Fields: c.Fields, Label: c.Label}
+					c = &Change{Expiry: c.Expiry, Fields: c.Fields, Attributes: c.Attributes}
 				}
 				kept, copies = append(kept, c), append(copies, c.CloneVT())
 			}

@@ -116,7 +116,7 @@ func (r *editRace) model(c *Change) {
 // checkAndCopy compares each file that can be read with the model, and prepares a swap of some of it.
 func (r *editRace) checkAndCopy(t *rapid.T) (pending bool) {
 	for _, name := range slices.Sorted(maps.Keys(r.want)) {
-		a := r.view().look(&Look{Target: &Target{Name: name}, Reader: 1, Limit: MaxPage, To: entry.MaxSize, Detail: true})
+		a := r.view().queryFile(&FileQuery{Target: &Target{Name: name}, Reader: 1, Limit: MaxPage, To: entry.MaxSize, Detail: true})
 		if a.Outcome() == Outcome_OUTCOME_EDIT_PENDING {
 			pending = true
 			continue

@@ -10,47 +10,47 @@ import (
 // is often on its way to being empty for free. It is watched, and its survivors are
 // moved only once it has stopped shrinking.
 const (
-	declineWatch = 30 * time.Second
-	// A slab that loses 1/declineShare of its live bytes during a watch gets another,
-	// but only mostReprieves times.
-	declineShare  = 8
-	mostReprieves = 8
+	usageSampleInterval = 30 * time.Second
+	// A slab that loses 1/usageDropShare of its live bytes during a watch gets another,
+	// but only mostExtensions times.
+	usageDropShare = 8
+	mostExtensions = 8
 )
 
-// noticeDecline follows every change of a hold's bytes.
-func (s *Shard) noticeDecline(hold *Hold) {
-	if !hold.Staged && hold.Decline == nil && hold.LiveBytes > 0 && hold.mostlyDead() {
-		s.watchDecline(hold, 0)
+// noteUsage follows every change of a hold's bytes.
+func (s *Shard) noteUsage(hold *Hold) {
+	if !hold.Staged && hold.UsageSample == nil && hold.LiveBytes > 0 && hold.mostlyDead() {
+		s.sampleUsage(hold, 0)
 	}
 }
 
-func (s *Shard) watchDecline(hold *Hold, reprieves uint32) {
-	hold.Decline = &Decline{LiveBytes: hold.LiveBytes, Reprieves: reprieves}
+func (s *Shard) sampleUsage(hold *Hold, extensions uint32) {
+	hold.UsageSample = &UsageSample{LiveBytes: hold.LiveBytes, Extensions: extensions}
 	s.holds.put(hold.Slab, hold)
-	s.w.Set(declineQueue.key(uint64(s.summary.Now+int64(declineWatch)), hold.Slab), nil)
+	s.w.Set(usageSampleQueue.key(uint64(s.summary.Now+int64(usageSampleInterval)), hold.Slab), nil)
 }
 
-// judgeDecline ends a slab's watch.
-func (s *Shard) judgeDecline(slab uint64) {
+// judgeUsage ends a slab's watch.
+func (s *Shard) judgeUsage(slab uint64) {
 	hold := s.holds.get(s.r, slab)
 	if hold == nil {
 		return
 	}
-	switch before := hold.Decline; {
+	switch before := hold.UsageSample; {
 	case hold.LiveBytes == 0 || !hold.mostlyDead(): // Its writer may still add to it.
-		hold.Decline = nil
+		hold.UsageSample = nil
 		s.holds.put(slab, hold)
-	case declineShare*(before.LiveBytes-hold.LiveBytes) >= before.LiveBytes && before.Reprieves < mostReprieves:
-		s.watchDecline(hold, before.Reprieves+1)
+	case usageDropShare*(before.LiveBytes-hold.LiveBytes) >= before.LiveBytes && before.Extensions < mostExtensions:
+		s.sampleUsage(hold, before.Extensions+1)
 	default:
 		s.w.Set(sparseQueue.key(slab), nil)
 	}
 }
 
-// strand has a slab emptied that is not sparse.
-func (s *Shard) strand(slab uint64) {
-	if hold := s.holds.get(s.r, slab); hold.GetLiveBytes() > 0 && !hold.Staged && !hold.Stranded {
-		hold.Stranded = true
+// forceEvacuation has a slab emptied that is not sparse.
+func (s *Shard) forceEvacuation(slab uint64) {
+	if hold := s.holds.get(s.r, slab); hold.GetLiveBytes() > 0 && !hold.Staged && !hold.MustEvacuate {
+		hold.MustEvacuate = true
 		s.holds.put(slab, hold)
 		s.w.Set(sparseQueue.key(slab), nil)
 	}
@@ -61,7 +61,7 @@ func (s *Shard) strand(slab uint64) {
 const wastefulShare = 8
 
 func (h *Hold) wasteful() bool {
-	return !h.Staged && !h.Sparse && !h.Stranded && h.LiveBytes > 0 && wastefulShare*h.DeadBytes() >= h.WrittenBytes
+	return !h.Staged && !h.Sparse && !h.MustEvacuate && h.LiveBytes > 0 && wastefulShare*h.DeadBytes() >= h.WrittenBytes
 }
 
 // nextWasteful looks at a page of holds, up to the first wasteful one. LastId is zero at their end.
@@ -90,40 +90,40 @@ func (s *state) evacuable(slab uint64) bool {
 func (s *Shard) evacuate(slab uint64, limit int) int {
 	key := sparseQueue.key(slab)
 	hold := s.holds.get(s.r, slab)
-	if hold.LiveBytes == 0 || !hold.mostlyDead() && !hold.Stranded {
-		hold.Decline = nil
+	if hold.LiveBytes == 0 || !hold.mostlyDead() && !hold.MustEvacuate {
+		hold.UsageSample = nil
 		s.holds.put(slab, hold)
 		s.w.Delete(key)
 		return 0
 	}
 	hold.Sparse = true
 	s.holds.put(slab, hold)
-	var tenants []*Tenant
-	s.scanTenants(slab, s.loadOffset(key), func(_ int64, tenant *Tenant) bool {
-		tenants = append(tenants, tenant)
-		return len(tenants) < limit
+	var backRefs []*BackRef
+	s.scanBackRefs(slab, s.loadOffset(key), func(_ int64, backRef *BackRef) bool {
+		backRefs = append(backRefs, backRef)
+		return len(backRefs) < limit
 	})
-	for _, tenant := range tenants {
-		s.evict(slab, tenant)
+	for _, backRef := range backRefs {
+		s.evict(slab, backRef)
 	}
-	if len(tenants) < limit {
+	if len(backRefs) < limit {
 		s.w.Delete(key)
 	} else {
-		s.saveOffset(key, tenants[limit-1].End)
+		s.saveOffset(key, backRefs[limit-1].End)
 	}
-	return len(tenants)
+	return len(backRefs)
 }
 
 // evict queues a tenant's file for a repack, unless it has certainly left the slab.
-func (s *Shard) evict(slab uint64, tenant *Tenant) {
-	e := s.liveEntry(tenant.File)
+func (s *Shard) evict(slab uint64, backRef *BackRef) {
+	e := s.liveEntry(backRef.File)
 	switch {
 	case e == nil:
 		return
 	case e.Assembled:
 		markDirty(e, 0)
-	case e.EditPending() || s.mayBeIn(slab, e, tenant):
-		markDirty(e, tenant.FileOffset)
+	case e.EditPending() || s.mayBeIn(slab, e, backRef):
+		markDirty(e, backRef.FileOffset)
 	default:
 		return
 	}
@@ -135,9 +135,9 @@ func (s *Shard) evict(slab uint64, tenant *Tenant) {
 
 // mayBeIn reports whether a tenant's range may still have an extent in its slab. Where overwrites
 // have cut the range into many, it leaves the search to the repacker.
-func (s *state) mayBeIn(slab uint64, e *entry.Entry, tenant *Tenant) (may bool) {
+func (s *state) mayBeIn(slab uint64, e *entry.Entry, backRef *BackRef) (may bool) {
 	seen := 0
-	s.scanExtents(e, tenant.FileOffset, tenant.FileOffset+tenant.Length, func(x *entry.Extent) bool {
+	s.scanExtents(e, backRef.FileOffset, backRef.FileOffset+backRef.Length, func(x *entry.Extent) bool {
 		seen++
 		may = x.Chunk.Slab == slab || seen > s.Limits.FreeExtents
 		return !may

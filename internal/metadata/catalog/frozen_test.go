@@ -22,7 +22,7 @@ func TestAFileIsStillUnderAllItsNamesWhileOneIsReplaced(t *testing.T) {
 	h.do(&Command_Freeze{&Freeze{Transaction: rename.Id, Pointer: replaced}})
 	h.do(&Command_Decide{&Decide{Transaction: rename.Id, Replaced: replaced, MayReplace: true}})
 
-	if got := h.ask(&Query_Look{&Look{Target: &Target{Name: "a"}}}).Outcome(); got != Outcome_OUTCOME_BLOCKED {
+	if got := h.ask(&Query_FileQuery{&FileQuery{Target: &Target{Name: "a"}}}).Outcome(); got != Outcome_OUTCOME_BLOCKED {
 		t.Errorf("a look through the other name ended with %v", got)
 	}
 	if got := h.transact(link, nil).Outcome; got != Outcome_OUTCOME_BLOCKED {

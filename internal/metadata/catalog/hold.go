@@ -28,10 +28,10 @@ func (s *Shard) takeHold(writer uint64, c *NewChunk, e *entry.Entry, fileOffset 
 	}
 	s.holds.put(chunk.Slab, hold)
 	if !chunk.Staged {
-		save(s.w, tenantSpace.key(chunk.Slab, uint64(chunk.Offset)),
-			&Tenant{File: e.Id, FileOffset: fileOffset, Length: chunk.PlainLength(), End: c.End})
+		save(s.w, backRefSpace.key(chunk.Slab, uint64(chunk.Offset)),
+			&BackRef{File: e.Id, FileOffset: fileOffset, Length: chunk.PlainLength(), End: c.End})
 	}
-	s.noticeDecline(hold) // All that it had may have died, and then nobody was watching.
+	s.noteUsage(hold) // All that it had may have died, and then nobody was watching.
 }
 
 func (s *Shard) extendHold(slab uint64, until int64) {
@@ -57,7 +57,7 @@ func (s *Shard) loseBytes(x *entry.Extent) {
 		hold.DiedAt, s.summary.LastHoldDiedAt = s.index, s.index
 		s.w.Set(deadQueue.key(slab), nil)
 	}
-	s.noticeDecline(hold)
+	s.noteUsage(hold)
 }
 
 // DeadBytes is the room that the hold's chunks take and no file needs.

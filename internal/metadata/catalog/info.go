@@ -12,7 +12,7 @@ func describe(e *entry.Entry) *Info {
 	}
 	info := &Info{
 		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: e.RewriteVersion,
-		Size: e.Size, ModifiedAt: e.ModifiedAt, Extents: e.Extents, Tag: e.Label.GetTag(), Tier: e.Tier,
+		Size: e.Size, ModifiedAt: e.ModifiedAt, Extents: e.Extents, Tag: e.Attributes.GetTag(), Tier: e.Tier,
 	}
 	if expiry := e.ExpiresAt(); expiry != entry.Never {
 		info.ExpiresAt = expiry

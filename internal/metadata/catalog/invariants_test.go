@@ -162,10 +162,10 @@ func FuzzShard(f *testing.F) {
 		&Command_Change{&Change{Verb: Verb_VERB_RENAME, Target: &Target{Name: "f"}, Key: seed.key(""), Destination: "g"}},
 		&Command_Swap{&Swap{File: entry.NewID(1, 2), To: 5, Chunks: []*NewChunk{chunk}}},
 		&Command_Thaw{&Thaw{Pointer: &Pointer{File: entry.NewID(1, 2), Generation: entry.NewID(1, 2)}}},
-		&Command_Review{&Review{File: entry.NewID(1, 2), Round: 1}},
+		&Command_RepackReport{&RepackReport{File: entry.NewID(1, 2), Round: 1}},
 	} {
 		batch, _ := (&Batch{Commands: []*Command{{Kind: kind}}}).MarshalVT()
-		query, _ := (&Look{Target: &Target{Name: "f"}, Reader: 1, Limit: 9, To: 9, Detail: true}).Query().MarshalVT()
+		query, _ := (&FileQuery{Target: &Target{Name: "f"}, Reader: 1, Limit: 9, To: 9, Detail: true}).Query().MarshalVT()
 		f.Add(batch, query)
 	}
 	f.Fuzz(func(_ *testing.T, encodedBatch, encodedQuery []byte) {

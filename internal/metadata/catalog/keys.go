@@ -7,42 +7,42 @@ import "encoding/binary"
 type space byte
 
 const (
-	summarySpace     space = 'A' //                        → Summary
-	bindingSpace     space = 'n' // name                   → Binding
-	entrySpace       space = 'e' // file                   → Entry
-	pageSpace        space = 'x' // file, layout, end      → ExtentPage
-	receiptSpace     space = 'z' // period, log index      → a page of Receipts; a long one has a key for each section
-	transactionSpace space = 't' // transaction            → Transaction
-	leaseSpace       space = 'l' // holder                 → Lease
-	holdSpace        space = 'h' // slab                   → Hold
-	tenantSpace      space = 'k' // slab, offset           → Tenant
-	slabSpace        space = 's' // slab                   → Slab
-	placeSpace       space = 'c' // store, bin, slab
-	tallySpace       space = 'T' // store                  → Tally
-	partSpace        space = 'p' // file, number           → Part
-	barredSpace      space = 'w' //                        → BarredStores
-	rulebookSpace    space = 'B' //                        → Rulebook
+	summarySpace         space = 'A' //                        → Summary
+	bindingSpace         space = 'n' // name                   → Binding
+	entrySpace           space = 'e' // file                   → Entry
+	pageSpace            space = 'x' // file, layout, end      → ExtentPage
+	receiptSpace         space = 'z' // period, log index      → a page of Receipts; a long one has a key for each section
+	transactionSpace     space = 't' // transaction            → Transaction
+	leaseSpace           space = 'l' // holder                 → Lease
+	holdSpace            space = 'h' // slab                   → Hold
+	backRefSpace         space = 'k' // slab, offset           → BackRef
+	slabSpace            space = 's' // slab                   → Slab
+	placeSpace           space = 'c' // store, bin, slab
+	inventoryDigestSpace space = 'T' // store                  → InventoryDigest
+	partSpace            space = 'p' // file, number           → Part
+	cordonedSpace        space = 'w' //                        → CordonedStores
+	ruleSetSpace         space = 'B' //                        → Rulebook
 
 	// The queues, which spare every background job a scan of all files.
-	repackQueue  space = 'R' // due, file              → round
-	expiryQueue  space = 'E' // time, file
-	droppedQueue space = 'D' // file, layout             extents to let go of
-	editQueue    space = 'G' // file                   → Edit
-	uploadQueue  space = 'O' // file                   → number of the next part to forget
-	formerQueue  space = 'F' // time, name               formers to forget
-	deadQueue    space = 'H' // slab                     holds without a live byte
-	sparseQueue  space = 'P' // slab                   → offset of the next tenant to move
-	declineQueue space = 'M' // time, slab               mostly dead slabs to look at again
-	vacatedQueue space = 'V' // slab                   → offset of the next tenant to forget
-	slabQueue    space = 'S' // slab                     slabs that are not simply sealed
-	codeQueue    space = 'Y' // code, file               cold files that wait for more stores
-	suspectQueue space = 'U' // slab
-	noticeQueue  space = 'N' // notice                 → Notice
+	repackQueue        space = 'R' // due, file              → round
+	expiryQueue        space = 'E' // time, file
+	droppedQueue       space = 'D' // file, layout             extents to let go of
+	editQueue          space = 'G' // file                   → Edit
+	uploadQueue        space = 'O' // file                   → number of the next part to forget
+	previousShardQueue space = 'F' // time, name               formers to forget
+	deadQueue          space = 'H' // slab                     holds without a live byte
+	sparseQueue        space = 'P' // slab                   → offset of the next tenant to move
+	usageSampleQueue   space = 'M' // time, slab               mostly dead slabs to look at again
+	vacatedQueue       space = 'V' // slab                   → offset of the next tenant to forget
+	slabQueue          space = 'S' // slab                     slabs that are not simply sealed
+	codeQueue          space = 'Y' // code, file               cold files that wait for more stores
+	suspectQueue       space = 'U' // slab
+	outboxQueue        space = 'N' // notice                 → OutboxMessage
 
 	// The queues of the buckets' rules.
-	coolingQueue    space = 'C' // time, file
+	transitionQueue space = 'C' // time, file
 	prefixQueue     space = 'W' // bucket/prefix   → the last name reconsidered under a changed rule
-	reconsiderQueue space = 'Q' // revision, file
+	recheckQueue    space = 'Q' // revision, file
 )
 
 func (s space) key(numbers ...uint64) []byte {
@@ -73,7 +73,7 @@ func appendBindingKey(to []byte, name string) []byte {
 	return append(append(to, byte(bindingSpace)), name...)
 }
 
-func tallyKey(store string) []byte { return append(tallySpace.key(), store...) }
+func inventoryDigestKey(store string) []byte { return append(inventoryDigestSpace.key(), store...) }
 
 // placeKey has the name's length first, so that no store's keys lie among another's.
 func placeKey(store string, bin int, slab uint64) []byte {

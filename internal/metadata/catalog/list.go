@@ -78,13 +78,13 @@ func (v *View) list(q *List) *Answer {
 // describeName returns nil for a name that is free.
 func (v *View) describeName(name string, binding *Binding) *Listed {
 	v.bindings.remember(name, decoded[*Binding]{record: binding})
-	switch e, _, detour := v.locate(&Target{Name: name}); {
-	case detour != nil || e != nil && e.ExpiresAt() <= v.latest:
+	switch e, _, redirect := v.locate(&Target{Name: name}); {
+	case redirect != nil || e != nil && e.ExpiresAt() <= v.latest:
 		return &Listed{Name: name}
 	case e != nil:
 		info := describe(e)
-		if sums := e.Label.GetSums(); sums != nil {
-			info.Label = &entry.Label{Sums: sums}
+		if sums := e.Attributes.GetSums(); sums != nil {
+			info.Attributes = &entry.Attributes{Sums: sums}
 		}
 		return &Listed{Name: name, Info: info}
 	default:

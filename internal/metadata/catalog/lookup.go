@@ -15,7 +15,7 @@ const (
 // IsLookup reports whether a query is usually short. One that is may still be deferred.
 func (q *Query) IsLookup() bool {
 	switch kind := q.GetKind().(type) {
-	case *Query_Look, *Query_Check, *Query_Summary, *Query_Tally:
+	case *Query_FileQuery, *Query_Check, *Query_Summary, *Query_InventoryDigest:
 		return true
 	case *Query_Slabs:
 		return len(kind.Slabs.GetIds()) <= lookupSlabs
@@ -26,9 +26,9 @@ func (q *Query) IsLookup() bool {
 
 // Lookup answers a query as Ask does if that takes little work, and otherwise defers it.
 func (v *View) Lookup(query *Query) *Answer {
-	switch look, swap := query.GetLook(), query.GetCheck(); {
-	case look != nil:
-		if answer, whole := v.lookWithin(look, lookupLayoutBytes); whole {
+	switch fileQuery, swap := query.GetFileQuery(), query.GetCheck(); {
+	case fileQuery != nil:
+		if answer, whole := v.queryFileWithin(fileQuery, lookupLayoutBytes); whole {
 			return answer
 		}
 	case swap != nil:

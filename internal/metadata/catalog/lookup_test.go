@@ -25,16 +25,16 @@ func TestAPageOfALayoutIsBoundedInBytes(t *testing.T) {
 		chunk.Chunk.Compression = blocks
 		h.change(&Change{Verb: Verb_VERB_APPEND, Target: &Target{Name: "b/f"}, Writer: slab.Writer, Chunks: []*NewChunk{chunk}})
 	}
-	look, extents := &Look{Target: &Target{Name: "b/f"}, Reader: slab.Writer, Limit: MaxPage, To: entry.MaxSize}, 0
-	if a := h.view().Lookup(look.Query()); !a.Deferred || len(a.Extents) > 0 {
+	fileQuery, extents := &FileQuery{Target: &Target{Name: "b/f"}, Reader: slab.Writer, Limit: MaxPage, To: entry.MaxSize}, 0
+	if a := h.view().Lookup(fileQuery.Query()); !a.Deferred || len(a.Extents) > 0 {
 		t.Errorf("a lookup took on %d extents", len(a.Extents))
 	}
 	for more := true; more; {
-		a := h.view().Ask(look.Query())
+		a := h.view().Ask(fileQuery.Query())
 		if a.SizeVT() > maxLayoutBytes*11/10 {
 			t.Fatalf("a page has %d bytes", a.SizeVT())
 		}
-		more, extents, look.From = a.More, extents+len(a.Extents), a.Extents[len(a.Extents)-1].End()
+		more, extents, fileQuery.From = a.More, extents+len(a.Extents), a.Extents[len(a.Extents)-1].End()
 	}
 	if extents != MaxPage {
 		t.Errorf("the pages have %d extents", extents)
@@ -75,8 +75,8 @@ func TestAListingOverExpiredNamesEndsEarlyAndGoesOn(t *testing.T) {
 }
 
 // Holds of slabs that are still open cannot be released, and stay in their queue.
-func TestChoresPageThroughHoldsThatCannotBeReleasedYet(t *testing.T) {
-	const holds = 5 * chorePage / 2
+func TestPendingGCPageThroughHoldsThatCannotBeReleasedYet(t *testing.T) {
+	const holds = 5 * pendingGCPage / 2
 	h, slab := newWriter(t)
 	for range holds {
 		slab.Id++
@@ -84,11 +84,11 @@ func TestChoresPageThroughHoldsThatCannotBeReleasedYet(t *testing.T) {
 	}
 	pages := 0
 	for page := (&Page{}); pages == 0 || page.AfterHold != 0; pages++ {
-		a, scanned := h.recordsRead(&Query{Kind: &Query_Chores{page}})
-		if scanned > chorePage+10 {
+		a, scanned := h.recordsRead(&Query{Kind: &Query_PendingGc{page}})
+		if scanned > pendingGCPage+10 {
 			t.Fatalf("went through %d records", scanned)
 		}
-		page.AfterHold = a.Chores.LastHold
+		page.AfterHold = a.PendingGc.LastHold
 	}
 	if pages != 3 {
 		t.Errorf("took %d pages", pages)

@@ -20,12 +20,12 @@ func (s *state) liveEntry(file uint64) *entry.Entry {
 
 // locate finds the target's file and link. It returns neither for a name that is
 // free, and a detour if this shard cannot tell.
-func (s *state) locate(target *Target) (e *entry.Entry, link *entry.Link, detour *Result) {
+func (s *state) locate(target *Target) (e *entry.Entry, link *entry.Link, redirect *Result) {
 	if pointer := target.GetPointer(); pointer != nil {
-		if e, link, detour = s.follow(pointer); e == nil && detour == nil {
-			detour = ended(Outcome_OUTCOME_RETIRED)
+		if e, link, redirect = s.follow(pointer); e == nil && redirect == nil {
+			redirect = ended(Outcome_OUTCOME_RETIRED)
 		}
-		return e, link, detour
+		return e, link, redirect
 	}
 	binding := s.bindings.get(s.r, target.GetName())
 	switch pointer := binding.GetPointer(); {
@@ -49,8 +49,8 @@ func (s *state) follow(pointer *Pointer) (*entry.Entry, *entry.Link, *Result) {
 	if link == nil {
 		return nil, nil, nil
 	}
-	if detour := frozen(e, 0); detour != nil {
-		return nil, nil, detour
+	if redirect := frozen(e, 0); redirect != nil {
+		return nil, nil, redirect
 	}
 	return e, link, nil
 }
@@ -77,7 +77,7 @@ func (s *Shard) binding(name string) *Binding {
 }
 
 func (s *Shard) saveBinding(name string, binding *Binding) {
-	if binding.Pointer == nil && binding.LockedBy == 0 && len(binding.Formers) == 0 {
+	if binding.Pointer == nil && binding.LockedBy == 0 && len(binding.PreviousShards) == 0 {
 		binding = nil
 	}
 	s.bindings.put(name, binding)
@@ -88,11 +88,11 @@ func (s *Shard) saveBinding(name string, binding *Binding) {
 func (s *Shard) bind(name string, pointer *Pointer) {
 	binding := s.binding(name)
 	if old := binding.Pointer; old != nil && entry.ShardOf(old.File) != s.Shard {
-		former := &Former{Shard: entry.ShardOf(old.File), Until: s.summary.Now + int64(receiptsKeptAtMost)}
-		binding.Formers = slices.DeleteFunc(binding.Formers, func(f *Former) bool { return f.Shard == former.Shard })
-		binding.Formers = append(binding.Formers, former)
+		previous := &PreviousShard{Shard: entry.ShardOf(old.File), Until: s.summary.Now + int64(receiptsKeptAtMost)}
+		binding.PreviousShards = slices.DeleteFunc(binding.PreviousShards, func(f *PreviousShard) bool { return f.Shard == previous.Shard })
+		binding.PreviousShards = append(binding.PreviousShards, previous)
 		binding.Revision = s.newID()
-		s.w.Set(append(formerQueue.key(uint64(former.Until)), name...), nil)
+		s.w.Set(append(previousShardQueue.key(uint64(previous.Until)), name...), nil)
 	}
 	binding.Pointer = pointer
 	s.saveBinding(name, binding)
@@ -104,9 +104,9 @@ func (s *Shard) unbind(name string, generation uint64) {
 	}
 }
 
-func (s *Shard) forgetFormers(name string) {
+func (s *Shard) forgetPreviousShards(name string) {
 	binding := s.binding(name)
-	binding.Formers = slices.DeleteFunc(binding.Formers, func(f *Former) bool { return f.Until <= s.summary.Now })
+	binding.PreviousShards = slices.DeleteFunc(binding.PreviousShards, func(f *PreviousShard) bool { return f.Until <= s.summary.Now })
 	s.saveBinding(name, binding)
 }
 
@@ -129,7 +129,7 @@ func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 	s.scheduleRepack(e, 0)
 	s.await(e, entry.Code_CODE_COPIES)
 	s.scheduleExpiry(e, entry.Never)
-	s.planCooling(e)
+	s.planTransition(e)
 	s.summary.Files--
 	s.entries.put(e.Id, nil)
 }

@@ -13,7 +13,7 @@ func partKey(e *entry.Entry, number int64) []byte { return partSpace.key(e.Id, u
 
 func (s *Shard) putPart(e *entry.Entry, c *Change) {
 	old := load[Part](s.r, partKey(e, c.Offset))
-	part := &Part{Number: c.Offset, Offset: e.Size, Length: totalLength(c.Chunks), WrittenAt: s.summary.Now, Label: c.Label}
+	part := &Part{Number: c.Offset, Offset: e.Size, Length: totalLength(c.Chunks), WrittenAt: s.summary.Now, Attributes: c.Attributes}
 	save(s.w, partKey(e, part.Number), part)
 	s.write(e, part.Offset, c)
 	if old != nil {
@@ -41,7 +41,7 @@ func (s *state) chosenParts(e *entry.Entry, a *Assembly) (parts []*Part, complet
 		found := len(parts)
 		s.r.Scan(partKey(e, wanted[0].Number), partSpace.key(e.Id+1), func(key, value []byte) bool {
 			part := decode[Part](key, value)
-			if part.Number != wanted[0].Number || part.Label.GetTag() != wanted[0].Tag {
+			if part.Number != wanted[0].Number || part.Attributes.GetTag() != wanted[0].Tag {
 				return false
 			}
 			parts, wanted = append(parts, part), wanted[1:]
@@ -76,8 +76,8 @@ func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string
 	}
 	s.markRewritten(e, 0)
 	s.write(e, e.Size, &Change{})
-	if e.Label = a.Label; a.Inherited != nil {
-		e.ModifiedAt, e.WarmedAt = a.Inherited.ModifiedAt, s.summary.Now
+	if e.Attributes = a.Attributes; a.Inherited != nil {
+		e.ModifiedAt, e.TierSetAt = a.Inherited.ModifiedAt, s.summary.Now
 		s.coverExpiry(e)
 	}
 	s.resize(e, size)
@@ -85,7 +85,7 @@ func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string
 }
 
 func (v *View) listParts(q *ListParts) *Answer {
-	a := v.look(&Look{Target: &Target{Name: q.GetName()}})
+	a := v.queryFile(&FileQuery{Target: &Target{Name: q.GetName()}})
 	if a.Outcome() != Outcome_OUTCOME_DONE {
 		return a
 	}

@@ -86,9 +86,9 @@ func TestAnUploadBecomesItsChosenParts(t *testing.T) {
 			}
 			evicted, batch := h.shard.liveEntry(file), h.store.NewBatch()
 			evicted.Progress.DirtyFrom, h.shard.r, h.shard.w = entry.MaxSize, batch, batch
-			tenant := load[Tenant](v.r, tenantSpace.key(x.Chunk.Slab, uint64(x.Chunk.Offset)))
-			if h.shard.evict(x.Chunk.Slab, tenant); evicted.Progress.DirtyFrom > x.Offset {
-				t.Fatalf("%v is not found from its tenant %v", x, tenant)
+			backRef := load[BackRef](v.r, backRefSpace.key(x.Chunk.Slab, uint64(x.Chunk.Offset)))
+			if h.shard.evict(x.Chunk.Slab, backRef); evicted.Progress.DirtyFrom > x.Offset {
+				t.Fatalf("%v is not found from its tenant %v", x, backRef)
 			}
 		}
 		if checkInvariants(t, v, slabs); len(v.queued(partSpace, 1)) > 0 {

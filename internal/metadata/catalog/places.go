@@ -14,7 +14,7 @@ import (
 // place is what one copy adds to its store's tally.
 type place struct {
 	store string
-	mark  uint64
+	hash  uint64
 }
 
 // places lists the copies that are wanted or being made.
@@ -27,10 +27,10 @@ func (slab *Slab) places() (places []place) {
 		length = slab.Length
 	}
 	for _, held := range slab.Copies {
-		places = append(places, place{held.Store, entry.Mark(slab.Id, held.Id, length)})
+		places = append(places, place{held.Store, entry.CopyHash(slab.Id, held.Id, length)})
 	}
 	if making := slab.Pending; making != nil {
-		places = append(places, place{making.Store, entry.Mark(slab.Id, making.Id, entry.Reserved)})
+		places = append(places, place{making.Store, entry.CopyHash(slab.Id, making.Id, entry.Reserved)})
 	}
 	return places
 }
@@ -48,7 +48,7 @@ func (s *Shard) movePlaces(slab uint64, before, after []place) {
 	bin := entry.BinOf(slab)
 	for _, p := range before {
 		if !slices.Contains(after, p) {
-			s.addToTally(p.store, bin, -p.mark)
+			s.addToInventoryDigest(p.store, bin, -p.hash)
 		}
 		if !slices.ContainsFunc(after, func(kept place) bool { return kept.store == p.store }) {
 			s.w.Delete(placeKey(p.store, bin, slab))
@@ -56,25 +56,27 @@ func (s *Shard) movePlaces(slab uint64, before, after []place) {
 	}
 	for _, p := range after {
 		if !slices.Contains(before, p) {
-			s.addToTally(p.store, bin, p.mark)
+			s.addToInventoryDigest(p.store, bin, p.hash)
 			s.w.Set(placeKey(p.store, bin, slab), nil)
 		}
 	}
 }
 
-func (s *Shard) addToTally(store string, bin int, mark uint64) {
-	tally := entry.TallyOf(s.tally(store).GetSums())
-	if tally[bin] += mark; tally.Empty() {
-		s.w.Delete(tallyKey(store))
+func (s *Shard) addToInventoryDigest(store string, bin int, mark uint64) {
+	inventoryDigest := entry.InventoryDigestOf(s.inventoryDigest(store).GetSums())
+	if inventoryDigest[bin] += mark; inventoryDigest.Empty() {
+		s.w.Delete(inventoryDigestKey(store))
 	} else {
-		save(s.w, tallyKey(store), &Tally{Sums: tally[:]})
+		save(s.w, inventoryDigestKey(store), &InventoryDigest{Sums: inventoryDigest[:]})
 	}
 }
 
-func (s *state) tally(store string) *Tally { return load[Tally](s.r, tallyKey(store)) }
+func (s *state) inventoryDigest(store string) *InventoryDigest {
+	return load[InventoryDigest](s.r, inventoryDigestKey(store))
+}
 
-// TallyQuery asks what a shard has on a store.
-func TallyQuery(store string) *Query { return &Query{Kind: &Query_Tally{store}} }
+// InventoryDigestQuery asks what a shard has on a store.
+func InventoryDigestQuery(store string) *Query { return &Query{Kind: &Query_InventoryDigest{store}} }
 
 // slabsOn returns a page of the records of a store's slabs, bin after bin.
 func (v *View) slabsOn(q *SlabsOn) *Answer {
@@ -86,11 +88,11 @@ func (v *View) slabsOn(q *SlabsOn) *Answer {
 		if !q.Bins[bin] {
 			continue
 		}
-		for _, key := range firstKeys(v.r, placeKey(q.Store, bin, from), placeKey(q.Store, bin+1, 0), chorePage-len(a.Slabs)) {
+		for _, key := range firstKeys(v.r, placeKey(q.Store, bin, from), placeKey(q.Store, bin+1, 0), pendingGCPage-len(a.Slabs)) {
 			a.LastId = binary.BigEndian.Uint64(key[len(key)-8:])
 			a.Slabs = append(a.Slabs, v.slab(a.LastId))
 		}
-		a.More = len(a.Slabs) == chorePage
+		a.More = len(a.Slabs) == pendingGCPage
 	}
 	return a
 }

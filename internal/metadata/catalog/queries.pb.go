@@ -27,19 +27,19 @@ type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
 	//
-	//	*Query_Look
+	//	*Query_FileQuery
 	//	*Query_List
 	//	*Query_Check
 	//	*Query_Slabs
 	//	*Query_Holds
 	//	*Query_AllSlabs
 	//	*Query_Suspects
-	//	*Query_Chores
+	//	*Query_PendingGc
 	//	*Query_Audit
 	//	*Query_Summary
 	//	*Query_Unscrubbed
 	//	*Query_Parts
-	//	*Query_Tally
+	//	*Query_InventoryDigest
 	//	*Query_SlabsOn
 	//	*Query_Wasteful
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
@@ -84,10 +84,10 @@ func (x *Query) GetKind() isQuery_Kind {
 	return nil
 }
 
-func (x *Query) GetLook() *Look {
+func (x *Query) GetFileQuery() *FileQuery {
 	if x != nil {
-		if x, ok := x.Kind.(*Query_Look); ok {
-			return x.Look
+		if x, ok := x.Kind.(*Query_FileQuery); ok {
+			return x.FileQuery
 		}
 	}
 	return nil
@@ -147,10 +147,10 @@ func (x *Query) GetSuspects() *Page {
 	return nil
 }
 
-func (x *Query) GetChores() *Page {
+func (x *Query) GetPendingGc() *Page {
 	if x != nil {
-		if x, ok := x.Kind.(*Query_Chores); ok {
-			return x.Chores
+		if x, ok := x.Kind.(*Query_PendingGc); ok {
+			return x.PendingGc
 		}
 	}
 	return nil
@@ -192,10 +192,10 @@ func (x *Query) GetParts() *ListParts {
 	return nil
 }
 
-func (x *Query) GetTally() string {
+func (x *Query) GetInventoryDigest() string {
 	if x != nil {
-		if x, ok := x.Kind.(*Query_Tally); ok {
-			return x.Tally
+		if x, ok := x.Kind.(*Query_InventoryDigest); ok {
+			return x.InventoryDigest
 		}
 	}
 	return ""
@@ -223,8 +223,8 @@ type isQuery_Kind interface {
 	isQuery_Kind()
 }
 
-type Query_Look struct {
-	Look *Look `protobuf:"bytes,1,opt,name=look,proto3,oneof"`
+type Query_FileQuery struct {
+	FileQuery *FileQuery `protobuf:"bytes,1,opt,name=file_query,json=fileQuery,proto3,oneof"`
 }
 
 type Query_List struct {
@@ -256,9 +256,9 @@ type Query_Suspects struct {
 	Suspects *Page `protobuf:"bytes,7,opt,name=suspects,proto3,oneof"`
 }
 
-type Query_Chores struct {
+type Query_PendingGc struct {
 	// What reclamation has to do. Slabs are paged.
-	Chores *Page `protobuf:"bytes,8,opt,name=chores,proto3,oneof"`
+	PendingGc *Page `protobuf:"bytes,8,opt,name=pending_gc,json=pendingGc,proto3,oneof"`
 }
 
 type Query_Audit struct {
@@ -278,9 +278,9 @@ type Query_Parts struct {
 	Parts *ListParts `protobuf:"bytes,12,opt,name=parts,proto3,oneof"`
 }
 
-type Query_Tally struct {
+type Query_InventoryDigest struct {
 	// This store's tally.
-	Tally string `protobuf:"bytes,20,opt,name=tally,proto3,oneof"`
+	InventoryDigest string `protobuf:"bytes,20,opt,name=inventory_digest,json=inventoryDigest,proto3,oneof"`
 }
 
 type Query_SlabsOn struct {
@@ -292,7 +292,7 @@ type Query_Wasteful struct {
 	Wasteful *Page `protobuf:"bytes,30,opt,name=wasteful,proto3,oneof"`
 }
 
-func (*Query_Look) isQuery_Kind() {}
+func (*Query_FileQuery) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
 
@@ -306,7 +306,7 @@ func (*Query_AllSlabs) isQuery_Kind() {}
 
 func (*Query_Suspects) isQuery_Kind() {}
 
-func (*Query_Chores) isQuery_Kind() {}
+func (*Query_PendingGc) isQuery_Kind() {}
 
 func (*Query_Audit) isQuery_Kind() {}
 
@@ -316,14 +316,14 @@ func (*Query_Unscrubbed) isQuery_Kind() {}
 
 func (*Query_Parts) isQuery_Kind() {}
 
-func (*Query_Tally) isQuery_Kind() {}
+func (*Query_InventoryDigest) isQuery_Kind() {}
 
 func (*Query_SlabsOn) isQuery_Kind() {}
 
 func (*Query_Wasteful) isQuery_Kind() {}
 
-// Look asks for a file's info and, if limit is set, for the extents of a range.
-type Look struct {
+// FileQuery asks for a file's info and, if limit is set, for the extents of a range.
+type FileQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// Extents are given only under a live lease.
@@ -342,20 +342,20 @@ type Look struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Look) Reset() {
-	*x = Look{}
+func (x *FileQuery) Reset() {
+	*x = FileQuery{}
 	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Look) String() string {
+func (x *FileQuery) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Look) ProtoMessage() {}
+func (*FileQuery) ProtoMessage() {}
 
-func (x *Look) ProtoReflect() protoreflect.Message {
+func (x *FileQuery) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -367,61 +367,61 @@ func (x *Look) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Look.ProtoReflect.Descriptor instead.
-func (*Look) Descriptor() ([]byte, []int) {
+// Deprecated: Use FileQuery.ProtoReflect.Descriptor instead.
+func (*FileQuery) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Look) GetTarget() *Target {
+func (x *FileQuery) GetTarget() *Target {
 	if x != nil {
 		return x.Target
 	}
 	return nil
 }
 
-func (x *Look) GetReader() uint64 {
+func (x *FileQuery) GetReader() uint64 {
 	if x != nil {
 		return x.Reader
 	}
 	return 0
 }
 
-func (x *Look) GetLimit() int32 {
+func (x *FileQuery) GetLimit() int32 {
 	if x != nil {
 		return x.Limit
 	}
 	return 0
 }
 
-func (x *Look) GetFrom() int64 {
+func (x *FileQuery) GetFrom() int64 {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *Look) GetTo() int64 {
+func (x *FileQuery) GetTo() int64 {
 	if x != nil {
 		return x.To
 	}
 	return 0
 }
 
-func (x *Look) GetResume() bool {
+func (x *FileQuery) GetResume() bool {
 	if x != nil {
 		return x.Resume
 	}
 	return false
 }
 
-func (x *Look) GetDetail() bool {
+func (x *FileQuery) GetDetail() bool {
 	if x != nil {
 		return x.Detail
 	}
 	return false
 }
 
-func (x *Look) GetConfinedTo() string {
+func (x *FileQuery) GetConfinedTo() string {
 	if x != nil {
 		return x.ConfinedTo
 	}
@@ -794,7 +794,7 @@ func (x *Audit) GetOffset() int64 {
 type Answer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	// To Look. The extents overlap the range, and are not clipped to it.
+	// To FileQuery. The extents overlap the range, and are not clipped to it.
 	Extents []*entry.Extent `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
 	Entry   *entry.Entry    `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	Origin  uint64          `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -815,22 +815,22 @@ type Answer struct {
 	NextAudit *Audit    `protobuf:"bytes,14,opt,name=next_audit,json=nextAudit,proto3" json:"next_audit,omitempty"`
 	Listed    []*Listed `protobuf:"bytes,15,rep,name=listed,proto3" json:"listed,omitempty"`
 	// To a List: the groups in which the shard has a live name, and those in which it may have one.
-	LiveGroups []string `protobuf:"bytes,23,rep,name=live_groups,json=liveGroups,proto3" json:"live_groups,omitempty"`
-	Groups     []string `protobuf:"bytes,22,rep,name=groups,proto3" json:"groups,omitempty"`
-	Chores     *Chores  `protobuf:"bytes,16,opt,name=chores,proto3" json:"chores,omitempty"`
-	Uses       []*Use   `protobuf:"bytes,17,rep,name=uses,proto3" json:"uses,omitempty"`
-	Summary    *Summary `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
+	LiveGroups []string   `protobuf:"bytes,23,rep,name=live_groups,json=liveGroups,proto3" json:"live_groups,omitempty"`
+	Groups     []string   `protobuf:"bytes,22,rep,name=groups,proto3" json:"groups,omitempty"`
+	PendingGc  *PendingGC `protobuf:"bytes,16,opt,name=pending_gc,json=pendingGc,proto3" json:"pending_gc,omitempty"`
+	Uses       []*Use     `protobuf:"bytes,17,rep,name=uses,proto3" json:"uses,omitempty"`
+	Summary    *Summary   `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
 	// How long the oldest file in the repack queue has been due.
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// To a Look with detail: the shard's time.
+	// To a FileQuery with detail: the shard's time.
 	Now   int64   `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
 	Parts []*Part `protobuf:"bytes,21,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The query is too long for a lookup. It has no answer yet, and must be asked as a long one.
 	Deferred bool `protobuf:"varint,24,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	// Absent if the shard has nothing on the store.
-	Tally         *Tally `protobuf:"bytes,30,opt,name=tally,proto3" json:"tally,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InventoryDigest *InventoryDigest `protobuf:"bytes,30,opt,name=inventory_digest,json=inventoryDigest,proto3" json:"inventory_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -989,9 +989,9 @@ func (x *Answer) GetGroups() []string {
 	return nil
 }
 
-func (x *Answer) GetChores() *Chores {
+func (x *Answer) GetPendingGc() *PendingGC {
 	if x != nil {
-		return x.Chores
+		return x.PendingGc
 	}
 	return nil
 }
@@ -1038,9 +1038,9 @@ func (x *Answer) GetDeferred() bool {
 	return false
 }
 
-func (x *Answer) GetTally() *Tally {
+func (x *Answer) GetInventoryDigest() *InventoryDigest {
 	if x != nil {
-		return x.Tally
+		return x.InventoryDigest
 	}
 	return nil
 }
@@ -1098,14 +1098,14 @@ func (x *Listed) GetInfo() *Info {
 	return nil
 }
 
-type Chores struct {
+type PendingGC struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Sweep bool                   `protobuf:"varint,1,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	// Without their pins.
-	Leases              []*Lease  `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
-	ReleasableHolds     []uint64  `protobuf:"varint,3,rep,packed,name=releasable_holds,json=releasableHolds,proto3" json:"releasable_holds,omitempty"`
-	Notices             []*Notice `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
-	StalledTransactions []uint64  `protobuf:"varint,5,rep,packed,name=stalled_transactions,json=stalledTransactions,proto3" json:"stalled_transactions,omitempty"`
+	Leases              []*Lease         `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
+	ReleasableHolds     []uint64         `protobuf:"varint,3,rep,packed,name=releasable_holds,json=releasableHolds,proto3" json:"releasable_holds,omitempty"`
+	OutboxMessages      []*OutboxMessage `protobuf:"bytes,4,rep,name=outbox_messages,json=outboxMessages,proto3" json:"outbox_messages,omitempty"`
+	StalledTransactions []uint64         `protobuf:"varint,5,rep,packed,name=stalled_transactions,json=stalledTransactions,proto3" json:"stalled_transactions,omitempty"`
 	// The narrowest code that a cold file waits for.
 	AwaitedCode entry.Code `protobuf:"varint,6,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
 	// The revision of the shard's rulebook.
@@ -1116,20 +1116,20 @@ type Chores struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Chores) Reset() {
-	*x = Chores{}
+func (x *PendingGC) Reset() {
+	*x = PendingGC{}
 	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Chores) String() string {
+func (x *PendingGC) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Chores) ProtoMessage() {}
+func (*PendingGC) ProtoMessage() {}
 
-func (x *Chores) ProtoReflect() protoreflect.Message {
+func (x *PendingGC) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1141,61 +1141,61 @@ func (x *Chores) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Chores.ProtoReflect.Descriptor instead.
-func (*Chores) Descriptor() ([]byte, []int) {
+// Deprecated: Use PendingGC.ProtoReflect.Descriptor instead.
+func (*PendingGC) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Chores) GetSweep() bool {
+func (x *PendingGC) GetSweep() bool {
 	if x != nil {
 		return x.Sweep
 	}
 	return false
 }
 
-func (x *Chores) GetLeases() []*Lease {
+func (x *PendingGC) GetLeases() []*Lease {
 	if x != nil {
 		return x.Leases
 	}
 	return nil
 }
 
-func (x *Chores) GetReleasableHolds() []uint64 {
+func (x *PendingGC) GetReleasableHolds() []uint64 {
 	if x != nil {
 		return x.ReleasableHolds
 	}
 	return nil
 }
 
-func (x *Chores) GetNotices() []*Notice {
+func (x *PendingGC) GetOutboxMessages() []*OutboxMessage {
 	if x != nil {
-		return x.Notices
+		return x.OutboxMessages
 	}
 	return nil
 }
 
-func (x *Chores) GetStalledTransactions() []uint64 {
+func (x *PendingGC) GetStalledTransactions() []uint64 {
 	if x != nil {
 		return x.StalledTransactions
 	}
 	return nil
 }
 
-func (x *Chores) GetAwaitedCode() entry.Code {
+func (x *PendingGC) GetAwaitedCode() entry.Code {
 	if x != nil {
 		return x.AwaitedCode
 	}
 	return entry.Code(0)
 }
 
-func (x *Chores) GetRulesRevision() uint64 {
+func (x *PendingGC) GetRulesRevision() uint64 {
 	if x != nil {
 		return x.RulesRevision
 	}
 	return 0
 }
 
-func (x *Chores) GetLastHold() uint64 {
+func (x *PendingGC) GetLastHold() uint64 {
 	if x != nil {
 		return x.LastHold
 	}
@@ -1276,28 +1276,30 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xde\x05\n" +
-	"\x05Query\x12*\n" +
-	"\x04look\x18\x01 \x01(\v2\x14.quarry.catalog.LookH\x00R\x04look\x12*\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\x8a\x06\n" +
+	"\x05Query\x12:\n" +
+	"\n" +
+	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryH\x00R\tfileQuery\x12*\n" +
 	"\x04list\x18\x02 \x01(\v2\x14.quarry.catalog.ListH\x00R\x04list\x12,\n" +
 	"\x05check\x18\x03 \x01(\v2\x14.quarry.catalog.SwapH\x00R\x05check\x12/\n" +
 	"\x05slabs\x18\x04 \x01(\v2\x17.quarry.catalog.SlabIDsH\x00R\x05slabs\x12/\n" +
 	"\x05holds\x18\x05 \x01(\v2\x17.quarry.catalog.SlabIDsH\x00R\x05holds\x123\n" +
 	"\tall_slabs\x18\x06 \x01(\v2\x14.quarry.catalog.PageH\x00R\ballSlabs\x122\n" +
-	"\bsuspects\x18\a \x01(\v2\x14.quarry.catalog.PageH\x00R\bsuspects\x12.\n" +
-	"\x06chores\x18\b \x01(\v2\x14.quarry.catalog.PageH\x00R\x06chores\x12-\n" +
+	"\bsuspects\x18\a \x01(\v2\x14.quarry.catalog.PageH\x00R\bsuspects\x125\n" +
+	"\n" +
+	"pending_gc\x18\b \x01(\v2\x14.quarry.catalog.PageH\x00R\tpendingGc\x12-\n" +
 	"\x05audit\x18\t \x01(\v2\x15.quarry.catalog.AuditH\x00R\x05audit\x120\n" +
 	"\asummary\x18\n" +
 	" \x01(\v2\x14.quarry.catalog.PageH\x00R\asummary\x126\n" +
 	"\n" +
 	"unscrubbed\x18\v \x01(\v2\x14.quarry.catalog.PageH\x00R\n" +
 	"unscrubbed\x121\n" +
-	"\x05parts\x18\f \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05parts\x12\x16\n" +
-	"\x05tally\x18\x14 \x01(\tH\x00R\x05tally\x124\n" +
+	"\x05parts\x18\f \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05parts\x12+\n" +
+	"\x10inventory_digest\x18\x14 \x01(\tH\x00R\x0finventoryDigest\x124\n" +
 	"\bslabs_on\x18\x15 \x01(\v2\x17.quarry.catalog.SlabsOnH\x00R\aslabsOn\x122\n" +
 	"\bwasteful\x18\x1e \x01(\v2\x14.quarry.catalog.PageH\x00R\bwastefulB\x06\n" +
-	"\x04kind\"\xd9\x01\n" +
-	"\x04Look\x12.\n" +
+	"\x04kind\"\xde\x01\n" +
+	"\tFileQuery\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x04R\x06reader\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x05R\x05limit\x12\x12\n" +
@@ -1330,7 +1332,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"after_hold\x18\x02 \x01(\x04R\tafterHold\"3\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\x8b\a\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xb4\a\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1352,23 +1354,24 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x06listed\x18\x0f \x03(\v2\x16.quarry.catalog.ListedR\x06listed\x12\x1f\n" +
 	"\vlive_groups\x18\x17 \x03(\tR\n" +
 	"liveGroups\x12\x16\n" +
-	"\x06groups\x18\x16 \x03(\tR\x06groups\x12.\n" +
-	"\x06chores\x18\x10 \x01(\v2\x16.quarry.catalog.ChoresR\x06chores\x12'\n" +
+	"\x06groups\x18\x16 \x03(\tR\x06groups\x128\n" +
+	"\n" +
+	"pending_gc\x18\x10 \x01(\v2\x19.quarry.catalog.PendingGCR\tpendingGc\x12'\n" +
 	"\x04uses\x18\x11 \x03(\v2\x13.quarry.catalog.UseR\x04uses\x121\n" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +
 	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12\x10\n" +
 	"\x03now\x18\x14 \x01(\x03R\x03now\x12*\n" +
 	"\x05parts\x18\x15 \x03(\v2\x14.quarry.catalog.PartR\x05parts\x12\x1a\n" +
-	"\bdeferred\x18\x18 \x01(\bR\bdeferred\x12+\n" +
-	"\x05tally\x18\x1e \x01(\v2\x15.quarry.catalog.TallyR\x05tally\"F\n" +
+	"\bdeferred\x18\x18 \x01(\bR\bdeferred\x12J\n" +
+	"\x10inventory_digest\x18\x1e \x01(\v2\x1f.quarry.catalog.InventoryDigestR\x0finventoryDigest\"F\n" +
 	"\x06Listed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
-	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\xd8\x02\n" +
-	"\x06Chores\x12\x14\n" +
+	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\xf1\x02\n" +
+	"\tPendingGC\x12\x14\n" +
 	"\x05sweep\x18\x01 \x01(\bR\x05sweep\x12-\n" +
 	"\x06leases\x18\x02 \x03(\v2\x15.quarry.catalog.LeaseR\x06leases\x12)\n" +
-	"\x10releasable_holds\x18\x03 \x03(\x04R\x0freleasableHolds\x120\n" +
-	"\anotices\x18\x04 \x03(\v2\x16.quarry.catalog.NoticeR\anotices\x121\n" +
+	"\x10releasable_holds\x18\x03 \x03(\x04R\x0freleasableHolds\x12F\n" +
+	"\x0foutbox_messages\x18\x04 \x03(\v2\x1d.quarry.catalog.OutboxMessageR\x0eoutboxMessages\x121\n" +
 	"\x14stalled_transactions\x18\x05 \x03(\x04R\x13stalledTransactions\x125\n" +
 	"\fawaited_code\x18\x06 \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12%\n" +
 	"\x0erules_revision\x18\a \x01(\x04R\rrulesRevision\x12\x1b\n" +
@@ -1395,49 +1398,49 @@ func file_internal_metadata_catalog_queries_proto_rawDescGZIP() []byte {
 
 var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_metadata_catalog_queries_proto_goTypes = []any{
-	(*Query)(nil),        // 0: quarry.catalog.Query
-	(*Look)(nil),         // 1: quarry.catalog.Look
-	(*List)(nil),         // 2: quarry.catalog.List
-	(*ListParts)(nil),    // 3: quarry.catalog.ListParts
-	(*SlabIDs)(nil),      // 4: quarry.catalog.SlabIDs
-	(*SlabsOn)(nil),      // 5: quarry.catalog.SlabsOn
-	(*Page)(nil),         // 6: quarry.catalog.Page
-	(*Audit)(nil),        // 7: quarry.catalog.Audit
-	(*Answer)(nil),       // 8: quarry.catalog.Answer
-	(*Listed)(nil),       // 9: quarry.catalog.Listed
-	(*Chores)(nil),       // 10: quarry.catalog.Chores
-	(*Use)(nil),          // 11: quarry.catalog.Use
-	(*Swap)(nil),         // 12: quarry.catalog.Swap
-	(*Target)(nil),       // 13: quarry.catalog.Target
-	(*Result)(nil),       // 14: quarry.catalog.Result
-	(*entry.Extent)(nil), // 15: quarry.entry.Extent
-	(*entry.Entry)(nil),  // 16: quarry.entry.Entry
-	(*Hold)(nil),         // 17: quarry.catalog.Hold
-	(*Slab)(nil),         // 18: quarry.catalog.Slab
-	(*Summary)(nil),      // 19: quarry.catalog.Summary
-	(*Part)(nil),         // 20: quarry.catalog.Part
-	(*Tally)(nil),        // 21: quarry.catalog.Tally
-	(*Info)(nil),         // 22: quarry.catalog.Info
-	(*Lease)(nil),        // 23: quarry.catalog.Lease
-	(*Notice)(nil),       // 24: quarry.catalog.Notice
-	(entry.Code)(0),      // 25: quarry.entry.Code
+	(*Query)(nil),           // 0: quarry.catalog.Query
+	(*FileQuery)(nil),       // 1: quarry.catalog.FileQuery
+	(*List)(nil),            // 2: quarry.catalog.List
+	(*ListParts)(nil),       // 3: quarry.catalog.ListParts
+	(*SlabIDs)(nil),         // 4: quarry.catalog.SlabIDs
+	(*SlabsOn)(nil),         // 5: quarry.catalog.SlabsOn
+	(*Page)(nil),            // 6: quarry.catalog.Page
+	(*Audit)(nil),           // 7: quarry.catalog.Audit
+	(*Answer)(nil),          // 8: quarry.catalog.Answer
+	(*Listed)(nil),          // 9: quarry.catalog.Listed
+	(*PendingGC)(nil),       // 10: quarry.catalog.PendingGC
+	(*Use)(nil),             // 11: quarry.catalog.Use
+	(*Swap)(nil),            // 12: quarry.catalog.Swap
+	(*Target)(nil),          // 13: quarry.catalog.Target
+	(*Result)(nil),          // 14: quarry.catalog.Result
+	(*entry.Extent)(nil),    // 15: quarry.entry.Extent
+	(*entry.Entry)(nil),     // 16: quarry.entry.Entry
+	(*Hold)(nil),            // 17: quarry.catalog.Hold
+	(*Slab)(nil),            // 18: quarry.catalog.Slab
+	(*Summary)(nil),         // 19: quarry.catalog.Summary
+	(*Part)(nil),            // 20: quarry.catalog.Part
+	(*InventoryDigest)(nil), // 21: quarry.catalog.InventoryDigest
+	(*Info)(nil),            // 22: quarry.catalog.Info
+	(*Lease)(nil),           // 23: quarry.catalog.Lease
+	(*OutboxMessage)(nil),   // 24: quarry.catalog.OutboxMessage
+	(entry.Code)(0),         // 25: quarry.entry.Code
 }
 var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
-	1,  // 0: quarry.catalog.Query.look:type_name -> quarry.catalog.Look
+	1,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
 	2,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
 	12, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
 	4,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
 	4,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
 	6,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
 	6,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
-	6,  // 7: quarry.catalog.Query.chores:type_name -> quarry.catalog.Page
+	6,  // 7: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
 	7,  // 8: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
 	6,  // 9: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
 	6,  // 10: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
 	3,  // 11: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
 	5,  // 12: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
 	6,  // 13: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
-	13, // 14: quarry.catalog.Look.target:type_name -> quarry.catalog.Target
+	13, // 14: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
 	14, // 15: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
 	15, // 16: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
 	16, // 17: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
@@ -1445,15 +1448,15 @@ var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	18, // 19: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
 	7,  // 20: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
 	9,  // 21: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	10, // 22: quarry.catalog.Answer.chores:type_name -> quarry.catalog.Chores
+	10, // 22: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
 	11, // 23: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
 	19, // 24: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
 	20, // 25: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	21, // 26: quarry.catalog.Answer.tally:type_name -> quarry.catalog.Tally
+	21, // 26: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
 	22, // 27: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	23, // 28: quarry.catalog.Chores.leases:type_name -> quarry.catalog.Lease
-	24, // 29: quarry.catalog.Chores.notices:type_name -> quarry.catalog.Notice
-	25, // 30: quarry.catalog.Chores.awaited_code:type_name -> quarry.entry.Code
+	23, // 28: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	24, // 29: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	25, // 30: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
 	31, // [31:31] is the sub-list for method output_type
 	31, // [31:31] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
@@ -1469,19 +1472,19 @@ func file_internal_metadata_catalog_queries_proto_init() {
 	file_internal_metadata_catalog_commands_proto_init()
 	file_internal_metadata_catalog_records_proto_init()
 	file_internal_metadata_catalog_queries_proto_msgTypes[0].OneofWrappers = []any{
-		(*Query_Look)(nil),
+		(*Query_FileQuery)(nil),
 		(*Query_List)(nil),
 		(*Query_Check)(nil),
 		(*Query_Slabs)(nil),
 		(*Query_Holds)(nil),
 		(*Query_AllSlabs)(nil),
 		(*Query_Suspects)(nil),
-		(*Query_Chores)(nil),
+		(*Query_PendingGc)(nil),
 		(*Query_Audit)(nil),
 		(*Query_Summary)(nil),
 		(*Query_Unscrubbed)(nil),
 		(*Query_Parts)(nil),
-		(*Query_Tally)(nil),
+		(*Query_InventoryDigest)(nil),
 		(*Query_SlabsOn)(nil),
 		(*Query_Wasteful)(nil),
 	}

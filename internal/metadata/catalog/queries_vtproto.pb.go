@@ -41,12 +41,12 @@ func (m *Query) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Query_Look) CloneVT() isQuery_Kind {
+func (m *Query_FileQuery) CloneVT() isQuery_Kind {
 	if m == nil {
-		return (*Query_Look)(nil)
+		return (*Query_FileQuery)(nil)
 	}
-	r := new(Query_Look)
-	r.Look = m.Look.CloneVT()
+	r := new(Query_FileQuery)
+	r.FileQuery = m.FileQuery.CloneVT()
 	return r
 }
 
@@ -104,12 +104,12 @@ func (m *Query_Suspects) CloneVT() isQuery_Kind {
 	return r
 }
 
-func (m *Query_Chores) CloneVT() isQuery_Kind {
+func (m *Query_PendingGc) CloneVT() isQuery_Kind {
 	if m == nil {
-		return (*Query_Chores)(nil)
+		return (*Query_PendingGc)(nil)
 	}
-	r := new(Query_Chores)
-	r.Chores = m.Chores.CloneVT()
+	r := new(Query_PendingGc)
+	r.PendingGc = m.PendingGc.CloneVT()
 	return r
 }
 
@@ -149,12 +149,12 @@ func (m *Query_Parts) CloneVT() isQuery_Kind {
 	return r
 }
 
-func (m *Query_Tally) CloneVT() isQuery_Kind {
+func (m *Query_InventoryDigest) CloneVT() isQuery_Kind {
 	if m == nil {
-		return (*Query_Tally)(nil)
+		return (*Query_InventoryDigest)(nil)
 	}
-	r := new(Query_Tally)
-	r.Tally = m.Tally
+	r := new(Query_InventoryDigest)
+	r.InventoryDigest = m.InventoryDigest
 	return r
 }
 
@@ -176,11 +176,11 @@ func (m *Query_Wasteful) CloneVT() isQuery_Kind {
 	return r
 }
 
-func (m *Look) CloneVT() *Look {
+func (m *FileQuery) CloneVT() *FileQuery {
 	if m == nil {
-		return (*Look)(nil)
+		return (*FileQuery)(nil)
 	}
-	r := new(Look)
+	r := new(FileQuery)
 	r.Target = m.Target.CloneVT()
 	r.Reader = m.Reader
 	r.Limit = m.Limit
@@ -196,7 +196,7 @@ func (m *Look) CloneVT() *Look {
 	return r
 }
 
-func (m *Look) CloneMessageVT() proto.Message {
+func (m *FileQuery) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -342,12 +342,12 @@ func (m *Answer) CloneVT() *Answer {
 	r.More = m.More
 	r.LastId = m.LastId
 	r.NextAudit = m.NextAudit.CloneVT()
-	r.Chores = m.Chores.CloneVT()
+	r.PendingGc = m.PendingGc.CloneVT()
 	r.Summary = m.Summary.CloneVT()
 	r.Overdue = m.Overdue
 	r.Now = m.Now
 	r.Deferred = m.Deferred
-	r.Tally = m.Tally.CloneVT()
+	r.InventoryDigest = m.InventoryDigest.CloneVT()
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*entry.Extent, len(rhs))
 		for k, v := range rhs {
@@ -455,11 +455,11 @@ func (m *Listed) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Chores) CloneVT() *Chores {
+func (m *PendingGC) CloneVT() *PendingGC {
 	if m == nil {
-		return (*Chores)(nil)
+		return (*PendingGC)(nil)
 	}
-	r := new(Chores)
+	r := new(PendingGC)
 	r.Sweep = m.Sweep
 	r.AwaitedCode = m.AwaitedCode
 	r.RulesRevision = m.RulesRevision
@@ -476,12 +476,12 @@ func (m *Chores) CloneVT() *Chores {
 		copy(tmpContainer, rhs)
 		r.ReleasableHolds = tmpContainer
 	}
-	if rhs := m.Notices; rhs != nil {
-		tmpContainer := make([]*Notice, len(rhs))
+	if rhs := m.OutboxMessages; rhs != nil {
+		tmpContainer := make([]*OutboxMessage, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Notices = tmpContainer
+		r.OutboxMessages = tmpContainer
 	}
 	if rhs := m.StalledTransactions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -495,7 +495,7 @@ func (m *Chores) CloneVT() *Chores {
 	return r
 }
 
-func (m *Chores) CloneMessageVT() proto.Message {
+func (m *PendingGC) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -545,8 +545,8 @@ func (this *Query) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Query_Look) EqualVT(thatIface isQuery_Kind) bool {
-	that, ok := thatIface.(*Query_Look)
+func (this *Query_FileQuery) EqualVT(thatIface isQuery_Kind) bool {
+	that, ok := thatIface.(*Query_FileQuery)
 	if !ok {
 		return false
 	}
@@ -556,12 +556,12 @@ func (this *Query_Look) EqualVT(thatIface isQuery_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Look, that.Look; p != q {
+	if p, q := this.FileQuery, that.FileQuery; p != q {
 		if p == nil {
-			p = &Look{}
+			p = &FileQuery{}
 		}
 		if q == nil {
-			q = &Look{}
+			q = &FileQuery{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -720,8 +720,8 @@ func (this *Query_Suspects) EqualVT(thatIface isQuery_Kind) bool {
 	return true
 }
 
-func (this *Query_Chores) EqualVT(thatIface isQuery_Kind) bool {
-	that, ok := thatIface.(*Query_Chores)
+func (this *Query_PendingGc) EqualVT(thatIface isQuery_Kind) bool {
+	that, ok := thatIface.(*Query_PendingGc)
 	if !ok {
 		return false
 	}
@@ -731,7 +731,7 @@ func (this *Query_Chores) EqualVT(thatIface isQuery_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Chores, that.Chores; p != q {
+	if p, q := this.PendingGc, that.PendingGc; p != q {
 		if p == nil {
 			p = &Page{}
 		}
@@ -845,8 +845,8 @@ func (this *Query_Parts) EqualVT(thatIface isQuery_Kind) bool {
 	return true
 }
 
-func (this *Query_Tally) EqualVT(thatIface isQuery_Kind) bool {
-	that, ok := thatIface.(*Query_Tally)
+func (this *Query_InventoryDigest) EqualVT(thatIface isQuery_Kind) bool {
+	that, ok := thatIface.(*Query_InventoryDigest)
 	if !ok {
 		return false
 	}
@@ -856,7 +856,7 @@ func (this *Query_Tally) EqualVT(thatIface isQuery_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if this.Tally != that.Tally {
+	if this.InventoryDigest != that.InventoryDigest {
 		return false
 	}
 	return true
@@ -912,7 +912,7 @@ func (this *Query_Wasteful) EqualVT(thatIface isQuery_Kind) bool {
 	return true
 }
 
-func (this *Look) EqualVT(that *Look) bool {
+func (this *FileQuery) EqualVT(that *FileQuery) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -945,8 +945,8 @@ func (this *Look) EqualVT(that *Look) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Look) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Look)
+func (this *FileQuery) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FileQuery)
 	if !ok {
 		return false
 	}
@@ -1238,7 +1238,7 @@ func (this *Answer) EqualVT(that *Answer) bool {
 			}
 		}
 	}
-	if !this.Chores.EqualVT(that.Chores) {
+	if !this.PendingGc.EqualVT(that.PendingGc) {
 		return false
 	}
 	if len(this.Uses) != len(that.Uses) {
@@ -1305,7 +1305,7 @@ func (this *Answer) EqualVT(that *Answer) bool {
 	if this.Deferred != that.Deferred {
 		return false
 	}
-	if !this.Tally.EqualVT(that.Tally) {
+	if !this.InventoryDigest.EqualVT(that.InventoryDigest) {
 		return false
 	}
 	if this.Timeline != that.Timeline {
@@ -1343,7 +1343,7 @@ func (this *Listed) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Chores) EqualVT(that *Chores) bool {
+func (this *PendingGC) EqualVT(that *PendingGC) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1378,17 +1378,17 @@ func (this *Chores) EqualVT(that *Chores) bool {
 			return false
 		}
 	}
-	if len(this.Notices) != len(that.Notices) {
+	if len(this.OutboxMessages) != len(that.OutboxMessages) {
 		return false
 	}
-	for i, vx := range this.Notices {
-		vy := that.Notices[i]
+	for i, vx := range this.OutboxMessages {
+		vy := that.OutboxMessages[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Notice{}
+				p = &OutboxMessage{}
 			}
 			if q == nil {
-				q = &Notice{}
+				q = &OutboxMessage{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1416,8 +1416,8 @@ func (this *Chores) EqualVT(that *Chores) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Chores) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Chores)
+func (this *PendingGC) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PendingGC)
 	if !ok {
 		return false
 	}
@@ -1493,15 +1493,15 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Query_Look) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Query_FileQuery) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Query_Look) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Query_FileQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Look != nil {
-		size, err := m.Look.MarshalToSizedBufferVT(dAtA[:i])
+	if m.FileQuery != nil {
+		size, err := m.FileQuery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1654,15 +1654,15 @@ func (m *Query_Suspects) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Query_Chores) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Query_PendingGc) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Query_Chores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Query_PendingGc) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Chores != nil {
-		size, err := m.Chores.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PendingGc != nil {
+		size, err := m.PendingGc.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1769,16 +1769,16 @@ func (m *Query_Parts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Query_Tally) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Query_InventoryDigest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Query_Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Query_InventoryDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i -= len(m.Tally)
-	copy(dAtA[i:], m.Tally)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tally)))
+	i -= len(m.InventoryDigest)
+	copy(dAtA[i:], m.InventoryDigest)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InventoryDigest)))
 	i--
 	dAtA[i] = 0x1
 	i--
@@ -1839,7 +1839,7 @@ func (m *Query_Wasteful) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Look) MarshalVT() (dAtA []byte, err error) {
+func (m *FileQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1852,12 +1852,12 @@ func (m *Look) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Look) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FileQuery) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Look) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FileQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2290,8 +2290,8 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
-	if m.Tally != nil {
-		size, err := m.Tally.MarshalToSizedBufferVT(dAtA[:i])
+	if m.InventoryDigest != nil {
+		size, err := m.InventoryDigest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2390,8 +2390,8 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
-	if m.Chores != nil {
-		size, err := m.Chores.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PendingGc != nil {
+		size, err := m.PendingGc.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2634,7 +2634,7 @@ func (m *Listed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Chores) MarshalVT() (dAtA []byte, err error) {
+func (m *PendingGC) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2647,12 +2647,12 @@ func (m *Chores) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Chores) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PendingGC) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Chores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PendingGC) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2699,9 +2699,9 @@ func (m *Chores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if len(m.Notices) > 0 {
-		for iNdEx := len(m.Notices) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Notices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.OutboxMessages) > 0 {
+		for iNdEx := len(m.OutboxMessages) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OutboxMessages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -2822,14 +2822,14 @@ func (m *Query) SizeVT() (n int) {
 	return n
 }
 
-func (m *Query_Look) SizeVT() (n int) {
+func (m *Query_FileQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Look != nil {
-		l = m.Look.SizeVT()
+	if m.FileQuery != nil {
+		l = m.FileQuery.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -2920,14 +2920,14 @@ func (m *Query_Suspects) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Query_Chores) SizeVT() (n int) {
+func (m *Query_PendingGc) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Chores != nil {
-		l = m.Chores.SizeVT()
+	if m.PendingGc != nil {
+		l = m.PendingGc.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -2990,13 +2990,13 @@ func (m *Query_Parts) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Query_Tally) SizeVT() (n int) {
+func (m *Query_InventoryDigest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	l = len(m.Tally)
+	l = len(m.InventoryDigest)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -3028,7 +3028,7 @@ func (m *Query_Wasteful) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Look) SizeVT() (n int) {
+func (m *FileQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3272,8 +3272,8 @@ func (m *Answer) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Chores != nil {
-		l = m.Chores.SizeVT()
+	if m.PendingGc != nil {
+		l = m.PendingGc.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Uses) > 0 {
@@ -3313,8 +3313,8 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Deferred {
 		n += 3
 	}
-	if m.Tally != nil {
-		l = m.Tally.SizeVT()
+	if m.InventoryDigest != nil {
+		l = m.InventoryDigest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Timeline != 0 {
@@ -3342,7 +3342,7 @@ func (m *Listed) SizeVT() (n int) {
 	return n
 }
 
-func (m *Chores) SizeVT() (n int) {
+func (m *PendingGC) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3364,8 +3364,8 @@ func (m *Chores) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if len(m.Notices) > 0 {
-		for _, e := range m.Notices {
+	if len(m.OutboxMessages) > 0 {
+		for _, e := range m.OutboxMessages {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3443,7 +3443,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Look", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FileQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3470,16 +3470,16 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Query_Look); ok {
-				if err := oneof.Look.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Query_FileQuery); ok {
+				if err := oneof.FileQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Look{}
+				v := &FileQuery{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Query_Look{Look: v}
+				m.Kind = &Query_FileQuery{FileQuery: v}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -3730,7 +3730,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chores", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingGc", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3757,8 +3757,8 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Query_Chores); ok {
-				if err := oneof.Chores.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Query_PendingGc); ok {
+				if err := oneof.PendingGc.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
@@ -3766,7 +3766,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Query_Chores{Chores: v}
+				m.Kind = &Query_PendingGc{PendingGc: v}
 			}
 			iNdEx = postIndex
 		case 9:
@@ -3935,7 +3935,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InventoryDigest", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3963,7 +3963,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Kind = &Query_Tally{Tally: string(dAtA[iNdEx:postIndex])}
+			m.Kind = &Query_InventoryDigest{InventoryDigest: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 21:
 			if wireType != 2 {
@@ -4069,7 +4069,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Look) UnmarshalVT(dAtA []byte) error {
+func (m *FileQuery) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4092,10 +4092,10 @@ func (m *Look) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Look: wiretype end group for non-group")
+			return fmt.Errorf("proto: FileQuery: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Look: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FileQuery: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5697,7 +5697,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chores", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingGc", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5724,10 +5724,10 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Chores == nil {
-				m.Chores = &Chores{}
+			if m.PendingGc == nil {
+				m.PendingGc = &PendingGC{}
 			}
-			if err := m.Chores.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PendingGc.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5959,7 +5959,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			m.Deferred = bool(v != 0)
 		case 30:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InventoryDigest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5986,10 +5986,10 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Tally == nil {
-				m.Tally = &Tally{}
+			if m.InventoryDigest == nil {
+				m.InventoryDigest = &InventoryDigest{}
 			}
-			if err := m.Tally.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.InventoryDigest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6144,7 +6144,7 @@ func (m *Listed) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Chores) UnmarshalVT(dAtA []byte) error {
+func (m *PendingGC) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6167,10 +6167,10 @@ func (m *Chores) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Chores: wiretype end group for non-group")
+			return fmt.Errorf("proto: PendingGC: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Chores: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PendingGC: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6305,7 +6305,7 @@ func (m *Chores) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Notices", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboxMessages", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6332,8 +6332,8 @@ func (m *Chores) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Notices = append(m.Notices, &Notice{})
-			if err := m.Notices[len(m.Notices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.OutboxMessages = append(m.OutboxMessages, &OutboxMessage{})
+			if err := m.OutboxMessages[len(m.OutboxMessages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6650,7 +6650,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Look", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FileQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6677,16 +6677,16 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Query_Look); ok {
-				if err := oneof.Look.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Query_FileQuery); ok {
+				if err := oneof.FileQuery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Look{}
+				v := &FileQuery{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Query_Look{Look: v}
+				m.Kind = &Query_FileQuery{FileQuery: v}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -6937,7 +6937,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chores", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingGc", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6964,8 +6964,8 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Query_Chores); ok {
-				if err := oneof.Chores.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Query_PendingGc); ok {
+				if err := oneof.PendingGc.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
@@ -6973,7 +6973,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Query_Chores{Chores: v}
+				m.Kind = &Query_PendingGc{PendingGc: v}
 			}
 			iNdEx = postIndex
 		case 9:
@@ -7142,7 +7142,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InventoryDigest", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -7174,7 +7174,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Kind = &Query_Tally{Tally: stringValue}
+			m.Kind = &Query_InventoryDigest{InventoryDigest: stringValue}
 			iNdEx = postIndex
 		case 21:
 			if wireType != 2 {
@@ -7280,7 +7280,7 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Look) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *FileQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7303,10 +7303,10 @@ func (m *Look) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Look: wiretype end group for non-group")
+			return fmt.Errorf("proto: FileQuery: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Look: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FileQuery: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8919,7 +8919,7 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chores", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingGc", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8946,10 +8946,10 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Chores == nil {
-				m.Chores = &Chores{}
+			if m.PendingGc == nil {
+				m.PendingGc = &PendingGC{}
 			}
-			if err := m.Chores.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PendingGc.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9189,7 +9189,7 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Deferred = bool(v != 0)
 		case 30:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InventoryDigest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9216,10 +9216,10 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Tally == nil {
-				m.Tally = &Tally{}
+			if m.InventoryDigest == nil {
+				m.InventoryDigest = &InventoryDigest{}
 			}
-			if err := m.Tally.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.InventoryDigest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9378,7 +9378,7 @@ func (m *Listed) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Chores) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *PendingGC) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9401,10 +9401,10 @@ func (m *Chores) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Chores: wiretype end group for non-group")
+			return fmt.Errorf("proto: PendingGC: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Chores: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PendingGC: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9539,7 +9539,7 @@ func (m *Chores) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Notices", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboxMessages", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9566,8 +9566,8 @@ func (m *Chores) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Notices = append(m.Notices, &Notice{})
-			if err := m.Notices[len(m.Notices)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.OutboxMessages = append(m.OutboxMessages, &OutboxMessage{})
+			if err := m.OutboxMessages[len(m.OutboxMessages)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -11,14 +11,14 @@ import (
 const (
 	// RepackDelay is how long a file's small writes gather before they are repacked.
 	RepackDelay = 30 * time.Second
-	// LargePiece is the length from which a piece is left as it is. With at most
+	// LargeExtent is the length from which a piece is left as it is. With at most
 	// one small piece between two large ones, a file has at most one piece a MiB.
-	LargePiece = 2 << 20
+	LargeExtent = 2 << 20
 
 	// A file that has gathered this much is repacked at once. Bytes enough for a large
 	// piece gain nothing by waiting: they are rewritten once in any case.
 	urgentExtents = 512
-	urgentBytes   = LargePiece
+	urgentBytes   = LargeExtent
 
 	firstRefusalPause = 250 * time.Millisecond
 	mostRefusals      = 6
@@ -28,7 +28,7 @@ const (
 // enough before it to see the small pieces that a cut there may leave side by side.
 func markDirty(e *entry.Entry, offset int64) {
 	e.Progress.Marks++
-	e.Progress.DirtyFrom = min(e.Progress.DirtyFrom, max(offset-2*LargePiece, 0))
+	e.Progress.DirtyFrom = min(e.Progress.DirtyFrom, max(offset-2*LargeExtent, 0))
 }
 
 // wantRepack queues a file that has changed, or moves it up if it is urgent.
@@ -67,7 +67,7 @@ func (s *state) oldestRepack(now int64) int64 {
 	return now
 }
 
-func (s *Shard) review(c *Review) {
+func (s *Shard) applyRepackReport(c *RepackReport) {
 	for _, input := range c.Refusals {
 		s.countRefusal(input)
 	}

@@ -411,9 +411,9 @@ func (x *Pointer) GetGeneration() uint64 {
 	return 0
 }
 
-// Former says that a name led to another shard until recently, so that shard
+// PreviousShard says that a name led to another shard until recently, so that shard
 // may hold receipts of requests to the name.
-type Former struct {
+type PreviousShard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
@@ -421,20 +421,20 @@ type Former struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Former) Reset() {
-	*x = Former{}
+func (x *PreviousShard) Reset() {
+	*x = PreviousShard{}
 	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Former) String() string {
+func (x *PreviousShard) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Former) ProtoMessage() {}
+func (*PreviousShard) ProtoMessage() {}
 
-func (x *Former) ProtoReflect() protoreflect.Message {
+func (x *PreviousShard) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -446,19 +446,19 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Former.ProtoReflect.Descriptor instead.
-func (*Former) Descriptor() ([]byte, []int) {
+// Deprecated: Use PreviousShard.ProtoReflect.Descriptor instead.
+func (*PreviousShard) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Former) GetShard() uint32 {
+func (x *PreviousShard) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *Former) GetUntil() int64 {
+func (x *PreviousShard) GetUntil() int64 {
 	if x != nil {
 		return x.Until
 	}
@@ -467,10 +467,10 @@ func (x *Former) GetUntil() int64 {
 
 // Binding is a name's record, in the shard that the name hashes to.
 type Binding struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Pointer  *Pointer               `protobuf:"bytes,1,opt,name=pointer,proto3" json:"pointer,omitempty"`
-	LockedBy uint64                 `protobuf:"varint,2,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
-	Formers  []*Former              `protobuf:"bytes,3,rep,name=formers,proto3" json:"formers,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Pointer        *Pointer               `protobuf:"bytes,1,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	LockedBy       uint64                 `protobuf:"varint,2,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
+	PreviousShards []*PreviousShard       `protobuf:"bytes,3,rep,name=previous_shards,json=previousShards,proto3" json:"previous_shards,omitempty"`
 	// Changes whenever a former is added.
 	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -521,9 +521,9 @@ func (x *Binding) GetLockedBy() uint64 {
 	return 0
 }
 
-func (x *Binding) GetFormers() []*Former {
+func (x *Binding) GetPreviousShards() []*PreviousShard {
 	if x != nil {
-		return x.Formers
+		return x.PreviousShards
 	}
 	return nil
 }
@@ -553,7 +553,7 @@ type Info struct {
 	Tag  string     `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
 	Tier entry.Tier `protobuf:"varint,11,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
 	// Only in the answer to a look; in a listing, only its sums.
-	Label         *entry.Label `protobuf:"bytes,12,opt,name=label,proto3" json:"label,omitempty"`
+	Attributes    *entry.Attributes `protobuf:"bytes,12,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,9 +665,9 @@ func (x *Info) GetTier() entry.Tier {
 	return entry.Tier(0)
 }
 
-func (x *Info) GetLabel() *entry.Label {
+func (x *Info) GetAttributes() *entry.Attributes {
 	if x != nil {
-		return x.Label
+		return x.Attributes
 	}
 	return nil
 }
@@ -679,7 +679,7 @@ type Part struct {
 	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	WrittenAt     int64                  `protobuf:"varint,4,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
-	Label         *entry.Label           `protobuf:"bytes,5,opt,name=label,proto3" json:"label,omitempty"`
+	Attributes    *entry.Attributes      `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,9 +742,9 @@ func (x *Part) GetWrittenAt() int64 {
 	return 0
 }
 
-func (x *Part) GetLabel() *entry.Label {
+func (x *Part) GetAttributes() *entry.Attributes {
 	if x != nil {
-		return x.Label
+		return x.Attributes
 	}
 	return nil
 }
@@ -1312,11 +1312,11 @@ type Hold struct {
 	Staged bool       `protobuf:"varint,11,opt,name=staged,proto3" json:"staged,omitempty"`
 	Code   entry.Code `protobuf:"varint,12,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	// It is emptied however much of it lives.
-	Stranded bool `protobuf:"varint,13,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	MustEvacuate bool `protobuf:"varint,13,opt,name=must_evacuate,json=mustEvacuate,proto3" json:"must_evacuate,omitempty"`
 	// How many of the live bytes compression keeps off the disk.
 	SavedBytes int64 `protobuf:"varint,14,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
 	// Set once the slab is mostly dead, and its watch has begun.
-	Decline       *Decline `protobuf:"bytes,15,opt,name=decline,proto3" json:"decline,omitempty"`
+	UsageSample   *UsageSample `protobuf:"bytes,15,opt,name=usage_sample,json=usageSample,proto3" json:"usage_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1435,9 +1435,9 @@ func (x *Hold) GetCode() entry.Code {
 	return entry.Code(0)
 }
 
-func (x *Hold) GetStranded() bool {
+func (x *Hold) GetMustEvacuate() bool {
 	if x != nil {
-		return x.Stranded
+		return x.MustEvacuate
 	}
 	return false
 }
@@ -1449,36 +1449,36 @@ func (x *Hold) GetSavedBytes() int64 {
 	return 0
 }
 
-func (x *Hold) GetDecline() *Decline {
+func (x *Hold) GetUsageSample() *UsageSample {
 	if x != nil {
-		return x.Decline
+		return x.UsageSample
 	}
 	return nil
 }
 
-// Decline is how a mostly dead slab stood when it was last looked at.
-type Decline struct {
+// UsageSample is how a mostly dead slab stood when it was last looked at.
+type UsageSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LiveBytes     int64                  `protobuf:"varint,1,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	Reprieves     uint32                 `protobuf:"varint,2,opt,name=reprieves,proto3" json:"reprieves,omitempty"`
+	Extensions    uint32                 `protobuf:"varint,2,opt,name=extensions,proto3" json:"extensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Decline) Reset() {
-	*x = Decline{}
+func (x *UsageSample) Reset() {
+	*x = UsageSample{}
 	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Decline) String() string {
+func (x *UsageSample) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Decline) ProtoMessage() {}
+func (*UsageSample) ProtoMessage() {}
 
-func (x *Decline) ProtoReflect() protoreflect.Message {
+func (x *UsageSample) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1490,28 +1490,28 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Decline.ProtoReflect.Descriptor instead.
-func (*Decline) Descriptor() ([]byte, []int) {
+// Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
+func (*UsageSample) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Decline) GetLiveBytes() int64 {
+func (x *UsageSample) GetLiveBytes() int64 {
 	if x != nil {
 		return x.LiveBytes
 	}
 	return 0
 }
 
-func (x *Decline) GetReprieves() uint32 {
+func (x *UsageSample) GetExtensions() uint32 {
 	if x != nil {
-		return x.Reprieves
+		return x.Extensions
 	}
 	return 0
 }
 
-// Tenant records for which file a chunk was committed. Staged chunks have none:
+// BackRef records for which file a chunk was committed. Staged chunks have none:
 // their files are in the repack queue already.
-type Tenant struct {
+type BackRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	FileOffset    int64                  `protobuf:"varint,2,opt,name=file_offset,json=fileOffset,proto3" json:"file_offset,omitempty"`
@@ -1521,20 +1521,20 @@ type Tenant struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tenant) Reset() {
-	*x = Tenant{}
+func (x *BackRef) Reset() {
+	*x = BackRef{}
 	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tenant) String() string {
+func (x *BackRef) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tenant) ProtoMessage() {}
+func (*BackRef) ProtoMessage() {}
 
-func (x *Tenant) ProtoReflect() protoreflect.Message {
+func (x *BackRef) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1546,33 +1546,33 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
-func (*Tenant) Descriptor() ([]byte, []int) {
+// Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
+func (*BackRef) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Tenant) GetFile() uint64 {
+func (x *BackRef) GetFile() uint64 {
 	if x != nil {
 		return x.File
 	}
 	return 0
 }
 
-func (x *Tenant) GetFileOffset() int64 {
+func (x *BackRef) GetFileOffset() int64 {
 	if x != nil {
 		return x.FileOffset
 	}
 	return 0
 }
 
-func (x *Tenant) GetLength() int64 {
+func (x *BackRef) GetLength() int64 {
 	if x != nil {
 		return x.Length
 	}
 	return 0
 }
 
-func (x *Tenant) GetEnd() int64 {
+func (x *BackRef) GetEnd() int64 {
 	if x != nil {
 		return x.End
 	}
@@ -1855,28 +1855,28 @@ func (x *Slab) GetUnfencedShards() []uint32 {
 	return nil
 }
 
-// Tally holds the sums of an entry.Tally: what one store should have.
-type Tally struct {
+// InventoryDigest holds the sums of an entry.InventoryDigest: what one store should have.
+type InventoryDigest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sums          []uint64               `protobuf:"fixed64,1,rep,packed,name=sums,proto3" json:"sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tally) Reset() {
-	*x = Tally{}
+func (x *InventoryDigest) Reset() {
+	*x = InventoryDigest{}
 	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tally) String() string {
+func (x *InventoryDigest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tally) ProtoMessage() {}
+func (*InventoryDigest) ProtoMessage() {}
 
-func (x *Tally) ProtoReflect() protoreflect.Message {
+func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1888,12 +1888,12 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
-func (*Tally) Descriptor() ([]byte, []int) {
+// Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
+func (*InventoryDigest) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *Tally) GetSums() []uint64 {
+func (x *InventoryDigest) GetSums() []uint64 {
 	if x != nil {
 		return x.Sums
 	}
@@ -1972,8 +1972,8 @@ func (x *NewChunk) GetExcludedShards() []uint32 {
 	return nil
 }
 
-// BarredStores are those on which a shard records no further copy.
-type BarredStores struct {
+// CordonedStores are those on which a shard records no further copy.
+type CordonedStores struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the roster at which they last changed. The highest stands.
 	RosterVersion uint64 `protobuf:"varint,1,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -1983,20 +1983,20 @@ type BarredStores struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BarredStores) Reset() {
-	*x = BarredStores{}
+func (x *CordonedStores) Reset() {
+	*x = CordonedStores{}
 	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BarredStores) String() string {
+func (x *CordonedStores) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BarredStores) ProtoMessage() {}
+func (*CordonedStores) ProtoMessage() {}
 
-func (x *BarredStores) ProtoReflect() protoreflect.Message {
+func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2008,19 +2008,19 @@ func (x *BarredStores) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BarredStores.ProtoReflect.Descriptor instead.
-func (*BarredStores) Descriptor() ([]byte, []int) {
+// Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
+func (*CordonedStores) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *BarredStores) GetRosterVersion() uint64 {
+func (x *CordonedStores) GetRosterVersion() uint64 {
 	if x != nil {
 		return x.RosterVersion
 	}
 	return 0
 }
 
-func (x *BarredStores) GetStores() []string {
+func (x *CordonedStores) GetStores() []string {
 	if x != nil {
 		return x.Stores
 	}
@@ -2062,15 +2062,15 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"4\n" +
-	"\x06Former\x12\x14\n" +
+	"generation\";\n" +
+	"\rPreviousShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xa7\x01\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xbd\x01\n" +
 	"\aBinding\x121\n" +
 	"\apointer\x18\x01 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1b\n" +
-	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x120\n" +
-	"\aformers\x18\x03 \x03(\v2\x16.quarry.catalog.FormerR\aformers\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xf1\x02\n" +
+	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x12F\n" +
+	"\x0fprevious_shards\x18\x03 \x03(\v2\x1d.quarry.catalog.PreviousShardR\x0epreviousShards\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\x80\x03\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -2085,15 +2085,19 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x06offset\x18\t \x01(\x03R\x06offset\x12\x10\n" +
 	"\x03tag\x18\n" +
 	" \x01(\tR\x03tag\x12&\n" +
-	"\x04tier\x18\v \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12)\n" +
-	"\x05label\x18\f \x01(\v2\x13.quarry.entry.LabelR\x05label\"\x98\x01\n" +
+	"\x04tier\x18\v \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x128\n" +
+	"\n" +
+	"attributes\x18\f \x01(\v2\x18.quarry.entry.AttributesR\n" +
+	"attributes\"\xa7\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x1d\n" +
 	"\n" +
-	"written_at\x18\x04 \x01(\x03R\twrittenAt\x12)\n" +
-	"\x05label\x18\x05 \x01(\v2\x13.quarry.entry.LabelR\x05label\"<\n" +
+	"written_at\x18\x04 \x01(\x03R\twrittenAt\x128\n" +
+	"\n" +
+	"attributes\x18\x05 \x01(\v2\x18.quarry.entry.AttributesR\n" +
+	"attributes\"<\n" +
 	"\n" +
 	"ExtentPage\x12.\n" +
 	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"l\n" +
@@ -2145,7 +2149,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x12\n" +
 	"\x04pins\x18\x06 \x03(\x04R\x04pins\x12\x1d\n" +
 	"\n" +
-	"renewed_at\x18\a \x01(\x04R\trenewedAt\"\xba\x03\n" +
+	"renewed_at\x18\a \x01(\x04R\trenewedAt\"\xd0\x03\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
@@ -2160,16 +2164,18 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x06sparse\x18\n" +
 	" \x01(\bR\x06sparse\x12\x16\n" +
 	"\x06staged\x18\v \x01(\bR\x06staged\x12&\n" +
-	"\x04code\x18\f \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1a\n" +
-	"\bstranded\x18\r \x01(\bR\bstranded\x12\x1f\n" +
+	"\x04code\x18\f \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12#\n" +
+	"\rmust_evacuate\x18\r \x01(\bR\fmustEvacuate\x12\x1f\n" +
 	"\vsaved_bytes\x18\x0e \x01(\x03R\n" +
-	"savedBytes\x121\n" +
-	"\adecline\x18\x0f \x01(\v2\x17.quarry.catalog.DeclineR\adecline\"F\n" +
-	"\aDecline\x12\x1d\n" +
+	"savedBytes\x12>\n" +
+	"\fusage_sample\x18\x0f \x01(\v2\x1b.quarry.catalog.UsageSampleR\vusageSample\"L\n" +
+	"\vUsageSample\x12\x1d\n" +
 	"\n" +
-	"live_bytes\x18\x01 \x01(\x03R\tliveBytes\x12\x1c\n" +
-	"\treprieves\x18\x02 \x01(\rR\treprieves\"g\n" +
-	"\x06Tenant\x12\x12\n" +
+	"live_bytes\x18\x01 \x01(\x03R\tliveBytes\x12\x1e\n" +
+	"\n" +
+	"extensions\x18\x02 \x01(\rR\n" +
+	"extensions\"h\n" +
+	"\aBackRef\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1f\n" +
 	"\vfile_offset\x18\x02 \x01(\x03R\n" +
 	"fileOffset\x12\x16\n" +
@@ -2199,16 +2205,16 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x0fexcluded_shards\x18\x1e \x03(\rR\x0eexcludedShards\x12*\n" +
 	"\x0ewritten_length\x18\x1f \x01(\x03H\x00R\rwrittenLength\x88\x01\x01\x12'\n" +
 	"\x0funfenced_shards\x18  \x03(\rR\x0eunfencedShardsB\x11\n" +
-	"\x0f_written_length\"\x1b\n" +
-	"\x05Tally\x12\x12\n" +
+	"\x0f_written_length\"%\n" +
+	"\x0fInventoryDigest\x12\x12\n" +
 	"\x04sums\x18\x01 \x03(\x06R\x04sums\"\x88\x01\n" +
 	"\bNewChunk\x12)\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x13.quarry.entry.ChunkR\x05chunk\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12'\n" +
 	"\x0fexcluded_shards\x18\n" +
-	" \x03(\rR\x0eexcludedShards\"M\n" +
-	"\fBarredStores\x12%\n" +
+	" \x03(\rR\x0eexcludedShards\"O\n" +
+	"\x0eCordonedStores\x12%\n" +
 	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores*K\n" +
 	"\bSlabKind\x12\x15\n" +
@@ -2236,42 +2242,42 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
-	(SlabKind)(0),        // 0: quarry.catalog.SlabKind
-	(SlabState)(0),       // 1: quarry.catalog.SlabState
-	(*Summary)(nil),      // 2: quarry.catalog.Summary
-	(*Pointer)(nil),      // 3: quarry.catalog.Pointer
-	(*Former)(nil),       // 4: quarry.catalog.Former
-	(*Binding)(nil),      // 5: quarry.catalog.Binding
-	(*Info)(nil),         // 6: quarry.catalog.Info
-	(*Part)(nil),         // 7: quarry.catalog.Part
-	(*ExtentPage)(nil),   // 8: quarry.catalog.ExtentPage
-	(*Edit)(nil),         // 9: quarry.catalog.Edit
-	(*Move)(nil),         // 10: quarry.catalog.Move
-	(*Receipt)(nil),      // 11: quarry.catalog.Receipt
-	(*Conditions)(nil),   // 12: quarry.catalog.Conditions
-	(*Transaction)(nil),  // 13: quarry.catalog.Transaction
-	(*Lease)(nil),        // 14: quarry.catalog.Lease
-	(*Hold)(nil),         // 15: quarry.catalog.Hold
-	(*Decline)(nil),      // 16: quarry.catalog.Decline
-	(*Tenant)(nil),       // 17: quarry.catalog.Tenant
-	(*Copy)(nil),         // 18: quarry.catalog.Copy
-	(*Gap)(nil),          // 19: quarry.catalog.Gap
-	(*Slab)(nil),         // 20: quarry.catalog.Slab
-	(*Tally)(nil),        // 21: quarry.catalog.Tally
-	(*NewChunk)(nil),     // 22: quarry.catalog.NewChunk
-	(*BarredStores)(nil), // 23: quarry.catalog.BarredStores
-	(entry.Tier)(0),      // 24: quarry.entry.Tier
-	(*entry.Label)(nil),  // 25: quarry.entry.Label
-	(*entry.Extent)(nil), // 26: quarry.entry.Extent
-	(entry.Code)(0),      // 27: quarry.entry.Code
-	(*entry.Chunk)(nil),  // 28: quarry.entry.Chunk
+	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
+	(SlabState)(0),           // 1: quarry.catalog.SlabState
+	(*Summary)(nil),          // 2: quarry.catalog.Summary
+	(*Pointer)(nil),          // 3: quarry.catalog.Pointer
+	(*PreviousShard)(nil),    // 4: quarry.catalog.PreviousShard
+	(*Binding)(nil),          // 5: quarry.catalog.Binding
+	(*Info)(nil),             // 6: quarry.catalog.Info
+	(*Part)(nil),             // 7: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 8: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 9: quarry.catalog.Edit
+	(*Move)(nil),             // 10: quarry.catalog.Move
+	(*Receipt)(nil),          // 11: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 12: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 13: quarry.catalog.Transaction
+	(*Lease)(nil),            // 14: quarry.catalog.Lease
+	(*Hold)(nil),             // 15: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 16: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 17: quarry.catalog.BackRef
+	(*Copy)(nil),             // 18: quarry.catalog.Copy
+	(*Gap)(nil),              // 19: quarry.catalog.Gap
+	(*Slab)(nil),             // 20: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 21: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 22: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 23: quarry.catalog.CordonedStores
+	(entry.Tier)(0),          // 24: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 25: quarry.entry.Attributes
+	(*entry.Extent)(nil),     // 26: quarry.entry.Extent
+	(entry.Code)(0),          // 27: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 28: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
-	4,  // 1: quarry.catalog.Binding.formers:type_name -> quarry.catalog.Former
+	4,  // 1: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
 	24, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	25, // 3: quarry.catalog.Info.label:type_name -> quarry.entry.Label
-	25, // 4: quarry.catalog.Part.label:type_name -> quarry.entry.Label
+	25, // 3: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	25, // 4: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
 	26, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
 	10, // 6: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
 	6,  // 7: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
@@ -2279,7 +2285,7 @@ var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	12, // 9: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
 	3,  // 10: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
 	27, // 11: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	16, // 12: quarry.catalog.Hold.decline:type_name -> quarry.catalog.Decline
+	16, // 12: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
 	0,  // 13: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
 	1,  // 14: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
 	18, // 15: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy

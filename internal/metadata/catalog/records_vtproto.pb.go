@@ -86,11 +86,11 @@ func (m *Pointer) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Former) CloneVT() *Former {
+func (m *PreviousShard) CloneVT() *PreviousShard {
 	if m == nil {
-		return (*Former)(nil)
+		return (*PreviousShard)(nil)
 	}
-	r := new(Former)
+	r := new(PreviousShard)
 	r.Shard = m.Shard
 	r.Until = m.Until
 	if len(m.unknownFields) > 0 {
@@ -100,7 +100,7 @@ func (m *Former) CloneVT() *Former {
 	return r
 }
 
-func (m *Former) CloneMessageVT() proto.Message {
+func (m *PreviousShard) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -112,12 +112,12 @@ func (m *Binding) CloneVT() *Binding {
 	r.Pointer = m.Pointer.CloneVT()
 	r.LockedBy = m.LockedBy
 	r.Revision = m.Revision
-	if rhs := m.Formers; rhs != nil {
-		tmpContainer := make([]*Former, len(rhs))
+	if rhs := m.PreviousShards; rhs != nil {
+		tmpContainer := make([]*PreviousShard, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Formers = tmpContainer
+		r.PreviousShards = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -146,11 +146,11 @@ func (m *Info) CloneVT() *Info {
 	r.Offset = m.Offset
 	r.Tag = m.Tag
 	r.Tier = m.Tier
-	if rhs := m.Label; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Label }); ok {
-			r.Label = vtpb.CloneVT()
+	if rhs := m.Attributes; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
+			r.Attributes = vtpb.CloneVT()
 		} else {
-			r.Label = proto.Clone(rhs).(*entry.Label)
+			r.Attributes = proto.Clone(rhs).(*entry.Attributes)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -173,11 +173,11 @@ func (m *Part) CloneVT() *Part {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.WrittenAt = m.WrittenAt
-	if rhs := m.Label; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Label }); ok {
-			r.Label = vtpb.CloneVT()
+	if rhs := m.Attributes; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
+			r.Attributes = vtpb.CloneVT()
 		} else {
-			r.Label = proto.Clone(rhs).(*entry.Label)
+			r.Attributes = proto.Clone(rhs).(*entry.Attributes)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -404,9 +404,9 @@ func (m *Hold) CloneVT() *Hold {
 	r.Sparse = m.Sparse
 	r.Staged = m.Staged
 	r.Code = m.Code
-	r.Stranded = m.Stranded
+	r.MustEvacuate = m.MustEvacuate
 	r.SavedBytes = m.SavedBytes
-	r.Decline = m.Decline.CloneVT()
+	r.UsageSample = m.UsageSample.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -418,13 +418,13 @@ func (m *Hold) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Decline) CloneVT() *Decline {
+func (m *UsageSample) CloneVT() *UsageSample {
 	if m == nil {
-		return (*Decline)(nil)
+		return (*UsageSample)(nil)
 	}
-	r := new(Decline)
+	r := new(UsageSample)
 	r.LiveBytes = m.LiveBytes
-	r.Reprieves = m.Reprieves
+	r.Extensions = m.Extensions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -432,15 +432,15 @@ func (m *Decline) CloneVT() *Decline {
 	return r
 }
 
-func (m *Decline) CloneMessageVT() proto.Message {
+func (m *UsageSample) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Tenant) CloneVT() *Tenant {
+func (m *BackRef) CloneVT() *BackRef {
 	if m == nil {
-		return (*Tenant)(nil)
+		return (*BackRef)(nil)
 	}
-	r := new(Tenant)
+	r := new(BackRef)
 	r.File = m.File
 	r.FileOffset = m.FileOffset
 	r.Length = m.Length
@@ -452,7 +452,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	return r
 }
 
-func (m *Tenant) CloneMessageVT() proto.Message {
+func (m *BackRef) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -555,11 +555,11 @@ func (m *Slab) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Tally) CloneVT() *Tally {
+func (m *InventoryDigest) CloneVT() *InventoryDigest {
 	if m == nil {
-		return (*Tally)(nil)
+		return (*InventoryDigest)(nil)
 	}
-	r := new(Tally)
+	r := new(InventoryDigest)
 	if rhs := m.Sums; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -572,7 +572,7 @@ func (m *Tally) CloneVT() *Tally {
 	return r
 }
 
-func (m *Tally) CloneMessageVT() proto.Message {
+func (m *InventoryDigest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -606,11 +606,11 @@ func (m *NewChunk) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *BarredStores) CloneVT() *BarredStores {
+func (m *CordonedStores) CloneVT() *CordonedStores {
 	if m == nil {
-		return (*BarredStores)(nil)
+		return (*CordonedStores)(nil)
 	}
-	r := new(BarredStores)
+	r := new(CordonedStores)
 	r.RosterVersion = m.RosterVersion
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -624,7 +624,7 @@ func (m *BarredStores) CloneVT() *BarredStores {
 	return r
 }
 
-func (m *BarredStores) CloneMessageVT() proto.Message {
+func (m *CordonedStores) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -738,7 +738,7 @@ func (this *Pointer) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Former) EqualVT(that *Former) bool {
+func (this *PreviousShard) EqualVT(that *PreviousShard) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -753,8 +753,8 @@ func (this *Former) EqualVT(that *Former) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Former) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Former)
+func (this *PreviousShard) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PreviousShard)
 	if !ok {
 		return false
 	}
@@ -772,17 +772,17 @@ func (this *Binding) EqualVT(that *Binding) bool {
 	if this.LockedBy != that.LockedBy {
 		return false
 	}
-	if len(this.Formers) != len(that.Formers) {
+	if len(this.PreviousShards) != len(that.PreviousShards) {
 		return false
 	}
-	for i, vx := range this.Formers {
-		vy := that.Formers[i]
+	for i, vx := range this.PreviousShards {
+		vy := that.PreviousShards[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Former{}
+				p = &PreviousShard{}
 			}
 			if q == nil {
-				q = &Former{}
+				q = &PreviousShard{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -841,11 +841,11 @@ func (this *Info) EqualVT(that *Info) bool {
 	if this.Tier != that.Tier {
 		return false
 	}
-	if equal, ok := interface{}(this.Label).(interface{ EqualVT(*entry.Label) bool }); ok {
-		if !equal.EqualVT(that.Label) {
+	if equal, ok := interface{}(this.Attributes).(interface{ EqualVT(*entry.Attributes) bool }); ok {
+		if !equal.EqualVT(that.Attributes) {
 			return false
 		}
-	} else if !proto.Equal(this.Label, that.Label) {
+	} else if !proto.Equal(this.Attributes, that.Attributes) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -876,11 +876,11 @@ func (this *Part) EqualVT(that *Part) bool {
 	if this.WrittenAt != that.WrittenAt {
 		return false
 	}
-	if equal, ok := interface{}(this.Label).(interface{ EqualVT(*entry.Label) bool }); ok {
-		if !equal.EqualVT(that.Label) {
+	if equal, ok := interface{}(this.Attributes).(interface{ EqualVT(*entry.Attributes) bool }); ok {
+		if !equal.EqualVT(that.Attributes) {
 			return false
 		}
-	} else if !proto.Equal(this.Label, that.Label) {
+	} else if !proto.Equal(this.Attributes, that.Attributes) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1217,13 +1217,13 @@ func (this *Hold) EqualVT(that *Hold) bool {
 	if this.Code != that.Code {
 		return false
 	}
-	if this.Stranded != that.Stranded {
+	if this.MustEvacuate != that.MustEvacuate {
 		return false
 	}
 	if this.SavedBytes != that.SavedBytes {
 		return false
 	}
-	if !this.Decline.EqualVT(that.Decline) {
+	if !this.UsageSample.EqualVT(that.UsageSample) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1236,7 +1236,7 @@ func (this *Hold) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Decline) EqualVT(that *Decline) bool {
+func (this *UsageSample) EqualVT(that *UsageSample) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1245,20 +1245,20 @@ func (this *Decline) EqualVT(that *Decline) bool {
 	if this.LiveBytes != that.LiveBytes {
 		return false
 	}
-	if this.Reprieves != that.Reprieves {
+	if this.Extensions != that.Extensions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Decline) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Decline)
+func (this *UsageSample) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*UsageSample)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *Tenant) EqualVT(that *Tenant) bool {
+func (this *BackRef) EqualVT(that *BackRef) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1279,8 +1279,8 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Tenant) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Tenant)
+func (this *BackRef) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BackRef)
 	if !ok {
 		return false
 	}
@@ -1446,7 +1446,7 @@ func (this *Slab) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Tally) EqualVT(that *Tally) bool {
+func (this *InventoryDigest) EqualVT(that *InventoryDigest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1464,8 +1464,8 @@ func (this *Tally) EqualVT(that *Tally) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Tally) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Tally)
+func (this *InventoryDigest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*InventoryDigest)
 	if !ok {
 		return false
 	}
@@ -1509,7 +1509,7 @@ func (this *NewChunk) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *BarredStores) EqualVT(that *BarredStores) bool {
+func (this *CordonedStores) EqualVT(that *CordonedStores) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1530,8 +1530,8 @@ func (this *BarredStores) EqualVT(that *BarredStores) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *BarredStores) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*BarredStores)
+func (this *CordonedStores) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CordonedStores)
 	if !ok {
 		return false
 	}
@@ -1760,7 +1760,7 @@ func (m *Pointer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Former) MarshalVT() (dAtA []byte, err error) {
+func (m *PreviousShard) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1773,12 +1773,12 @@ func (m *Former) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Former) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PreviousShard) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Former) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PreviousShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1838,9 +1838,9 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.Formers) > 0 {
-		for iNdEx := len(m.Formers) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Formers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.PreviousShards) > 0 {
+		for iNdEx := len(m.PreviousShards) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PreviousShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1898,8 +1898,8 @@ func (m *Info) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Label != nil {
-		if vtmsg, ok := interface{}(m.Label).(interface {
+	if m.Attributes != nil {
+		if vtmsg, ok := interface{}(m.Attributes).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -1909,7 +1909,7 @@ func (m *Info) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Label)
+			encoded, err := proto.Marshal(m.Attributes)
 			if err != nil {
 				return 0, err
 			}
@@ -2010,8 +2010,8 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Label != nil {
-		if vtmsg, ok := interface{}(m.Label).(interface {
+	if m.Attributes != nil {
+		if vtmsg, ok := interface{}(m.Attributes).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -2021,7 +2021,7 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Label)
+			encoded, err := proto.Marshal(m.Attributes)
 			if err != nil {
 				return 0, err
 			}
@@ -2594,8 +2594,8 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Decline != nil {
-		size, err := m.Decline.MarshalToSizedBufferVT(dAtA[:i])
+	if m.UsageSample != nil {
+		size, err := m.UsageSample.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2609,9 +2609,9 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.Stranded {
+	if m.MustEvacuate {
 		i--
-		if m.Stranded {
+		if m.MustEvacuate {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2692,7 +2692,7 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Decline) MarshalVT() (dAtA []byte, err error) {
+func (m *UsageSample) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2705,12 +2705,12 @@ func (m *Decline) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Decline) MarshalToVT(dAtA []byte) (int, error) {
+func (m *UsageSample) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Decline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *UsageSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2722,8 +2722,8 @@ func (m *Decline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Reprieves != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reprieves))
+	if m.Extensions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Extensions))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -2735,7 +2735,7 @@ func (m *Decline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Tenant) MarshalVT() (dAtA []byte, err error) {
+func (m *BackRef) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2748,12 +2748,12 @@ func (m *Tenant) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Tenant) MarshalToVT(dAtA []byte) (int, error) {
+func (m *BackRef) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *BackRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3074,7 +3074,7 @@ func (m *Slab) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Tally) MarshalVT() (dAtA []byte, err error) {
+func (m *InventoryDigest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3087,12 +3087,12 @@ func (m *Tally) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Tally) MarshalToVT(dAtA []byte) (int, error) {
+func (m *InventoryDigest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *InventoryDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3201,7 +3201,7 @@ func (m *NewChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *BarredStores) MarshalVT() (dAtA []byte, err error) {
+func (m *CordonedStores) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3214,12 +3214,12 @@ func (m *BarredStores) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *BarredStores) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CordonedStores) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *BarredStores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CordonedStores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3345,7 +3345,7 @@ func (m *Pointer) SizeVT() (n int) {
 	return n
 }
 
-func (m *Former) SizeVT() (n int) {
+func (m *PreviousShard) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3374,8 +3374,8 @@ func (m *Binding) SizeVT() (n int) {
 	if m.LockedBy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockedBy))
 	}
-	if len(m.Formers) > 0 {
-		for _, e := range m.Formers {
+	if len(m.PreviousShards) > 0 {
+		for _, e := range m.PreviousShards {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3427,13 +3427,13 @@ func (m *Info) SizeVT() (n int) {
 	if m.Tier != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tier))
 	}
-	if m.Label != nil {
-		if size, ok := interface{}(m.Label).(interface {
+	if m.Attributes != nil {
+		if size, ok := interface{}(m.Attributes).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Label)
+			l = proto.Size(m.Attributes)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3459,13 +3459,13 @@ func (m *Part) SizeVT() (n int) {
 	if m.WrittenAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenAt))
 	}
-	if m.Label != nil {
-		if size, ok := interface{}(m.Label).(interface {
+	if m.Attributes != nil {
+		if size, ok := interface{}(m.Attributes).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Label)
+			l = proto.Size(m.Attributes)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3719,21 +3719,21 @@ func (m *Hold) SizeVT() (n int) {
 	if m.Code != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Code))
 	}
-	if m.Stranded {
+	if m.MustEvacuate {
 		n += 2
 	}
 	if m.SavedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedBytes))
 	}
-	if m.Decline != nil {
-		l = m.Decline.SizeVT()
+	if m.UsageSample != nil {
+		l = m.UsageSample.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Decline) SizeVT() (n int) {
+func (m *UsageSample) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3742,14 +3742,14 @@ func (m *Decline) SizeVT() (n int) {
 	if m.LiveBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LiveBytes))
 	}
-	if m.Reprieves != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reprieves))
+	if m.Extensions != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Extensions))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Tenant) SizeVT() (n int) {
+func (m *BackRef) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3885,7 +3885,7 @@ func (m *Slab) SizeVT() (n int) {
 	return n
 }
 
-func (m *Tally) SizeVT() (n int) {
+func (m *InventoryDigest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3931,7 +3931,7 @@ func (m *NewChunk) SizeVT() (n int) {
 	return n
 }
 
-func (m *BarredStores) SizeVT() (n int) {
+func (m *CordonedStores) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4581,7 +4581,7 @@ func (m *Pointer) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Former) UnmarshalVT(dAtA []byte) error {
+func (m *PreviousShard) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4604,10 +4604,10 @@ func (m *Former) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Former: wiretype end group for non-group")
+			return fmt.Errorf("proto: PreviousShard: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Former: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PreviousShard: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4756,7 +4756,7 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Formers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousShards", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4783,8 +4783,8 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Formers = append(m.Formers, &Former{})
-			if err := m.Formers[len(m.Formers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.PreviousShards = append(m.PreviousShards, &PreviousShard{})
+			if err := m.PreviousShards[len(m.PreviousShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5082,7 +5082,7 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5109,17 +5109,17 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Label == nil {
-				m.Label = &entry.Label{}
+			if m.Attributes == nil {
+				m.Attributes = &entry.Attributes{}
 			}
-			if unmarshal, ok := interface{}(m.Label).(interface {
+			if unmarshal, ok := interface{}(m.Attributes).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Label); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Attributes); err != nil {
 					return err
 				}
 			}
@@ -5253,7 +5253,7 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5280,17 +5280,17 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Label == nil {
-				m.Label = &entry.Label{}
+			if m.Attributes == nil {
+				m.Attributes = &entry.Attributes{}
 			}
-			if unmarshal, ok := interface{}(m.Label).(interface {
+			if unmarshal, ok := interface{}(m.Attributes).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Label); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Attributes); err != nil {
 					return err
 				}
 			}
@@ -6907,7 +6907,7 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 			}
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MustEvacuate", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6924,7 +6924,7 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Stranded = bool(v != 0)
+			m.MustEvacuate = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
@@ -6946,7 +6946,7 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Decline", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageSample", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6973,10 +6973,10 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Decline == nil {
-				m.Decline = &Decline{}
+			if m.UsageSample == nil {
+				m.UsageSample = &UsageSample{}
 			}
-			if err := m.Decline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.UsageSample.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7002,7 +7002,7 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Decline) UnmarshalVT(dAtA []byte) error {
+func (m *UsageSample) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7025,10 +7025,10 @@ func (m *Decline) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Decline: wiretype end group for non-group")
+			return fmt.Errorf("proto: UsageSample: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Decline: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UsageSample: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7052,9 +7052,9 @@ func (m *Decline) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reprieves", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Extensions", wireType)
 			}
-			m.Reprieves = 0
+			m.Extensions = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7064,7 +7064,7 @@ func (m *Decline) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Reprieves |= uint32(b&0x7F) << shift
+				m.Extensions |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7091,7 +7091,7 @@ func (m *Decline) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tenant) UnmarshalVT(dAtA []byte) error {
+func (m *BackRef) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7114,10 +7114,10 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tenant: wiretype end group for non-group")
+			return fmt.Errorf("proto: BackRef: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tenant: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: BackRef: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8040,7 +8040,7 @@ func (m *Slab) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tally) UnmarshalVT(dAtA []byte) error {
+func (m *InventoryDigest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8063,10 +8063,10 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tally: wiretype end group for non-group")
+			return fmt.Errorf("proto: InventoryDigest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tally: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InventoryDigest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8352,7 +8352,7 @@ func (m *NewChunk) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *BarredStores) UnmarshalVT(dAtA []byte) error {
+func (m *CordonedStores) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8375,10 +8375,10 @@ func (m *BarredStores) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: BarredStores: wiretype end group for non-group")
+			return fmt.Errorf("proto: CordonedStores: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: BarredStores: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CordonedStores: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9082,7 +9082,7 @@ func (m *Pointer) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Former) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *PreviousShard) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9105,10 +9105,10 @@ func (m *Former) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Former: wiretype end group for non-group")
+			return fmt.Errorf("proto: PreviousShard: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Former: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PreviousShard: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9257,7 +9257,7 @@ func (m *Binding) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Formers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousShards", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9284,8 +9284,8 @@ func (m *Binding) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Formers = append(m.Formers, &Former{})
-			if err := m.Formers[len(m.Formers)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.PreviousShards = append(m.PreviousShards, &PreviousShard{})
+			if err := m.PreviousShards[len(m.PreviousShards)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9587,7 +9587,7 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9614,17 +9614,17 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Label == nil {
-				m.Label = &entry.Label{}
+			if m.Attributes == nil {
+				m.Attributes = &entry.Attributes{}
 			}
-			if unmarshal, ok := interface{}(m.Label).(interface {
+			if unmarshal, ok := interface{}(m.Attributes).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Label); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Attributes); err != nil {
 					return err
 				}
 			}
@@ -9758,7 +9758,7 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9785,17 +9785,17 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Label == nil {
-				m.Label = &entry.Label{}
+			if m.Attributes == nil {
+				m.Attributes = &entry.Attributes{}
 			}
-			if unmarshal, ok := interface{}(m.Label).(interface {
+			if unmarshal, ok := interface{}(m.Attributes).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Label); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Attributes); err != nil {
 					return err
 				}
 			}
@@ -11421,7 +11421,7 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MustEvacuate", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -11438,7 +11438,7 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Stranded = bool(v != 0)
+			m.MustEvacuate = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
@@ -11460,7 +11460,7 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Decline", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageSample", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -11487,10 +11487,10 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Decline == nil {
-				m.Decline = &Decline{}
+			if m.UsageSample == nil {
+				m.UsageSample = &UsageSample{}
 			}
-			if err := m.Decline.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.UsageSample.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -11516,7 +11516,7 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Decline) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *UsageSample) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11539,10 +11539,10 @@ func (m *Decline) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Decline: wiretype end group for non-group")
+			return fmt.Errorf("proto: UsageSample: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Decline: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UsageSample: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -11566,9 +11566,9 @@ func (m *Decline) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reprieves", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Extensions", wireType)
 			}
-			m.Reprieves = 0
+			m.Extensions = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11578,7 +11578,7 @@ func (m *Decline) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Reprieves |= uint32(b&0x7F) << shift
+				m.Extensions |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11605,7 +11605,7 @@ func (m *Decline) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *BackRef) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11628,10 +11628,10 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tenant: wiretype end group for non-group")
+			return fmt.Errorf("proto: BackRef: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tenant: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: BackRef: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12558,7 +12558,7 @@ func (m *Slab) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *InventoryDigest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -12581,10 +12581,10 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tally: wiretype end group for non-group")
+			return fmt.Errorf("proto: InventoryDigest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tally: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InventoryDigest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12870,7 +12870,7 @@ func (m *NewChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *BarredStores) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *CordonedStores) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -12893,10 +12893,10 @@ func (m *BarredStores) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: BarredStores: wiretype end group for non-group")
+			return fmt.Errorf("proto: CordonedStores: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: BarredStores: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CordonedStores: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

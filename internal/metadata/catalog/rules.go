@@ -13,11 +13,11 @@ import (
 // A hot file under a rule has one place in the cooling queue. Writes leave that
 // alone: a check that comes too early only schedules the next.
 
-func (s *state) rules() *entry.Rulebook {
-	if s.rulebook == nil {
-		s.rulebook = cmp.Or(load[entry.Rulebook](s.r, rulebookSpace.key()), &entry.Rulebook{})
+func (s *state) rules() *entry.RuleSet {
+	if s.ruleSet == nil {
+		s.ruleSet = cmp.Or(load[entry.RuleSet](s.r, ruleSetSpace.key()), &entry.RuleSet{})
 	}
-	return s.rulebook
+	return s.ruleSet
 }
 
 // expiryOf turns what a change asks for into a file's expiry.
@@ -33,17 +33,17 @@ func (s *Shard) expiryOf(c *Change, name string) *entry.Expiry {
 
 // adoptRules takes a newer rulebook, and has the names looked over that lie under
 // a rule for cooling which came or went.
-func (s *Shard) adoptRules(rules *entry.Rulebook) {
+func (s *Shard) adoptRules(rules *entry.RuleSet) {
 	if rules.GetRevision() <= s.rules().GetRevision() {
 		return
 	}
 	s.queueChangedRules(rules, s.rules())
 	s.queueChangedRules(s.rules(), rules)
-	s.rulebook = rules.CloneVT()
-	save(s.w, rulebookSpace.key(), rules)
+	s.ruleSet = rules.CloneVT()
+	save(s.w, ruleSetSpace.key(), rules)
 }
 
-func (s *Shard) queueChangedRules(these, others *entry.Rulebook) {
+func (s *Shard) queueChangedRules(these, others *entry.RuleSet) {
 	for _, rule := range these.GetRules() {
 		same := func(r *entry.Rule) bool { return r.Prefix == rule.Prefix && r.ColdAfter == rule.ColdAfter }
 		if rule.ColdAfter > 0 && !slices.ContainsFunc(others.In(rule.Bucket), same) {
@@ -72,40 +72,40 @@ func (s *Shard) walkPrefix(key []byte) {
 // announceName tells a file's shard if a name of the file lies under a rule for cooling.
 func (s *Shard) announceName(name string) {
 	if pointer := s.bindings.get(s.r, name).GetPointer(); pointer != nil && s.rules().ColdAfter(name) != entry.Never {
-		s.notify(entry.ShardOf(pointer.File), &Command{Kind: &Command_Reconsider{&Reconsider{File: pointer.File, Revision: s.rules().Revision}}})
+		s.notify(entry.ShardOf(pointer.File), &Command{Kind: &Command_RecheckRules{&RecheckRules{File: pointer.File, Revision: s.rules().Revision}}})
 	}
 }
 
-// planCooling gives a file its place in the cooling queue.
-func (s *Shard) planCooling(e *entry.Entry) {
+// planTransition gives a file its place in the cooling queue.
+func (s *Shard) planTransition(e *entry.Entry) {
 	at := entry.Never
 	if e.Tier == entry.Tier_TIER_HOT {
-		at = s.rules().CoolsAt(e)
+		at = s.rules().TransitionsAt(e)
 	}
-	s.reschedule(coolingQueue, e.Id, &e.CoolingCheck, at)
+	s.reschedule(transitionQueue, e.Id, &e.TransitionCheck, at)
 }
 
-// checkCooling makes a file cold if its time has come. No user changed the file,
+// checkTransition makes a file cold if its time has come. No user changed the file,
 // so its version stays.
-func (s *Shard) checkCooling(file uint64) {
+func (s *Shard) checkTransition(file uint64) {
 	e := s.entries.get(s.r, file)
 	if e == nil {
 		return
 	}
-	if e.Tier == entry.Tier_TIER_HOT && s.rules().CoolsAt(e) <= s.summary.Now {
+	if e.Tier == entry.Tier_TIER_HOT && s.rules().TransitionsAt(e) <= s.summary.Now {
 		s.setTier(e, entry.Tier_TIER_COLD)
 	}
-	s.planCooling(e)
+	s.planTransition(e)
 	s.entries.put(file, e)
 }
 
-// reconsiderable returns the keys of files whose rules have arrived here.
-func (s *state) reconsiderable(limit int) [][]byte {
-	return s.dueKeys(reconsiderQueue, int64(s.rules().GetRevision()), limit)
+// dueRechecks returns the keys of files whose rules have arrived here.
+func (s *state) dueRechecks(limit int) [][]byte {
+	return s.dueKeys(recheckQueue, int64(s.rules().GetRevision()), limit)
 }
 
 func (s *state) rulesDue(now int64) bool {
-	return len(s.dueKeys(coolingQueue, now, 1)) > 0 || len(s.reconsiderable(1)) > 0 ||
+	return len(s.dueKeys(transitionQueue, now, 1)) > 0 || len(s.dueRechecks(1)) > 0 ||
 		len(s.queued(prefixQueue, 1)) > 0
 }
 
@@ -113,11 +113,11 @@ func (s *Shard) sweepRules() {
 	for _, key := range s.queued(prefixQueue, 1) {
 		s.walkPrefix(key)
 	}
-	for _, key := range s.reconsiderable(sweepLimit) {
+	for _, key := range s.dueRechecks(sweepLimit) {
 		s.w.Delete(key)
-		s.checkCooling(number(key, 1))
+		s.checkTransition(number(key, 1))
 	}
-	for _, key := range s.dueKeys(coolingQueue, s.summary.Now, sweepLimit) {
-		s.checkCooling(number(key, 1))
+	for _, key := range s.dueKeys(transitionQueue, s.summary.Now, sweepLimit) {
+		s.checkTransition(number(key, 1))
 	}
 }

@@ -11,21 +11,21 @@ import (
 // as this package's descriptors do not exist yet while its variables are initialized.
 var recordSchemas = sync.OnceValue(func() map[space]*protocol.Schema {
 	return map[space]*protocol.Schema{
-		summarySpace:     protocol.SchemaOf(&Summary{}),
-		bindingSpace:     protocol.SchemaOf(&Binding{}),
-		entrySpace:       protocol.SchemaOf(&entry.Entry{}),
-		pageSpace:        protocol.SchemaOf(&ExtentPage{}),
-		transactionSpace: protocol.SchemaOf(&Transaction{}),
-		leaseSpace:       protocol.SchemaOf(&Lease{}),
-		holdSpace:        protocol.SchemaOf(&Hold{}),
-		tenantSpace:      protocol.SchemaOf(&Tenant{}),
-		slabSpace:        protocol.SchemaOf(&Slab{}),
-		tallySpace:       protocol.SchemaOf(&Tally{}),
-		partSpace:        protocol.SchemaOf(&Part{}),
-		barredSpace:      protocol.SchemaOf(&BarredStores{}),
-		rulebookSpace:    protocol.SchemaOf(&entry.Rulebook{}),
-		editQueue:        protocol.SchemaOf(&Edit{}),
-		noticeQueue:      protocol.SchemaOf(&Notice{}),
+		summarySpace:         protocol.SchemaOf(&Summary{}),
+		bindingSpace:         protocol.SchemaOf(&Binding{}),
+		entrySpace:           protocol.SchemaOf(&entry.Entry{}),
+		pageSpace:            protocol.SchemaOf(&ExtentPage{}),
+		transactionSpace:     protocol.SchemaOf(&Transaction{}),
+		leaseSpace:           protocol.SchemaOf(&Lease{}),
+		holdSpace:            protocol.SchemaOf(&Hold{}),
+		backRefSpace:         protocol.SchemaOf(&BackRef{}),
+		slabSpace:            protocol.SchemaOf(&Slab{}),
+		inventoryDigestSpace: protocol.SchemaOf(&InventoryDigest{}),
+		partSpace:            protocol.SchemaOf(&Part{}),
+		cordonedSpace:        protocol.SchemaOf(&CordonedStores{}),
+		ruleSetSpace:         protocol.SchemaOf(&entry.RuleSet{}),
+		editQueue:            protocol.SchemaOf(&Edit{}),
+		outboxQueue:          protocol.SchemaOf(&OutboxMessage{}),
 	}
 })
 

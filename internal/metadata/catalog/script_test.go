@@ -160,7 +160,7 @@ func (s *script) play(verb, subject string, o options) string {
 		}
 		return fmt.Sprintf("%d live for %v", hold.GetLiveBytes(), time.Unix(0, hold.GetUntil()).Sub(s.now))
 	case "look":
-		return outcome(s.ask(&Query_Look{&Look{Target: &Target{Name: subject}, Reader: 1, Limit: 1}}).Result)
+		return outcome(s.ask(&Query_FileQuery{&FileQuery{Target: &Target{Name: subject}, Reader: 1, Limit: 1}}).Result)
 	case "layout":
 		return s.layout(subject)
 	case "rule": // It replaces the bucket's rules.

@@ -27,8 +27,8 @@ type state struct {
 	Settings
 	r       kv.Reader
 	summary *Summary
-	// rulebook is nil until it is first needed.
-	rulebook *entry.Rulebook
+	// ruleSet is nil until it is first needed.
+	ruleSet *entry.RuleSet
 	// holders are those that have a lease, or nil if they must be looked up.
 	holders  []uint64
 	bindings table[string, Binding, *Binding]
@@ -164,10 +164,10 @@ func (s *Shard) apply(command *Command) *Result {
 		s.summary.LeastRoster = max(s.summary.LeastRoster, c.RequireRoster)
 	case *Command_Swap:
 		return s.swap(c.Swap)
-	case *Command_Review:
-		s.review(c.Review)
-	case *Command_StrandSlab:
-		s.strand(c.StrandSlab)
+	case *Command_RepackReport:
+		s.applyRepackReport(c.RepackReport)
+	case *Command_EvacuateSlab:
+		s.forceEvacuation(c.EvacuateSlab)
 	case *Command_OfferCode:
 		s.offerCode(c.OfferCode)
 	case *Command_PauseRepack:
@@ -202,20 +202,20 @@ func (s *Shard) apply(command *Command) *Result {
 		return s.replaceCopy(c.ReplaceCopy)
 	case *Command_AbandonCopy:
 		s.abandonCopy(c.AbandonCopy)
-	case *Command_BarStores:
-		s.barStores(c.BarStores)
+	case *Command_CordonStores:
+		s.cordonStores(c.CordonStores)
 	case *Command_ScrubbedTo:
 		s.scrubbedTo(c.ScrubbedTo)
 	case *Command_AdoptRules:
 		s.adoptRules(c.AdoptRules)
-	case *Command_Reconsider:
-		s.w.Set(reconsiderQueue.key(c.Reconsider.Revision, c.Reconsider.File), nil)
+	case *Command_RecheckRules:
+		s.w.Set(recheckQueue.key(c.RecheckRules.Revision, c.RecheckRules.File), nil)
 	case *Command_ContinueEdit:
 		return s.continueEdit(c.ContinueEdit)
 	case *Command_Sweep:
 		return s.sweep()
-	case *Command_ForgetNotice:
-		s.w.Delete(noticeQueue.key(c.ForgetNotice))
+	case *Command_ForgetOutboxMessage:
+		s.w.Delete(outboxQueue.key(c.ForgetOutboxMessage))
 	default:
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
@@ -237,5 +237,5 @@ func (s *Shard) notify(shard uint32, command *Command) {
 		return
 	}
 	id := s.newID()
-	save(s.w, noticeQueue.key(id), &Notice{Id: id, Shard: shard, Command: command})
+	save(s.w, outboxQueue.key(id), &OutboxMessage{Id: id, Shard: shard, Command: command})
 }

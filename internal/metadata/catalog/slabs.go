@@ -6,25 +6,25 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-// Namers returns the shards that may name the slab. All of them must have
+// ReferringShards returns the shards that may name the slab. All of them must have
 // fenced it before it is condemned.
-func (slab *Slab) Namers(shards int) []uint32 {
+func (slab *Slab) ReferringShards(shards int) []uint32 {
 	if slab.Kind == SlabKind_SLAB_KIND_PACK {
 		return []uint32{entry.ShardOf(slab.Id)}
 	}
-	namers := make([]uint32, 0, shards)
+	referring := make([]uint32, 0, shards)
 	for shard := uint32(1); int(shard) <= shards; shard++ {
 		if !slices.Contains(slab.ExcludedShards, shard) {
-			namers = append(namers, shard)
+			referring = append(referring, shard)
 		}
 	}
-	return namers
+	return referring
 }
 
 // AwaitedFences returns the shards that are not known to have fenced the slab.
 func (slab *Slab) AwaitedFences(shards int) []uint32 {
 	if slab.State == SlabState_SLAB_STATE_OPEN {
-		return slab.Namers(shards)
+		return slab.ReferringShards(shards)
 	}
 	return slab.UnfencedShards
 }
@@ -68,7 +68,7 @@ func (s *Shard) createSlab(c *Slab) *Result {
 	if !s.isOpen(c.Writer, c.Serial) {
 		return ended(Outcome_OUTCOME_FENCED)
 	}
-	if s.barred(c.Copies...) {
+	if s.cordoned(c.Copies...) {
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	}
 	if !c.Code.Known() || c.Code.Striped() && (c.Kind != SlabKind_SLAB_KIND_PACK || len(c.Copies) != c.Code.Width()) {
@@ -160,8 +160,8 @@ func (s *Shard) suspectSlab(id uint64) {
 
 // slabPage returns the records of the next slabs that have a key in a space.
 func (v *View) slabPage(of space, page *Page) *Answer {
-	keys := firstKeys(v.r, of.key(page.GetAfter()+1), of.end(), chorePage)
-	a := &Answer{More: len(keys) == chorePage}
+	keys := firstKeys(v.r, of.key(page.GetAfter()+1), of.end(), pendingGCPage)
+	a := &Answer{More: len(keys) == pendingGCPage}
 	for _, key := range keys {
 		a.LastId = number(key, 0)
 		a.Slabs = append(a.Slabs, v.slab(a.LastId))

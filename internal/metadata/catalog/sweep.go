@@ -15,8 +15,8 @@ func (s *state) queued(queue space, limit int) [][]byte {
 }
 
 func (s *state) sweepDue(now int64) bool {
-	return s.hasOldReceipts() || len(s.dueExpiries(now, 1)) > 0 || len(s.dueKeys(formerQueue, now, 1)) > 0 ||
-		len(s.dueKeys(declineQueue, now, 1)) > 0 || len(s.queued(vacatedQueue, 1)) > 0 ||
+	return s.hasOldReceipts() || len(s.dueExpiries(now, 1)) > 0 || len(s.dueKeys(previousShardQueue, now, 1)) > 0 ||
+		len(s.dueKeys(usageSampleQueue, now, 1)) > 0 || len(s.queued(vacatedQueue, 1)) > 0 ||
 		len(s.queued(editQueue, 1)) > 0 || len(s.queued(uploadQueue, 1)) > 0 ||
 		len(s.queued(droppedQueue, 1)) > 0 || len(s.evacuableSlabs(1)) > 0 || s.rulesDue(now)
 }
@@ -24,21 +24,21 @@ func (s *state) sweepDue(now int64) bool {
 func (s *Shard) sweep() *Result {
 	s.dropOldReceipts()
 	s.sweepExpiries()
-	for _, key := range s.dueKeys(formerQueue, s.summary.Now, sweepLimit) {
+	for _, key := range s.dueKeys(previousShardQueue, s.summary.Now, sweepLimit) {
 		s.w.Delete(key)
-		s.forgetFormers(string(key[len(formerQueue.key(0)):]))
+		s.forgetPreviousShards(string(key[len(previousShardQueue.key(0)):]))
 	}
 	s.sweepRules()
 	// Extents, tenants and parts are cheaper than files.
 	s.charge(spend(min(16*sweepLimit, s.allowance()), s.queued(droppedQueue, sweepLimit), s.sweepLayout))
-	s.charge(spend(min(8*sweepLimit, s.allowance()), s.queued(vacatedQueue, sweepLimit), s.forgetTenants))
+	s.charge(spend(min(8*sweepLimit, s.allowance()), s.queued(vacatedQueue, sweepLimit), s.forgetBackRefs))
 	s.charge(spend(min(8*sweepLimit, s.allowance()), s.queued(uploadQueue, sweepLimit), s.forgetParts))
 	for _, key := range s.queued(editQueue, sweepLimit) {
 		s.continueEdit(number(key, 0))
 	}
-	for _, key := range s.dueKeys(declineQueue, s.summary.Now, sweepLimit) {
+	for _, key := range s.dueKeys(usageSampleQueue, s.summary.Now, sweepLimit) {
 		s.w.Delete(key)
-		s.judgeDecline(number(key, 1))
+		s.judgeUsage(number(key, 1))
 	}
 	spend(sweepLimit, s.evacuableSlabs(sweepLimit), s.evacuate)
 	return &Result{SweepAgain: s.sweepDue(s.summary.Now)}

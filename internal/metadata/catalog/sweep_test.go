@@ -16,7 +16,7 @@ func packed(files int, expiry *entry.Expiry) (*harness, uint64) {
 	for i := range files {
 		h.change(&Change{Target: &Target{Name: fmt.Sprint(i)}, Writer: 1, Chunks: []*NewChunk{h.chunk(slab, 10)}, Expiry: expiry})
 		e, _ := h.file(fmt.Sprint(i))
-		h.do(&Command_Review{&Review{File: e.Id, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion}})
+		h.do(&Command_RepackReport{&RepackReport{File: e.Id, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion}})
 	}
 	h.do(&Command_ExpireLease{&ExpireLease{Holder: 1, RenewedAt: h.view().leases.get(h.store, 1).RenewedAt}})
 	return h, slab.Id
@@ -38,10 +38,10 @@ func TestFilesThatExpireTogetherGoInShortCommits(t *testing.T) {
 		t.Fatalf("%d files are left after %d sweeps", left, sweeps)
 	}
 	h.do(&Command_ReleaseHold{slab})
-	if sweeps := h.sweepAfter(declineWatch); sweeps < 2 {
+	if sweeps := h.sweepAfter(usageSampleInterval); sweeps < 2 {
 		t.Error("one commit forgot all tenants")
 	}
-	for _, of := range []space{entrySpace, holdSpace, tenantSpace, expiryQueue, declineQueue, sparseQueue, vacatedQueue} {
+	for _, of := range []space{entrySpace, holdSpace, backRefSpace, expiryQueue, usageSampleQueue, sparseQueue, vacatedQueue} {
 		if len(h.view().queued(of, 1)) > 0 {
 			t.Errorf("keys are left in space %c", of)
 		}
@@ -52,7 +52,7 @@ func TestSurvivorsMoveOnlyOnceTheirSlabHasStoppedShrinking(t *testing.T) {
 	for name, c := range map[string]struct{ shrinkingWatches, wantWatches int }{
 		"at rest":       {0, 1},
 		"for a while":   {3, 4},
-		"never at rest": {100, mostReprieves + 1},
+		"never at rest": {100, mostExtensions + 1},
 	} {
 		live := 400
 		h, _ := packed(live, nil)
@@ -67,7 +67,7 @@ func TestSurvivorsMoveOnlyOnceTheirSlabHasStoppedShrinking(t *testing.T) {
 			if watches < c.shrinkingWatches {
 				shrinkTo(live * 3 / 4)
 			}
-			h.sweepAfter(declineWatch)
+			h.sweepAfter(usageSampleInterval)
 		}
 		if queued := h.view().summary.BacklogFiles; watches != c.wantWatches || queued != int64(live) {
 			t.Errorf("%s: %d of %d survivors were queued after %d watches", name, queued, live, watches)
@@ -84,20 +84,20 @@ func TestASlabThatDiedAndGotALittleMoreIsEmptied(t *testing.T) {
 	h.change(&Change{Verb: Verb_VERB_DELETE, Target: &Target{Name: "large"}})
 	h.change(&Change{Target: &Target{Name: "small"}, Writer: 1, Chunks: []*NewChunk{h.chunk(slab, 1)}})
 	h.do(&Command_ExpireLease{&ExpireLease{Holder: 1, RenewedAt: h.view().leases.get(h.store, 1).RenewedAt}})
-	h.sweepAfter(declineWatch)
+	h.sweepAfter(usageSampleInterval)
 	if hold := h.view().holds.get(h.store, slab.Id); !hold.Sparse {
 		t.Errorf("one byte keeps the slab for ever: %v", hold)
 	}
 }
 
-func TestAReviewTakesAnExpiredFileOutOfTheRepackQueue(t *testing.T) {
+func TestARepackReportTakesAnExpiredFileOutOfTheRepackQueue(t *testing.T) {
 	h := newHarness(time.Minute)
 	h.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1}, Ticket: new(uint64(0))}})
 	slab := h.do(&Command_CreateSlab{&Slab{Writer: 1}}).Slab
 	file := h.change(&Change{Target: &Target{Name: "f"}, Writer: 1, Chunks: []*NewChunk{h.chunk(slab, 1)}, Expiry: &entry.Expiry{Ttl: int64(time.Hour)}}).Info.File
 	for _, want := range []int64{1, 0} {
 		h.now = h.now.Add(30 * time.Minute)
-		if h.do(&Command_Review{&Review{File: file}}); h.view().summary.BacklogFiles != want {
+		if h.do(&Command_RepackReport{&RepackReport{File: file}}); h.view().summary.BacklogFiles != want {
 			t.Fatalf("want %d files in the queue: %v", want, h.view().summary)
 		}
 		checkInvariants(t, h.view(), []*Slab{slab})

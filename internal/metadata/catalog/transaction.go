@@ -16,8 +16,8 @@ import (
 //
 // Whoever meets a lock or a frozen link resolves the transaction and tidies up.
 
-// transactionPatience is how long a transaction is safe from those that it blocks.
-const transactionPatience = 2 * time.Second
+// transactionTimeout is how long a transaction is safe from those that it blocks.
+const transactionTimeout = 2 * time.Second
 
 func (s *Shard) begin(c *Change, e *entry.Entry, link *entry.Link) *Result {
 	t := &Transaction{
@@ -47,8 +47,8 @@ func (s *Shard) freeze(c *Freeze) *Result {
 	if e == nil || e.Link(c.Pointer.GetGeneration()) == nil {
 		return ended(Outcome_OUTCOME_RETIRED)
 	}
-	if detour := frozen(e, c.Transaction); detour != nil {
-		return detour
+	if redirect := frozen(e, c.Transaction); redirect != nil {
+		return redirect
 	}
 	e.Link(c.Pointer.Generation).FrozenBy = c.Transaction
 	s.entries.put(e.Id, e)
@@ -83,13 +83,13 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	if t.Committed || e == nil {
 		return nil
 	}
-	source, detour := e.Link(t.Source.Generation), frozen(e, t.Id)
+	source, redirect := e.Link(t.Source.Generation), frozen(e, t.Id)
 	parts, hasParts := s.chosenParts(e, c.Assembly)
 	switch {
 	case source == nil:
 		return nil
-	case detour != nil:
-		return detour
+	case redirect != nil:
+		return redirect
 	case c.Assembly != nil && e.EditPending():
 		return ended(Outcome_OUTCOME_EDIT_PENDING).about(e)
 	case c.Assembly != nil && s.exhausted() && s.raisesMany(e, entry.Never, 0):
@@ -141,7 +141,7 @@ func (s *Shard) resolve(c *Resolve) *Result {
 	}
 }
 
-func (t *Transaction) stalled(now int64) bool { return now-t.BeganAt > int64(transactionPatience) }
+func (t *Transaction) stalled(now int64) bool { return now-t.BeganAt > int64(transactionTimeout) }
 
 func (s *Shard) thaw(c *Thaw) {
 	e := s.entries.get(s.r, c.Pointer.GetFile())

@@ -38,8 +38,8 @@ func (v *View) ReadThrough(cache *RecordCache, index uint64) {
 // Ask answers a query.
 func (v *View) Ask(query *Query) *Answer {
 	switch q := query.GetKind().(type) {
-	case *Query_Look:
-		return v.look(q.Look)
+	case *Query_FileQuery:
+		return v.queryFile(q.FileQuery)
 	case *Query_List:
 		return v.list(q.List)
 	case *Query_Parts:
@@ -54,16 +54,16 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.slabPage(slabSpace, q.AllSlabs)
 	case *Query_SlabsOn:
 		return v.slabsOn(q.SlabsOn)
-	case *Query_Tally:
-		return &Answer{Tally: v.tally(q.Tally)}
+	case *Query_InventoryDigest:
+		return &Answer{InventoryDigest: v.inventoryDigest(q.InventoryDigest)}
 	case *Query_Unscrubbed:
 		return v.unscrubbed()
 	case *Query_Suspects:
 		return v.slabPage(suspectQueue, q.Suspects)
 	case *Query_Wasteful:
 		return v.nextWasteful(q.Wasteful)
-	case *Query_Chores:
-		return v.chores(q.Chores)
+	case *Query_PendingGc:
+		return v.pendingGC(q.PendingGc)
 	case *Query_Audit:
 		return v.audit(q.Audit)
 	case *Query_Summary:

@@ -7,14 +7,14 @@ import (
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // Root is the root group, as meta.Client offers it.
 type Root interface {
 	Roster() *roster.Roster
-	KeptRoster() *roster.Roster
+	CachedRoster() *roster.Roster
 	RefreshRoster(context.Context) (*roster.Roster, error)
 	ChangeRosterOnce(context.Context, *roster.Command) (*roster.Roster, *roster.Receipt, error)
 }

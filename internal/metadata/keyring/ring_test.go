@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // group is the root group, and link one gateway's way to it, without heartbeats.
@@ -30,7 +30,7 @@ var errCut = errors.New("no answer")
 
 func (l *link) Roster() *roster.Roster { return l.copy }
 
-func (l *link) KeptRoster() *roster.Roster { return l.copy }
+func (l *link) CachedRoster() *roster.Roster { return l.copy }
 
 func (l *link) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
 	current, _, err := l.ChangeRosterOnce(ctx, nil)

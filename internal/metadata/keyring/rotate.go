@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // A key of cluster.json is rotated in two steps: BeginRotation adds a version, and
@@ -129,7 +129,7 @@ func (r *Ring) Sync(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for deadline := r.rt.Elapsed() + keepTimeout; r.root.KeptRoster().GetRotations() < current.Rotations; {
+	for deadline := r.rt.Elapsed() + keepTimeout; r.root.CachedRoster().GetRotations() < current.Rotations; {
 		if r.rt.Elapsed() > deadline || !task.Sleep(ctx, r.rt, keepPause) {
 			return errors.New("the gateway has not noted the rotation with its identity; see its log")
 		}

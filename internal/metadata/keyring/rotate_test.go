@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 func rotate(t *testing.T, ring *Ring, name string) *Key {
@@ -53,8 +53,8 @@ func TestNoSecretFollowsFromATokenOfClusterJSON(t *testing.T) {
 
 func TestAnEndedVersionNeitherComesBackNorMakesASuccessor(t *testing.T) {
 	play(t, func(_ *sim.Process, maker, other *Ring, way *link, _ *Key) {
-		thief, _ := other.ByToken(t.Context(), secrets.AdminToken)
-		ctx := With(t.Context(), thief)
+		attacker, _ := other.ByToken(t.Context(), secrets.AdminToken)
+		ctx := With(t.Context(), attacker)
 		stolen, _ := other.BeginRotation(ctx, config.AdminKey)
 		late := &roster.SetClusterKey{Key: way.roster.ClusterKeys[0]}
 		rotate(t, maker, config.AdminKey)

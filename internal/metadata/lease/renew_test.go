@@ -14,9 +14,9 @@ import (
 func watchLease(c *rig.Cluster, holder uint64, shard uint32) (renewals []time.Duration) {
 	var last uint64
 	for range 120 {
-		answer, err := c.Meta.Ask(context.Background(), shard, &catalog.Query{Kind: &catalog.Query_Chores{Chores: &catalog.Page{}}})
+		answer, err := c.Meta.Ask(context.Background(), shard, &catalog.Query{Kind: &catalog.Query_PendingGc{PendingGc: &catalog.Page{}}})
 		c.Must(err)
-		for _, l := range answer.Chores.Leases {
+		for _, l := range answer.PendingGc.Leases {
 			if l.Holder == holder && l.RenewedAt != last {
 				renewals, last = append(renewals, c.Runtime.Elapsed()), l.RenewedAt
 			}

@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 	// LongestPause is the most time between renewals.
 	LongestPause = 8 * time.Second
 
-	patience = 10 * time.Second
+	timeout = 10 * time.Second
 )
 
 // Session is the holder of a set of leases. A restarted process is a new holder.
@@ -99,7 +99,7 @@ func (s *Session) Refresh(ctx context.Context, shard uint32) error {
 	l.wanted = true
 	l.mu.Unlock()
 	s.hurry.Notify()
-	if !s.rt.Wait(ctx, renewed, patience) || !l.live.Load() {
+	if !s.rt.Wait(ctx, renewed, timeout) || !l.live.Load() {
 		return fmt.Errorf("%w: no lease in shard %d", meta.ErrUnavailable, shard)
 	}
 	return nil

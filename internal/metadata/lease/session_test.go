@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // idleSession never runs: the tests ask what it would tell its one shard.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // Concurrent lookups in a shard share one confirmation of its leader, and each weighs one.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // Concurrent commands to a shard share one log entry. A command weighs its bytes.

@@ -3,8 +3,8 @@ package meta
 import (
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 // A leader whose rounds follow each other faster than they commit puts its host on a cadence. The interval

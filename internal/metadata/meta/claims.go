@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -60,7 +60,7 @@ func (c *claims) forgetLapsed(now time.Duration) {
 }
 
 func (c *claims) noteRead(query *catalog.Query, answer *catalog.Answer) {
-	if len(answer.Extents) < scatteredRead || query.GetLook().GetDetail() {
+	if len(answer.Extents) < scatteredRead || query.GetFileQuery().GetDetail() {
 		return
 	}
 	staged := 0
@@ -150,7 +150,7 @@ func (s *Server) backlogs(context.Context, *BacklogsRequest) (*Backlogs, error) 
 
 // Backlogs asks a meta node about the repack queues of the shards that it leads.
 func (c *Client) Backlogs(ctx context.Context, node *roster.Node) ([]*Backlog, error) {
-	ctx, cancel := c.rt.WithTimeout(ctx, patience)
+	ctx, cancel := c.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	backlogs := &Backlogs{}
 	if err := c.network.Call(ctx, node.Target(), backlogsRoute, &BacklogsRequest{}, backlogs); err != nil {

@@ -10,16 +10,16 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 const (
 	// attemptTimeout is about the longest that the others take to replace a silent leader.
 	attemptTimeout = 1500 * time.Millisecond
-	// patience is how long new attempts at one request are made.
-	patience = 10 * time.Second
+	// retryTimeout is how long new attempts at one request are made.
+	retryTimeout = 10 * time.Second
 	// A group that has not answered for longer than any election is asked less often,
 	// or all the cluster's retries would add up to a storm.
 	longOutage  = 4 * time.Second
@@ -40,14 +40,14 @@ type Client struct {
 	rt       task.Runtime
 	network  rpc.Network
 	groups   []groupClient
-	silent   silences
-	lateness *lateness
+	breakers circuitBreakers
+	outliers *latencyOutliers
 	// inquiries are the waits for a successor, by the node that is silent.
 	inquiries *task.Jobs[uint64]
 
 	adopting sync.Mutex
 	roster   atomic.Pointer[roster.Roster]
-	// kept is the roster that the process would start with, as its Memory has it.
+	// kept is the roster that the process would start with, as its RosterCache has it.
 	kept atomic.Pointer[roster.Roster]
 	// informed is closed once the root group has answered.
 	informed     chan struct{}
@@ -70,7 +70,7 @@ type groupClient struct {
 
 // NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
 func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Client {
-	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), lateness: newLateness()}
+	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), outliers: newLatencyOutliers()}
 	c.informed, c.inquiries = make(chan struct{}), task.NewJobs[uint64](rt)
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
@@ -93,7 +93,7 @@ func (c *Client) Informed() <-chan struct{} { return c.informed }
 func (c *Client) Shards() int { return len(c.groups) - 1 }
 
 // LateCommit is a time that few of this process's commits have lately exceeded.
-func (c *Client) LateCommit() time.Duration { return c.lateness.bar.Value() }
+func (c *Client) LateCommit() time.Duration { return c.outliers.threshold.Value() }
 
 // EachShard calls work for all shards at once, and joins their errors.
 func (c *Client) EachShard(work func(shard uint32) error) error {
@@ -123,7 +123,7 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 func (c *Client) choose(group uint32, vouchedFor uint64) uint64 {
 	replicas := c.Roster().Groups[group].Holders()
 	if node := cmp.Or(c.groups[group].leader.Load(), replicas[0]); node != vouchedFor {
-		return c.silent.avoid(node, replicas, c.rt.Elapsed())
+		return c.breakers.avoid(node, replicas, c.rt.Elapsed())
 	}
 	return vouchedFor
 }
@@ -134,7 +134,7 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 	if first != nil {
 		began = first.sent
 	}
-	deadline := began + patience
+	deadline := began + retryTimeout
 	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
 	for vouchedFor := uint64(0); first != nil || ctx.Err() == nil && c.rt.Elapsed() < deadline; first, vouchedFor = nil, response.Leader {
 		believed := leader.Load()
@@ -198,7 +198,7 @@ func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, requ
 	sent, response := c.rt.Elapsed(), &Response{}
 	limited, cancel := c.withProbes(ctx, node, request, timeout)
 	defer cancel()
-	begun := c.silent.begin(node, cancel)
+	begun := c.breakers.begin(node, cancel)
 	err := c.network.Call(limited, c.address(node), route, request, response)
 	switch {
 	case err == nil:

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"testing"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // scriptedNetwork ends each call with the next Status or error, and repeats the last.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 const (
@@ -22,8 +22,8 @@ const (
 // A roster says who is a member and which keys are valid, so it is taken only from a
 // meta node. Any other node is asked only where the meta nodes are.
 var (
-	hearsayRoute    = rpc.Route{Name: "meta.known_roster"}
-	directionsRoute = rpc.Route{Name: "node.directions"}
+	knownRosterRoute   = rpc.Route{Name: "meta.known_roster"}
+	metaAddressesRoute = rpc.Route{Name: "node.directions"}
 )
 
 // knownRoster answers even without a leader. Every roster was once committed, so
@@ -35,50 +35,50 @@ func (s *Server) knownRoster(_ context.Context, request *RosterRequest) (*Respon
 	return &Response{}, nil
 }
 
-// GiveDirections lets any node ask this one where the meta nodes are.
-func (c *Client) GiveDirections(mux rpc.Mux) {
-	rpc.Handle(mux, directionsRoute, func(context.Context, *DirectionsRequest) (*Directions, error) {
-		directions := &Directions{}
+// GiveMetaAddresses lets any node ask this one where the meta nodes are.
+func (c *Client) GiveMetaAddresses(mux rpc.Mux) {
+	rpc.Handle(mux, metaAddressesRoute, func(context.Context, *MetaAddressesRequest) (*MetaAddresses, error) {
+		metaAddresses := &MetaAddresses{}
 		for _, n := range c.Roster().WithRole(config.Meta) {
-			directions.Targets = append(directions.Targets, n.Target())
+			metaAddresses.Targets = append(metaAddresses.Targets, n.Target())
 		}
-		return directions, nil
+		return metaAddresses, nil
 	})
 }
 
-// Seeker finds a node's cluster as long as one of its contacts, or any one node
+// Discovery finds a node's cluster as long as one of its contacts, or any one node
 // that it has ever known, is still there.
-type Seeker struct {
+type Discovery struct {
 	Client   *Client
 	Contacts []string
 
 	notBefore time.Duration
 }
 
-// Seek asks around for a newer roster, if the root group is not where this one says.
-func (s *Seeker) Seek(ctx context.Context) {
-	c := s.Client
+// Discover asks around for a newer roster, if the root group is not where this one says.
+func (d *Discovery) Discover(ctx context.Context) {
+	c := d.Client
 	known, missedFor := c.Roster(), c.missedFor(roster.RootGroup)
-	if missedFor < doubtAfter || c.rt.Elapsed() < s.notBefore {
+	if missedFor < doubtAfter || c.rt.Elapsed() < d.notBefore {
 		return
 	}
-	s.notBefore = c.rt.Elapsed() + min(missedFor/8, longestSeekPause)
+	d.notBefore = c.rt.Elapsed() + min(missedFor/8, longestSeekPause)
 	task.All(c.rt, func() {
 		c.borrowRoster(ctx, anyOf(c.rt, known.WithRole(config.Meta)).Target())
 	}, func() {
-		c.followAny(ctx, s.Contacts)
+		c.followAny(ctx, d.Contacts)
 	}, func() {
 		if missedFor > longOutage {
-			c.followAny(ctx, c.askDirections(ctx, anyOf(c.rt, known.Nodes)))
+			c.followAny(ctx, c.askMetaAddresses(ctx, anyOf(c.rt, known.Nodes)))
 		}
 	})
 }
 
-func (c *Client) askDirections(ctx context.Context, of *roster.Node) []string {
+func (c *Client) askMetaAddresses(ctx context.Context, of *roster.Node) []string {
 	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
 	defer cancel()
-	if directions := (&Directions{}); c.network.Call(ctx, of.Target(), directionsRoute, &DirectionsRequest{}, directions) == nil {
-		return directions.Targets
+	if metaAddresses := (&MetaAddresses{}); c.network.Call(ctx, of.Target(), metaAddressesRoute, &MetaAddressesRequest{}, metaAddresses) == nil {
+		return metaAddresses.Targets
 	}
 	return nil
 }
@@ -105,7 +105,7 @@ func (c *Client) followAny(ctx context.Context, targets []string) {
 func (c *Client) borrowRoster(ctx context.Context, target string) {
 	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
 	defer cancel()
-	if response := (&Response{}); c.network.Call(ctx, target, hearsayRoute, &RosterRequest{Version: c.Roster().Version}, response) == nil {
+	if response := (&Response{}); c.network.Call(ctx, target, knownRosterRoute, &RosterRequest{Version: c.Roster().Version}, response) == nil {
 		c.adopt(response.Roster)
 	}
 }

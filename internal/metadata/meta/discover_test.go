@@ -5,11 +5,11 @@ import (
 	"strings"
 	"testing"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // movedGroup is a founder that has handed the lead to a node which joined later.
@@ -21,7 +21,7 @@ type movedGroup struct {
 func (n movedGroup) Call(_ context.Context, target string, route rpc.Route, _, message rpc.Message) error {
 	_, address, _ := strings.Cut(target, "@")
 	switch response := message.(*Response); {
-	case address == "founder" && route == hearsayRoute:
+	case address == "founder" && route == knownRosterRoute:
 		response.Roster = n.current
 	case address == "founder":
 		response.Status, response.Leader = Status_STATUS_NOT_LEADER, 2

@@ -3,24 +3,24 @@ package meta
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/metadata/raftgroup"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // Heartbeat tells the root group about this node, and keeps the client's roster
 // fresh, until ctx ends.
 func (c *Client) Heartbeat(ctx context.Context, describe func() *roster.Node) {
-	beat := func() {
+	heartbeat := func() {
 		// Only the leader can record a change, such as that the node is not down after all.
-		if account := describe(); !c.beatThroughRelay(ctx, account) || !c.Roster().Reflects(account) {
+		if account := describe(); !c.heartbeatThroughRelay(ctx, account) || !c.Roster().Reflects(account) {
 			_ = c.fetchRoster(ctx, account) // The next beat is the retry.
 		}
 	}
 	task.All(c.rt,
-		func() { task.Every(ctx, c.rt, heartbeatPause, beat) },
-		func() { task.Every(ctx, c.rt, heartbeatPause, func() { c.beatAround(ctx, describe) }) })
+		func() { task.Every(ctx, c.rt, heartbeatPause, heartbeat) },
+		func() { task.Every(ctx, c.rt, heartbeatPause, func() { c.heartbeatAround(ctx, describe) }) })
 }
 
 // RefreshRoster returns a roster that has every change made before the call.
@@ -32,7 +32,7 @@ func (c *Client) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
 func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
 	known, timeout := c.Roster(), attemptTimeout
 	if node != nil && known.Reflects(node) { // The leader has nothing to commit.
-		timeout = beatTimeout
+		timeout = heartbeatTimeout
 	}
 	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Version: known.Version, Node: node}, timeout)
 	if !response.completeRoster(known) {
@@ -71,9 +71,9 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 		return nil, err
 	}
 	defer view.Close()
-	s.missed.heard(request.Alive...)
-	if node := request.Node; node != nil && s.applied.Load().Rival(node) == nil {
-		if s.missed.heard(node.Id); !s.applied.Load().Reflects(node) {
+	s.detector.heard(request.Alive...)
+	if node := request.Node; node != nil && s.applied.Load().ConflictingNode(node) == nil {
+		if s.detector.heard(node.Id); !s.applied.Load().Reflects(node) {
 			if err := s.record(ctx, node); err != nil {
 				return nil, err
 			}

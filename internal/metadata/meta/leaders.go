@@ -18,32 +18,32 @@ const (
 	// and enoughCommits to rule out; until either, the commits gather from check to check. Several bad
 	// ones with no good one in between tell a sick machine from a collection or a change of leader.
 	fewestCommits, enoughCommits, badChecks = lateOdds, 5 * lateOdds, 3
-	// restChecks is how long the node then leaves the leading to others.
-	restChecks = 120
+	// cooldownChecks is how long the node then leaves the leading to others.
+	cooldownChecks = 120
 	// At a peak the whole queue forms at one leader, however sound, and its rest would cost a share
 	// of the throughput. So one of fewMetas is judged only under a light load, in commands and queries a check.
 	fewMetas, lightLoad = 3, 1000
 )
 
-// sluggishness is what a node has been told of its own commits.
-type sluggishness struct {
+// slowLeader is what a node has been told of its own commits.
+type slowLeader struct {
 	mu            sync.Mutex
 	commits, late int
-	bad, resting  int // in checks
+	bad, cooldown int // in checks
 }
 
 // note counts a commit, and the earlier ones that its sender found late.
-func (s *sluggishness) note(late int) {
+func (s *slowLeader) note(late int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.commits, s.late = s.commits+1, s.late+late
 }
 
 // check comes about once a second. It judges the commits that have gathered.
-func (s *sluggishness) check() (restBegins bool) {
+func (s *slowLeader) check() (restBegins bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch s.resting = max(s.resting-1, 0); {
+	switch s.cooldown = max(s.cooldown-1, 0); {
 	case s.commits >= fewestCommits && s.late*lateOdds >= s.commits:
 		s.bad++
 	case s.commits >= enoughCommits:
@@ -52,33 +52,33 @@ func (s *sluggishness) check() (restBegins bool) {
 		return false
 	}
 	if s.bad >= badChecks {
-		restBegins, s.resting, s.bad = s.resting == 0, restChecks, 0
+		restBegins, s.cooldown, s.bad = s.cooldown == 0, cooldownChecks, 0
 	}
 	s.commits, s.late = 0, 0
 	return restBegins
 }
 
-// acquit forgets the complaints. A rest that has begun goes on.
-func (s *sluggishness) acquit() {
+// reset forgets the complaints. A rest that has begun goes on.
+func (s *slowLeader) reset() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.commits, s.late, s.bad = 0, 0, 0
 }
 
-func (s *Server) checkSluggishness() {
+func (s *Server) checkSlowLeader() {
 	if s.load.Swap(0) > lightLoad && s.client.Roster().Count(config.Meta) <= fewMetas {
-		s.sluggishness.acquit()
+		s.slowLeader.reset()
 	}
-	if s.sluggishness.check() {
+	if s.slowLeader.check() {
 		s.logger.Warn("commits are slow here, so others will lead if they can")
 	}
 }
 
-// Sluggish reports whether this node would rather not lead.
-func (s *Server) Sluggish() bool {
-	s.sluggishness.mu.Lock()
-	defer s.sluggishness.mu.Unlock()
-	return s.sluggishness.resting > 0
+// Slow reports whether this node would rather not lead.
+func (s *Server) Slow() bool {
+	s.slowLeader.mu.Lock()
+	defer s.slowLeader.mu.Unlock()
+	return s.slowLeader.cooldown > 0
 }
 
 // spreadLeaders hands each group to the replica that should lead it.
@@ -98,12 +98,12 @@ func (s *Server) spreadLeaders() {
 // the present leader, unless that is excused too.
 func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []uint64) uint64 {
 	metas := current.WithRole(config.Meta)
-	sluggish := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !n.Sluggish || n.Down })
-	if len(sluggish) > max(len(metas)/4, 1) {
-		sluggish = nil // It is the load, and the others could not take more.
+	slow := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !n.Slow || n.Down })
+	if len(slow) > max(len(metas)/4, 1) {
+		slow = nil // It is the load, and the others could not take more.
 	}
 	excused := func(id uint64) bool {
-		return slices.ContainsFunc(sluggish, func(n *roster.Node) bool { return n.Id == id })
+		return slices.ContainsFunc(slow, func(n *roster.Node) bool { return n.Id == id })
 	}
 	replicas := current.Groups[group].Replicas
 	fit := slices.DeleteFunc(slices.Clone(replicas), func(id uint64) bool { return excused(id) || id != leader && !slices.Contains(caughtUp, id) })

@@ -12,8 +12,8 @@ import (
 
 func TestWhoShouldLead(t *testing.T) {
 	for name, c := range map[string]struct {
-		sluggish, caughtUp []uint64
-		leader, want       uint64
+		slow, caughtUp []uint64
+		leader, want   uint64
 	}{
 		"the first":                    {nil, []uint64{1, 2, 3}, 2, 1},
 		"not while it is behind":       {nil, []uint64{2, 3}, 3, 3},
@@ -24,7 +24,7 @@ func TestWhoShouldLead(t *testing.T) {
 	} {
 		current := &roster.Roster{Groups: []*roster.Group{{Replicas: []uint64{1, 2, 3}}}}
 		for id := uint64(1); id <= 8; id++ {
-			current.Nodes = append(current.Nodes, &roster.Node{Id: id, Name: fmt.Sprint(id), Role: string(config.Meta), Sluggish: slices.Contains(c.sluggish, id)})
+			current.Nodes = append(current.Nodes, &roster.Node{Id: id, Name: fmt.Sprint(id), Role: string(config.Meta), Slow: slices.Contains(c.slow, id)})
 		}
 		if got := nextLeader(current, 0, c.leader, c.caughtUp); got != c.want {
 			t.Errorf("%s: node %d, want %d", name, got, c.want)
@@ -32,48 +32,48 @@ func TestWhoShouldLead(t *testing.T) {
 	}
 }
 
-func TestOnlyLastingSlownessMakesANodeRest(t *testing.T) {
+func TestOnlyLastingSlownessMakesANodeCoolDown(t *testing.T) {
 	s := &Server{}
 	spend := func(checks int, late int) bool {
 		for range checks {
 			for range enoughCommits {
-				s.sluggishness.note(late)
+				s.slowLeader.note(late)
 			}
-			s.sluggishness.check()
+			s.slowLeader.check()
 		}
-		return s.Sluggish()
+		return s.Slow()
 	}
 	const fast, slow = 0, 1
-	got := []bool{spend(badChecks-1, slow), spend(1, fast), spend(badChecks-1, slow), spend(1, slow), spend(restChecks-1, fast), spend(1, fast)}
+	got := []bool{spend(badChecks-1, slow), spend(1, fast), spend(badChecks-1, slow), spend(1, slow), spend(cooldownChecks-1, fast), spend(1, fast)}
 	if want := []bool{false, false, false, true, true, false}; !slices.Equal(got, want) {
 		t.Errorf("resting: %v, want %v", got, want)
 	}
 }
 
 func TestOneOfThreeIsExcusedButNotTwo(t *testing.T) {
-	for sluggish, want := range []uint64{1, 2, 1} {
+	for slow, want := range []uint64{1, 2, 1} {
 		current := &roster.Roster{Groups: []*roster.Group{{Replicas: []uint64{1, 2, 3}}}}
 		for i, id := range current.Groups[0].Replicas {
-			current.Nodes = append(current.Nodes, &roster.Node{Id: id, Name: fmt.Sprint(id), Role: string(config.Meta), Sluggish: i < sluggish})
+			current.Nodes = append(current.Nodes, &roster.Node{Id: id, Name: fmt.Sprint(id), Role: string(config.Meta), Slow: i < slow})
 		}
 		if got := nextLeader(current, 0, 1, []uint64{1, 2, 3}); got != want {
-			t.Errorf("with %d sluggish: node %d, want %d", sluggish, got, want)
+			t.Errorf("with %d sluggish: node %d, want %d", slow, got, want)
 		}
 	}
 }
 
 // Taking its groups back makes a few commits late, which must not send a node to rest again.
-func TestANodeBeginsAfreshAfterItsRest(t *testing.T) {
+func TestANodeBeginsAfreshAfterItsCooldown(t *testing.T) {
 	s := &Server{}
-	for check := range badChecks + restChecks + 1 {
-		if check < badChecks || check == badChecks+restChecks {
+	for check := range badChecks + cooldownChecks + 1 {
+		if check < badChecks || check == badChecks+cooldownChecks {
 			for range enoughCommits {
-				s.sluggishness.note(1)
+				s.slowLeader.note(1)
 			}
 		}
-		s.sluggishness.check()
+		s.slowLeader.check()
 	}
-	if s.Sluggish() {
+	if s.Slow() {
 		t.Error("one bad check began a second rest")
 	}
 }
@@ -95,13 +95,13 @@ func TestAPeakShieldsOnlyOneOfThreeAndOnlyWhileItLasts(t *testing.T) {
 		s.client.roster.Store(&roster.Roster{Nodes: slices.Repeat([]*roster.Node{{Role: string(config.Meta)}}, c.metas)})
 		for _, load := range c.loads {
 			for range enoughCommits {
-				s.sluggishness.note(1)
+				s.slowLeader.note(1)
 			}
 			s.load.Add(load)
-			s.checkSluggishness()
+			s.checkSlowLeader()
 		}
-		if s.Sluggish() != c.rests {
-			t.Errorf("%s: rests is %v", name, s.Sluggish())
+		if s.Slow() != c.rests {
+			t.Errorf("%s: rests is %v", name, s.Slow())
 		}
 	}
 }

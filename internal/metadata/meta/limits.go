@@ -4,9 +4,9 @@ import (
 	"runtime"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // The work and the answer of each query are bounded (catalog/lookup.go), so bounding how many
@@ -56,7 +56,7 @@ func (l queryLimits) forLong(query *catalog.Query) queryClass {
 	switch query.GetKind().(type) {
 	case *catalog.Query_List, *catalog.Query_Parts:
 		key = "listings"
-	case *catalog.Query_Look:
+	case *catalog.Query_FileQuery:
 		key = "layouts"
 	}
 	return queryClass{l.long, key, (*catalog.View).Ask}

@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/base/rpc"
 )
 
 func (s *Server) newMachine(group uint32, stored kv.Reader) raftgroup.Machine {

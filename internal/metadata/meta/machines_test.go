@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 // The load is that of "quarry bench appends --rate 60000" for a minute.
@@ -45,7 +45,7 @@ type replica struct {
 }
 
 func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
-	store, err := kv.OpenPebble(b.TempDir(), raftgroup.SeamsAt(catalog.FirstReceiptKey()), slog.New(slog.DiscardHandler))
+	store, err := kv.OpenPebble(b.TempDir(), raftgroup.SplitPointsAt(catalog.FirstReceiptKey()), slog.New(slog.DiscardHandler))
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -78,8 +78,8 @@ func (r *replica) repacks(round int) (commands []*catalog.Command) {
 	view := catalog.NewView(r.settings, kv.ReaderWithin(r.store, r.prefix), timeOfRound(round), timeOfRound(round))
 	view.Due(func(file, _ uint64) bool {
 		target := &catalog.Target{Pointer: &catalog.Pointer{File: file}}
-		look := &catalog.Look{Target: target, To: entry.MaxSize, Resume: true, Limit: catalog.MaxPage, Reader: loadWriter, Detail: true}
-		answer := view.Ask(look.Query())
+		fileQuery := &catalog.FileQuery{Target: target, To: entry.MaxSize, Resume: true, Limit: catalog.MaxPage, Reader: loadWriter, Detail: true}
+		answer := view.Ask(fileQuery.Query())
 		e, from, to := answer.Entry, answer.From, answer.To
 		chunk := &entry.Chunk{Slab: entry.NewID(r.settings.Shard, 1<<30), Offset: int64(round*loadFiles + len(commands)), Length: to - from}
 		commands = append(commands,
@@ -87,7 +87,7 @@ func (r *replica) repacks(round int) (commands []*catalog.Command) {
 				File: file, From: from, To: to, Digest: entry.DigestOf(e, to, answer.Extents), Until: e.Horizon,
 				Writer: loadWriter, Chunks: []*catalog.NewChunk{{Chunk: chunk, End: chunk.Offset + chunk.Length}},
 			}}},
-			&catalog.Command{Kind: &catalog.Command_Review{Review: &catalog.Review{
+			&catalog.Command{Kind: &catalog.Command_RepackReport{RepackReport: &catalog.RepackReport{
 				File: file, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion, Tail: to,
 			}}})
 		return true

@@ -520,7 +520,7 @@ func (x *SuccessorRequest) GetLeader() uint64 {
 // WatchRequest is a look that first waits, for a while, for the file to leave a version.
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Look          *catalog.Look          `protobuf:"bytes,1,opt,name=look,proto3" json:"look,omitempty"`
+	FileQuery     *catalog.FileQuery     `protobuf:"bytes,1,opt,name=file_query,json=fileQuery,proto3" json:"file_query,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Call          uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -557,9 +557,9 @@ func (*WatchRequest) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *WatchRequest) GetLook() *catalog.Look {
+func (x *WatchRequest) GetFileQuery() *catalog.FileQuery {
 	if x != nil {
-		return x.Look
+		return x.FileQuery
 	}
 	return nil
 }
@@ -584,7 +584,7 @@ type ScanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Scan          uint64                 `protobuf:"varint,2,opt,name=scan,proto3" json:"scan,omitempty"`
-	Look          *catalog.Look          `protobuf:"bytes,3,opt,name=look,proto3" json:"look,omitempty"`
+	FileQuery     *catalog.FileQuery     `protobuf:"bytes,3,opt,name=file_query,json=fileQuery,proto3" json:"file_query,omitempty"`
 	Call          uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -634,9 +634,9 @@ func (x *ScanRequest) GetScan() uint64 {
 	return 0
 }
 
-func (x *ScanRequest) GetLook() *catalog.Look {
+func (x *ScanRequest) GetFileQuery() *catalog.FileQuery {
 	if x != nil {
-		return x.Look
+		return x.FileQuery
 	}
 	return nil
 }
@@ -919,26 +919,26 @@ func (x *RosterRequest) GetAlive() []uint64 {
 	return nil
 }
 
-type DirectionsRequest struct {
+type MetaAddressesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DirectionsRequest) Reset() {
-	*x = DirectionsRequest{}
+func (x *MetaAddressesRequest) Reset() {
+	*x = MetaAddressesRequest{}
 	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DirectionsRequest) String() string {
+func (x *MetaAddressesRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DirectionsRequest) ProtoMessage() {}
+func (*MetaAddressesRequest) ProtoMessage() {}
 
-func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
+func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -950,33 +950,33 @@ func (x *DirectionsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DirectionsRequest.ProtoReflect.Descriptor instead.
-func (*DirectionsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use MetaAddressesRequest.ProtoReflect.Descriptor instead.
+func (*MetaAddressesRequest) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{13}
 }
 
-// Directions are the meta nodes that a node knows of, each an rpc.Target.
-type Directions struct {
+// MetaAddresses are the meta nodes that a node knows of, each an rpc.Target.
+type MetaAddresses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Targets       []string               `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Directions) Reset() {
-	*x = Directions{}
+func (x *MetaAddresses) Reset() {
+	*x = MetaAddresses{}
 	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Directions) String() string {
+func (x *MetaAddresses) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Directions) ProtoMessage() {}
+func (*MetaAddresses) ProtoMessage() {}
 
-func (x *Directions) ProtoReflect() protoreflect.Message {
+func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -988,40 +988,40 @@ func (x *Directions) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Directions.ProtoReflect.Descriptor instead.
-func (*Directions) Descriptor() ([]byte, []int) {
+// Deprecated: Use MetaAddresses.ProtoReflect.Descriptor instead.
+func (*MetaAddresses) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Directions) GetTargets() []string {
+func (x *MetaAddresses) GetTargets() []string {
 	if x != nil {
 		return x.Targets
 	}
 	return nil
 }
 
-// RefreshBarsRequest asks a shard's leader to bar the stores that the newest roster bars.
-type RefreshBarsRequest struct {
+// RefreshCordonsRequest asks a shard's leader to bar the stores that the newest roster bars.
+type RefreshCordonsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RefreshBarsRequest) Reset() {
-	*x = RefreshBarsRequest{}
+func (x *RefreshCordonsRequest) Reset() {
+	*x = RefreshCordonsRequest{}
 	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RefreshBarsRequest) String() string {
+func (x *RefreshCordonsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RefreshBarsRequest) ProtoMessage() {}
+func (*RefreshCordonsRequest) ProtoMessage() {}
 
-func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
+func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1033,12 +1033,12 @@ func (x *RefreshBarsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RefreshBarsRequest.ProtoReflect.Descriptor instead.
-func (*RefreshBarsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use RefreshCordonsRequest.ProtoReflect.Descriptor instead.
+func (*RefreshCordonsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *RefreshBarsRequest) GetShard() uint32 {
+func (x *RefreshCordonsRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
@@ -1218,16 +1218,18 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\"@\n" +
 	"\x10SuccessorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\x04R\x06leader\"f\n" +
-	"\fWatchRequest\x12(\n" +
-	"\x04look\x18\x01 \x01(\v2\x14.quarry.catalog.LookR\x04look\x12\x18\n" +
+	"\x06leader\x18\x02 \x01(\x04R\x06leader\"v\n" +
+	"\fWatchRequest\x128\n" +
+	"\n" +
+	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryR\tfileQuery\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04call\x18\n" +
-	" \x01(\x06R\x04call\"u\n" +
+	" \x01(\x06R\x04call\"\x85\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04scan\x18\x02 \x01(\x04R\x04scan\x12(\n" +
-	"\x04look\x18\x03 \x01(\v2\x14.quarry.catalog.LookR\x04look\x12\x12\n" +
+	"\x04scan\x18\x02 \x01(\x04R\x04scan\x128\n" +
+	"\n" +
+	"file_query\x18\x03 \x01(\v2\x19.quarry.catalog.FileQueryR\tfileQuery\x12\x12\n" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\":\n" +
 	"\fClaimRequest\x12\x14\n" +
@@ -1244,12 +1246,11 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
-	"\x05alive\x18\x03 \x03(\x04R\x05alive\"\x13\n" +
-	"\x11DirectionsRequest\"&\n" +
-	"\n" +
-	"Directions\x12\x18\n" +
-	"\atargets\x18\x01 \x03(\tR\atargets\"*\n" +
-	"\x12RefreshBarsRequest\x12\x14\n" +
+	"\x05alive\x18\x03 \x03(\x04R\x05alive\"\x16\n" +
+	"\x14MetaAddressesRequest\")\n" +
+	"\rMetaAddresses\x12\x18\n" +
+	"\atargets\x18\x01 \x03(\tR\atargets\"-\n" +
+	"\x15RefreshCordonsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x13\n" +
 	"\x11AcceptLossRequest\"@\n" +
 	"\x0eCompareRequest\x12.\n" +
@@ -1280,34 +1281,34 @@ func file_internal_metadata_meta_meta_proto_rawDescGZIP() []byte {
 var file_internal_metadata_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_metadata_meta_meta_proto_goTypes = []any{
-	(Status)(0),                // 0: quarry.meta.Status
-	(*Response)(nil),           // 1: quarry.meta.Response
-	(*ProposeRequest)(nil),     // 2: quarry.meta.ProposeRequest
-	(*ProposeAllRequest)(nil),  // 3: quarry.meta.ProposeAllRequest
-	(*AskRequest)(nil),         // 4: quarry.meta.AskRequest
-	(*ProbeRequest)(nil),       // 5: quarry.meta.ProbeRequest
-	(*SuccessorRequest)(nil),   // 6: quarry.meta.SuccessorRequest
-	(*WatchRequest)(nil),       // 7: quarry.meta.WatchRequest
-	(*ScanRequest)(nil),        // 8: quarry.meta.ScanRequest
-	(*ClaimRequest)(nil),       // 9: quarry.meta.ClaimRequest
-	(*BacklogsRequest)(nil),    // 10: quarry.meta.BacklogsRequest
-	(*Backlogs)(nil),           // 11: quarry.meta.Backlogs
-	(*Backlog)(nil),            // 12: quarry.meta.Backlog
-	(*RosterRequest)(nil),      // 13: quarry.meta.RosterRequest
-	(*DirectionsRequest)(nil),  // 14: quarry.meta.DirectionsRequest
-	(*Directions)(nil),         // 15: quarry.meta.Directions
-	(*RefreshBarsRequest)(nil), // 16: quarry.meta.RefreshBarsRequest
-	(*AcceptLossRequest)(nil),  // 17: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),     // 18: quarry.meta.CompareRequest
-	(*Comparison)(nil),         // 19: quarry.meta.Comparison
-	(*catalog.Result)(nil),     // 20: quarry.catalog.Result
-	(*catalog.Answer)(nil),     // 21: quarry.catalog.Answer
-	(*roster.Roster)(nil),      // 22: quarry.roster.Roster
-	(*roster.Receipt)(nil),     // 23: quarry.roster.Receipt
-	(*catalog.Query)(nil),      // 24: quarry.catalog.Query
-	(*catalog.Look)(nil),       // 25: quarry.catalog.Look
-	(*roster.Node)(nil),        // 26: quarry.roster.Node
-	(*timeline.Point)(nil),     // 27: quarry.timeline.Point
+	(Status)(0),                   // 0: quarry.meta.Status
+	(*Response)(nil),              // 1: quarry.meta.Response
+	(*ProposeRequest)(nil),        // 2: quarry.meta.ProposeRequest
+	(*ProposeAllRequest)(nil),     // 3: quarry.meta.ProposeAllRequest
+	(*AskRequest)(nil),            // 4: quarry.meta.AskRequest
+	(*ProbeRequest)(nil),          // 5: quarry.meta.ProbeRequest
+	(*SuccessorRequest)(nil),      // 6: quarry.meta.SuccessorRequest
+	(*WatchRequest)(nil),          // 7: quarry.meta.WatchRequest
+	(*ScanRequest)(nil),           // 8: quarry.meta.ScanRequest
+	(*ClaimRequest)(nil),          // 9: quarry.meta.ClaimRequest
+	(*BacklogsRequest)(nil),       // 10: quarry.meta.BacklogsRequest
+	(*Backlogs)(nil),              // 11: quarry.meta.Backlogs
+	(*Backlog)(nil),               // 12: quarry.meta.Backlog
+	(*RosterRequest)(nil),         // 13: quarry.meta.RosterRequest
+	(*MetaAddressesRequest)(nil),  // 14: quarry.meta.MetaAddressesRequest
+	(*MetaAddresses)(nil),         // 15: quarry.meta.MetaAddresses
+	(*RefreshCordonsRequest)(nil), // 16: quarry.meta.RefreshCordonsRequest
+	(*AcceptLossRequest)(nil),     // 17: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),        // 18: quarry.meta.CompareRequest
+	(*Comparison)(nil),            // 19: quarry.meta.Comparison
+	(*catalog.Result)(nil),        // 20: quarry.catalog.Result
+	(*catalog.Answer)(nil),        // 21: quarry.catalog.Answer
+	(*roster.Roster)(nil),         // 22: quarry.roster.Roster
+	(*roster.Receipt)(nil),        // 23: quarry.roster.Receipt
+	(*catalog.Query)(nil),         // 24: quarry.catalog.Query
+	(*catalog.FileQuery)(nil),     // 25: quarry.catalog.FileQuery
+	(*roster.Node)(nil),           // 26: quarry.roster.Node
+	(*timeline.Point)(nil),        // 27: quarry.timeline.Point
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
@@ -1318,8 +1319,8 @@ var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
 	2,  // 6: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
 	24, // 7: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	25, // 8: quarry.meta.WatchRequest.look:type_name -> quarry.catalog.Look
-	25, // 9: quarry.meta.ScanRequest.look:type_name -> quarry.catalog.Look
+	25, // 8: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	25, // 9: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
 	12, // 10: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
 	26, // 11: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
 	27, // 12: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point

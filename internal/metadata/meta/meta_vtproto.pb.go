@@ -214,11 +214,11 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r := new(WatchRequest)
 	r.Version = m.Version
 	r.Call = m.Call
-	if rhs := m.Look; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *catalog.Look }); ok {
-			r.Look = vtpb.CloneVT()
+	if rhs := m.FileQuery; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *catalog.FileQuery }); ok {
+			r.FileQuery = vtpb.CloneVT()
 		} else {
-			r.Look = proto.Clone(rhs).(*catalog.Look)
+			r.FileQuery = proto.Clone(rhs).(*catalog.FileQuery)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -240,11 +240,11 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.Shard = m.Shard
 	r.Scan = m.Scan
 	r.Call = m.Call
-	if rhs := m.Look; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *catalog.Look }); ok {
-			r.Look = vtpb.CloneVT()
+	if rhs := m.FileQuery; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *catalog.FileQuery }); ok {
+			r.FileQuery = vtpb.CloneVT()
 		} else {
-			r.Look = proto.Clone(rhs).(*catalog.Look)
+			r.FileQuery = proto.Clone(rhs).(*catalog.FileQuery)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -364,11 +364,11 @@ func (m *RosterRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *DirectionsRequest) CloneVT() *DirectionsRequest {
+func (m *MetaAddressesRequest) CloneVT() *MetaAddressesRequest {
 	if m == nil {
-		return (*DirectionsRequest)(nil)
+		return (*MetaAddressesRequest)(nil)
 	}
-	r := new(DirectionsRequest)
+	r := new(MetaAddressesRequest)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -376,15 +376,15 @@ func (m *DirectionsRequest) CloneVT() *DirectionsRequest {
 	return r
 }
 
-func (m *DirectionsRequest) CloneMessageVT() proto.Message {
+func (m *MetaAddressesRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Directions) CloneVT() *Directions {
+func (m *MetaAddresses) CloneVT() *MetaAddresses {
 	if m == nil {
-		return (*Directions)(nil)
+		return (*MetaAddresses)(nil)
 	}
-	r := new(Directions)
+	r := new(MetaAddresses)
 	if rhs := m.Targets; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -397,15 +397,15 @@ func (m *Directions) CloneVT() *Directions {
 	return r
 }
 
-func (m *Directions) CloneMessageVT() proto.Message {
+func (m *MetaAddresses) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RefreshBarsRequest) CloneVT() *RefreshBarsRequest {
+func (m *RefreshCordonsRequest) CloneVT() *RefreshCordonsRequest {
 	if m == nil {
-		return (*RefreshBarsRequest)(nil)
+		return (*RefreshCordonsRequest)(nil)
 	}
-	r := new(RefreshBarsRequest)
+	r := new(RefreshCordonsRequest)
 	r.Shard = m.Shard
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -414,7 +414,7 @@ func (m *RefreshBarsRequest) CloneVT() *RefreshBarsRequest {
 	return r
 }
 
-func (m *RefreshBarsRequest) CloneMessageVT() proto.Message {
+func (m *RefreshCordonsRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -760,11 +760,11 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Look).(interface{ EqualVT(*catalog.Look) bool }); ok {
-		if !equal.EqualVT(that.Look) {
+	if equal, ok := interface{}(this.FileQuery).(interface{ EqualVT(*catalog.FileQuery) bool }); ok {
+		if !equal.EqualVT(that.FileQuery) {
 			return false
 		}
-	} else if !proto.Equal(this.Look, that.Look) {
+	} else if !proto.Equal(this.FileQuery, that.FileQuery) {
 		return false
 	}
 	if this.Version != that.Version {
@@ -795,11 +795,11 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 	if this.Scan != that.Scan {
 		return false
 	}
-	if equal, ok := interface{}(this.Look).(interface{ EqualVT(*catalog.Look) bool }); ok {
-		if !equal.EqualVT(that.Look) {
+	if equal, ok := interface{}(this.FileQuery).(interface{ EqualVT(*catalog.FileQuery) bool }); ok {
+		if !equal.EqualVT(that.FileQuery) {
 			return false
 		}
-	} else if !proto.Equal(this.Look, that.Look) {
+	} else if !proto.Equal(this.FileQuery, that.FileQuery) {
 		return false
 	}
 	if this.Call != that.Call {
@@ -949,7 +949,7 @@ func (this *RosterRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *DirectionsRequest) EqualVT(that *DirectionsRequest) bool {
+func (this *MetaAddressesRequest) EqualVT(that *MetaAddressesRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -958,14 +958,14 @@ func (this *DirectionsRequest) EqualVT(that *DirectionsRequest) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *DirectionsRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*DirectionsRequest)
+func (this *MetaAddressesRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MetaAddressesRequest)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *Directions) EqualVT(that *Directions) bool {
+func (this *MetaAddresses) EqualVT(that *MetaAddresses) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -983,14 +983,14 @@ func (this *Directions) EqualVT(that *Directions) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Directions) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Directions)
+func (this *MetaAddresses) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MetaAddresses)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *RefreshBarsRequest) EqualVT(that *RefreshBarsRequest) bool {
+func (this *RefreshCordonsRequest) EqualVT(that *RefreshCordonsRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1002,8 +1002,8 @@ func (this *RefreshBarsRequest) EqualVT(that *RefreshBarsRequest) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *RefreshBarsRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RefreshBarsRequest)
+func (this *RefreshCordonsRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RefreshCordonsRequest)
 	if !ok {
 		return false
 	}
@@ -1598,8 +1598,8 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Look != nil {
-		if vtmsg, ok := interface{}(m.Look).(interface {
+	if m.FileQuery != nil {
+		if vtmsg, ok := interface{}(m.FileQuery).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -1609,7 +1609,7 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Look)
+			encoded, err := proto.Marshal(m.FileQuery)
 			if err != nil {
 				return 0, err
 			}
@@ -1659,8 +1659,8 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x51
 	}
-	if m.Look != nil {
-		if vtmsg, ok := interface{}(m.Look).(interface {
+	if m.FileQuery != nil {
+		if vtmsg, ok := interface{}(m.FileQuery).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -1670,7 +1670,7 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Look)
+			encoded, err := proto.Marshal(m.FileQuery)
 			if err != nil {
 				return 0, err
 			}
@@ -1953,7 +1953,7 @@ func (m *RosterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *DirectionsRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *MetaAddressesRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1966,12 +1966,12 @@ func (m *DirectionsRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *DirectionsRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MetaAddressesRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *DirectionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MetaAddressesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1986,7 +1986,7 @@ func (m *DirectionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Directions) MarshalVT() (dAtA []byte, err error) {
+func (m *MetaAddresses) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1999,12 +1999,12 @@ func (m *Directions) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Directions) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MetaAddresses) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Directions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MetaAddresses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2028,7 +2028,7 @@ func (m *Directions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RefreshBarsRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *RefreshCordonsRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2041,12 +2041,12 @@ func (m *RefreshBarsRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RefreshBarsRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RefreshCordonsRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RefreshBarsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RefreshCordonsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2422,13 +2422,13 @@ func (m *WatchRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Look != nil {
-		if size, ok := interface{}(m.Look).(interface {
+	if m.FileQuery != nil {
+		if size, ok := interface{}(m.FileQuery).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Look)
+			l = proto.Size(m.FileQuery)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2454,13 +2454,13 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.Scan != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Scan))
 	}
-	if m.Look != nil {
-		if size, ok := interface{}(m.Look).(interface {
+	if m.FileQuery != nil {
+		if size, ok := interface{}(m.FileQuery).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Look)
+			l = proto.Size(m.FileQuery)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2565,7 +2565,7 @@ func (m *RosterRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *DirectionsRequest) SizeVT() (n int) {
+func (m *MetaAddressesRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2575,7 +2575,7 @@ func (m *DirectionsRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *Directions) SizeVT() (n int) {
+func (m *MetaAddresses) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2591,7 +2591,7 @@ func (m *Directions) SizeVT() (n int) {
 	return n
 }
 
-func (m *RefreshBarsRequest) SizeVT() (n int) {
+func (m *RefreshCordonsRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3659,7 +3659,7 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Look", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FileQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3686,17 +3686,17 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Look == nil {
-				m.Look = &catalog.Look{}
+			if m.FileQuery == nil {
+				m.FileQuery = &catalog.FileQuery{}
 			}
-			if unmarshal, ok := interface{}(m.Look).(interface {
+			if unmarshal, ok := interface{}(m.FileQuery).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Look); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FileQuery); err != nil {
 					return err
 				}
 			}
@@ -3821,7 +3821,7 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Look", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FileQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3848,17 +3848,17 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Look == nil {
-				m.Look = &catalog.Look{}
+			if m.FileQuery == nil {
+				m.FileQuery = &catalog.FileQuery{}
 			}
-			if unmarshal, ok := interface{}(m.Look).(interface {
+			if unmarshal, ok := interface{}(m.FileQuery).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Look); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FileQuery); err != nil {
 					return err
 				}
 			}
@@ -4438,7 +4438,7 @@ func (m *RosterRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *DirectionsRequest) UnmarshalVT(dAtA []byte) error {
+func (m *MetaAddressesRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4461,10 +4461,10 @@ func (m *DirectionsRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DirectionsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: MetaAddressesRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DirectionsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MetaAddressesRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:
@@ -4489,7 +4489,7 @@ func (m *DirectionsRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Directions) UnmarshalVT(dAtA []byte) error {
+func (m *MetaAddresses) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4512,10 +4512,10 @@ func (m *Directions) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Directions: wiretype end group for non-group")
+			return fmt.Errorf("proto: MetaAddresses: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Directions: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MetaAddresses: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4572,7 +4572,7 @@ func (m *Directions) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RefreshBarsRequest) UnmarshalVT(dAtA []byte) error {
+func (m *RefreshCordonsRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4595,10 +4595,10 @@ func (m *RefreshBarsRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RefreshBarsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: RefreshCordonsRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RefreshBarsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RefreshCordonsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5985,7 +5985,7 @@ func (m *WatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Look", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FileQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6012,17 +6012,17 @@ func (m *WatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Look == nil {
-				m.Look = &catalog.Look{}
+			if m.FileQuery == nil {
+				m.FileQuery = &catalog.FileQuery{}
 			}
-			if unmarshal, ok := interface{}(m.Look).(interface {
+			if unmarshal, ok := interface{}(m.FileQuery).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Look); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FileQuery); err != nil {
 					return err
 				}
 			}
@@ -6147,7 +6147,7 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Look", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FileQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6174,17 +6174,17 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Look == nil {
-				m.Look = &catalog.Look{}
+			if m.FileQuery == nil {
+				m.FileQuery = &catalog.FileQuery{}
 			}
-			if unmarshal, ok := interface{}(m.Look).(interface {
+			if unmarshal, ok := interface{}(m.FileQuery).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Look); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FileQuery); err != nil {
 					return err
 				}
 			}
@@ -6764,7 +6764,7 @@ func (m *RosterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *DirectionsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *MetaAddressesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6787,10 +6787,10 @@ func (m *DirectionsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DirectionsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: MetaAddressesRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DirectionsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MetaAddressesRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:
@@ -6815,7 +6815,7 @@ func (m *DirectionsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Directions) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *MetaAddresses) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6838,10 +6838,10 @@ func (m *Directions) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Directions: wiretype end group for non-group")
+			return fmt.Errorf("proto: MetaAddresses: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Directions: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MetaAddresses: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6902,7 +6902,7 @@ func (m *Directions) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RefreshBarsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RefreshCordonsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6925,10 +6925,10 @@ func (m *RefreshBarsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RefreshBarsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: RefreshCordonsRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RefreshBarsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RefreshCordonsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

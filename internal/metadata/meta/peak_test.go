@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -34,7 +34,7 @@ func TestThreeSoundNodesKeepTheirGroupsAtTheirPeak(t *testing.T) {
 						}
 					}
 				})
-				c.Check(restingIn(c) == nil, "resting: %v", restingIn(c))
+				c.Check(coolingDownIn(c) == nil, "resting: %v", coolingDownIn(c))
 			})
 		})
 	}

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 // stragglerWait is how long a round's answers wait for each other in any case.
@@ -67,7 +67,7 @@ func (s *Server) proposeAll(ctx context.Context, request *ProposeAllRequest) (*R
 func (s *Server) start(proposals []proposal) {
 	admitted, bytes := proposals[:0], 0
 	for _, p := range proposals {
-		s.sluggishness.note(int(p.Late))
+		s.slowLeader.note(int(p.Late))
 		s.load.Add(int64(p.Commands))
 		if p.Group != roster.RootGroup && !p.Essential && s.host.Backlog(p.Group) >= longestWait {
 			p.done(respond(nil, raftgroup.ErrOverloaded))

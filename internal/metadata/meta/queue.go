@@ -131,7 +131,7 @@ func (q *queue[Request, T]) take() (b *batch[Request, T]) {
 		switch w := q.pop(); {
 		case q.overdue(w, now, longestWait):
 			shed = append(shed, w)
-		case w.ctx.Err() != nil || now-w.queuedAt > patience:
+		case w.ctx.Err() != nil || now-w.queuedAt > retryTimeout:
 			gone = append(gone, w)
 		case b == nil:
 			b = &batch[Request, T]{q, []waiter[Request, T]{w}, slices.Clip(w.requests)}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // Heartbeats are dealt among the meta nodes, and each relays its share to the root
@@ -15,40 +15,40 @@ import (
 // and no fault of a relay can look like the death of its nodes.
 const (
 	relayPace = 200 * time.Millisecond
-	// beatTimeout is all that a silent relay, or a silent replica, can add to the time between two beats.
-	beatTimeout = 700 * time.Millisecond
-	maxRelayed  = 16 << 10
+	// heartbeatTimeout is all that a silent relay, or a silent replica, can add to the time between two beats.
+	heartbeatTimeout = 700 * time.Millisecond
+	maxRelayed       = 16 << 10
 
 	// Asserts that a node which waited in vain has time to find the leader, past two silent replicas of five.
-	_ = uint(silentChecks*heartbeatPause*3/4 - heartbeatPause - 3*beatTimeout)
+	_ = uint(silentChecks*heartbeatPause*3/4 - heartbeatPause - 3*heartbeatTimeout)
 )
 
 var relayLimits = task.BatchLimits{
 	Workers: 1, BatchWeight: maxRelayed, QueueWeight: maxRelayed, Pace: func(int) time.Duration { return relayPace },
 }
 
-// beatThroughRelay reports whether the root group's leader has heard the beat and answered.
-func (c *Client) beatThroughRelay(ctx context.Context, account *roster.Node) bool {
+// heartbeatThroughRelay reports whether the root group's leader has heard the beat and answered.
+func (c *Client) heartbeatThroughRelay(ctx context.Context, account *roster.Node) bool {
 	known := c.Roster()
 	metas := known.WithRole(config.Meta)
 	relay := metas[account.Id%uint64(len(metas))]
 	// Meta nodes are few, and their beats also tell each other of new addresses.
-	return account.Role != string(config.Meta) && !relay.Down && known.Reflects(account) && c.beatThrough(ctx, relay.Target(), account)
+	return account.Role != string(config.Meta) && !relay.Down && known.Reflects(account) && c.heartbeatThrough(ctx, relay.Target(), account)
 }
 
-// beatAround serves a node that cannot reach the leader. A leader hears most of its replicas.
-func (c *Client) beatAround(ctx context.Context, describe func() *roster.Node) {
-	if missedFor := c.missedFor(roster.RootGroup); missedFor == 0 || missedFor > patience {
+// heartbeatAround serves a node that cannot reach the leader. A leader hears most of its replicas.
+func (c *Client) heartbeatAround(ctx context.Context, describe func() *roster.Node) {
+	if missedFor := c.missedFor(roster.RootGroup); missedFor == 0 || missedFor > retryTimeout {
 		return // After that long, there is more likely no leader.
 	}
 	known, account := c.Roster(), describe()
 	replicas := known.Groups[roster.RootGroup].Holders()
-	task.Each(c.rt, len(replicas), len(replicas), func(i int) { c.beatThrough(ctx, c.address(replicas[i]), account) })
+	task.Each(c.rt, len(replicas), len(replicas), func(i int) { c.heartbeatThrough(ctx, c.address(replicas[i]), account) })
 }
 
-func (c *Client) beatThrough(ctx context.Context, relay string, account *roster.Node) bool {
+func (c *Client) heartbeatThrough(ctx context.Context, relay string, account *roster.Node) bool {
 	known := c.Roster()
-	ctx, cancel := c.rt.WithTimeout(ctx, beatTimeout)
+	ctx, cancel := c.rt.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	response := &Response{}
 	err := c.network.Call(ctx, relay, relayRoute, &RosterRequest{Version: known.Version, Alive: []uint64{account.Id}}, response)
@@ -61,8 +61,8 @@ func (c *Client) beatThrough(ctx context.Context, relay string, account *roster.
 	return true
 }
 
-// relayedBeat waits for the leader's answer to its batch.
-type relayedBeat struct {
+// relayedHeartbeat waits for the leader's answer to its batch.
+type relayedHeartbeat struct {
 	request  *RosterRequest
 	done     chan struct{}
 	response *Response
@@ -70,31 +70,31 @@ type relayedBeat struct {
 }
 
 func (s *Server) relay(ctx context.Context, request *RosterRequest) (*Response, error) {
-	beat := &relayedBeat{request: request, done: make(chan struct{})}
-	if !s.relayed.Add(beat, 1) || !s.rt.Wait(ctx, beat.done, beatTimeout) {
+	heartbeat := &relayedHeartbeat{request: request, done: make(chan struct{})}
+	if !s.relayed.Add(heartbeat, 1) || !s.rt.Wait(ctx, heartbeat.done, heartbeatTimeout) {
 		return nil, ErrUnavailable
 	}
-	if beat.err != nil {
-		return nil, beat.err
+	if heartbeat.err != nil {
+		return nil, heartbeat.err
 	}
 	response := &Response{Leader: s.client.groups[roster.RootGroup].leader.Load()}
-	if beat.response.Roster.GetVersion() > request.Version {
-		response.Roster, response.UnchangedNodes = beat.response.Roster, beat.response.UnchangedNodes
+	if heartbeat.response.Roster.GetVersion() > request.Version {
+		response.Roster, response.UnchangedNodes = heartbeat.response.Roster, heartbeat.response.UnchangedNodes
 	}
 	return response, nil
 }
 
 // passOn asks for the news since the oldest of the senders' versions, which brings all of them up to date.
-func (s *Server) passOn(_ int, beats []*relayedBeat) {
-	request := &RosterRequest{Version: beats[0].request.Version}
-	for _, beat := range beats {
-		request.Version, request.Alive = min(request.Version, beat.request.Version), append(request.Alive, beat.request.Alive...)
+func (s *Server) passOn(_ int, heartbeats []*relayedHeartbeat) {
+	request := &RosterRequest{Version: heartbeats[0].request.Version}
+	for _, heartbeat := range heartbeats {
+		request.Version, request.Alive = min(request.Version, heartbeat.request.Version), append(request.Alive, heartbeat.request.Alive...)
 	}
-	ctx, cancel := s.rt.WithTimeout(context.Background(), beatTimeout)
+	ctx, cancel := s.rt.WithTimeout(context.Background(), heartbeatTimeout)
 	defer cancel()
 	response, _, err := s.client.call(ctx, roster.RootGroup, rosterRoute, request, attemptTimeout)
-	for _, beat := range beats {
-		beat.response, beat.err = response, err
-		close(beat.done)
+	for _, heartbeat := range heartbeats {
+		heartbeat.response, heartbeat.err = response, err
+		close(heartbeat.done)
 	}
 }

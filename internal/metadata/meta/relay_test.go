@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -90,9 +90,9 @@ func TestHeartbeatsReachTheLeaderInFewBatches(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: metas, Replicas: 3, Stores: stores}, func(c *rig.Cluster) {
 		direct, batches := 0, map[string]int{}
 		c.Overhear = func(from string, request, _ rpc.Message) {
-			if beat, ok := request.(*meta.RosterRequest); ok && strings.HasPrefix(from, "store") && beat.Node != nil {
+			if heartbeat, ok := request.(*meta.RosterRequest); ok && strings.HasPrefix(from, "store") && heartbeat.Node != nil {
 				direct++
-			} else if ok && strings.HasPrefix(from, "meta") && len(beat.Alive) > 0 {
+			} else if ok && strings.HasPrefix(from, "meta") && len(heartbeat.Alive) > 0 {
 				batches[from]++
 			}
 		}

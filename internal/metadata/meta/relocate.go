@@ -22,7 +22,7 @@ func (r *relocations) hear(account *roster.Node, current *roster.Roster) {
 		return
 	}
 	known := current.Node(account.Name)
-	if known == nil || current.Rival(account) != nil {
+	if known == nil || current.ConflictingNode(account) != nil {
 		return
 	}
 	r.mu.Lock()

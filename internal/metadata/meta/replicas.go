@@ -5,25 +5,25 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
-	// steerPause lies between two steps of a group's move.
-	steerPause   = 250 * time.Millisecond
-	steerTimeout = 5 * time.Second
-	steersAtOnce = 8
+	// reconcilePause lies between two steps of a group's move.
+	reconcilePause   = 250 * time.Millisecond
+	reconcileTimeout = 5 * time.Second
+	reconcilesAtOnce = 8
 	// calmPause lies between two looks at the replicas, while they and the roster agree.
 	calmPause = 2 * time.Second
 )
 
-// steer follows the roster until ctx ends.
-func (s *Server) steer(ctx context.Context) {
+// reconcile follows the roster until ctx ends.
+func (s *Server) reconcile(ctx context.Context) {
 	var calmUnder *roster.Roster
 	var calmUntil time.Duration
-	task.Every(ctx, s.rt, steerPause, func() {
+	task.Every(ctx, s.rt, reconcilePause, func() {
 		current, now := s.client.Roster(), s.rt.Elapsed()
 		if current == calmUnder && now < calmUntil {
 			return
@@ -55,14 +55,14 @@ func (s *Server) followRoster(ctx context.Context, statuses []raftgroup.GroupSta
 	if len(astray) == 0 {
 		return
 	}
-	ctx, cancel := s.rt.WithTimeout(ctx, steerTimeout)
+	ctx, cancel := s.rt.WithTimeout(ctx, reconcileTimeout)
 	defer cancel()
 	// A stale roster may start this, but decides nothing.
 	current, err := s.client.RefreshRoster(ctx)
 	if err != nil {
 		return
 	}
-	task.Each(s.rt, len(astray), steersAtOnce, func(i int) {
+	task.Each(s.rt, len(astray), reconcilesAtOnce, func(i int) {
 		if err := s.follow(ctx, astray[i], current.Groups[astray[i].Group]); err != nil {
 			s.logger.Debug("a move is held up", "group", astray[i].Group, "cause", err)
 		}
@@ -70,7 +70,7 @@ func (s *Server) followRoster(ctx context.Context, statuses []raftgroup.GroupSta
 }
 
 func (s *Server) isAstray(status raftgroup.GroupStatus, g *roster.Group) bool {
-	return s.hasLeft(status.Group, g) || s.awaitsAdmission(status, g) || !settled(status, g) && s.host.Steerable(status.Group, g.Replicas)
+	return s.hasLeft(status.Group, g) || s.awaitsAdmission(status, g) || !settled(status, g) && s.host.NeedsReconcile(status.Group, g.Replicas)
 }
 
 // follow takes one step for one replica. A node's drops and its requests to be admitted
@@ -85,8 +85,8 @@ func (s *Server) follow(ctx context.Context, status raftgroup.GroupStatus, g *ro
 	case s.awaitsAdmission(status, g):
 		progress.CaughtUp = s.id
 	case status.Leader == s.id:
-		course := raftgroup.Course{Term: status.Term, Members: g.Replicas, Unadmitted: g.Joining}
-		if arrived, err := s.host.Steer(ctx, status.Group, course); !arrived {
+		target := raftgroup.TargetConfig{Term: status.Term, Members: g.Replicas, Unadmitted: g.Joining}
+		if arrived, err := s.host.Reconcile(ctx, status.Group, target); !arrived {
 			return err
 		}
 	default:
@@ -97,7 +97,7 @@ func (s *Server) follow(ctx context.Context, status raftgroup.GroupStatus, g *ro
 }
 
 func (s *Server) awaitsAdmission(status raftgroup.GroupStatus, g *roster.Group) bool {
-	return status.Standing == raftgroup.Confirmed && slices.Contains(g.Joining, s.id)
+	return status.RecoveryState == raftgroup.Confirmed && slices.Contains(g.Joining, s.id)
 }
 
 func (s *Server) hasLeft(group uint32, g *roster.Group) bool {

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/test/rig"
 )
 

@@ -11,12 +11,12 @@ var (
 	awaitRoute      = rpc.Route{Name: "meta.await"}
 	askRoute        = rpc.Route{Name: "meta.ask"}
 	watchRoute      = rpc.Route{Name: "meta.watch"}
-	scanRoute       = rpc.Route{Name: "meta.scan", Lane: rpc.Bulk}
+	scanRoute       = rpc.Route{Name: "meta.scan", Class: rpc.Bulk}
 	claimRoute      = rpc.Route{Name: "meta.claim"}
 	rosterRoute     = rpc.Route{Name: "meta.roster"}
 	probeRoute      = rpc.Route{Name: "meta.probe"}
 	relayRoute      = rpc.Route{Name: "meta.relay"}
-	barsRoute       = rpc.Route{Name: "meta.refresh_bars"}
+	cordonsRoute    = rpc.Route{Name: "meta.refresh_bars"}
 	successorRoute  = rpc.Route{Name: "meta.successor"}
 	backlogsRoute   = rpc.Route{Name: "meta.backlogs"}
 

@@ -13,9 +13,9 @@ import (
 
 const (
 	maxScans = 256
-	// scanPatience is how long a scan is kept between pages. Readers take all
+	// scanTimeout is how long a scan is kept between pages. Readers take all
 	// pages at once, however slow their own clients are.
-	scanPatience = 10 * time.Second
+	scanTimeout = 10 * time.Second
 )
 
 // scans are the views that long layouts are being read from.
@@ -56,7 +56,7 @@ func (s *scans) closeIdle(now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, scan := range s.open {
-		if now-scan.since > scanPatience {
+		if now-scan.since > scanTimeout {
 			scan.view.Close()
 			delete(s.open, id)
 		}
@@ -68,7 +68,7 @@ func (s *scans) closeAll() { s.closeIdle(math.MaxInt64) }
 // scan answers with no page if the scan is lost, and the reader starts over.
 func (s *Server) scan(ctx context.Context, request *ScanRequest) (*Response, error) {
 	var view shardView
-	response, query := &Response{Scan: request.Scan}, request.Look.Query()
+	response, query := &Response{Scan: request.Scan}, request.FileQuery.Query()
 	class := s.limits.forLong(query)
 	if request.Scan == 0 {
 		var err error
@@ -98,8 +98,8 @@ func (s *Server) scan(ctx context.Context, request *ScanRequest) (*Response, err
 var ErrScanLost = errors.New("the view that a layout was being read from is gone")
 
 // Scan visits all pages of a look. They come from one log index.
-func (c *Client) Scan(ctx context.Context, shard uint32, look *catalog.Look, visit func(*catalog.Answer) error) error {
-	request := &ScanRequest{Shard: shard, Look: look.CloneVT()}
+func (c *Client) Scan(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, visit func(*catalog.Answer) error) error {
+	request := &ScanRequest{Shard: shard, FileQuery: fileQuery.CloneVT()}
 	for {
 		request.Call = c.newCall()
 		response, _, err := c.call(ctx, shard, scanRoute, request, attemptTimeout)
@@ -113,6 +113,6 @@ func (c *Client) Scan(ctx context.Context, shard uint32, look *catalog.Look, vis
 		if err := visit(page); err != nil || !page.More {
 			return err
 		}
-		request.Scan, request.Look.From = response.Scan, page.Extents[len(page.Extents)-1].End()
+		request.Scan, request.FileQuery.From = response.Scan, page.Extents[len(page.Extents)-1].End()
 	}
 }

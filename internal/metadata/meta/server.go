@@ -8,16 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/kv"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // Config is what a meta node runs on.
@@ -53,7 +53,7 @@ type Server struct {
 	lifetime context.Context
 	stop     context.CancelFunc
 	// applied is the roster as this node's replica of the root group has it.
-	applied atomic.Pointer[news]
+	applied atomic.Pointer[rosterDeltas]
 
 	witnesses Witnesses
 	// changedAt holds, for each group, the log index of the last change that the stores should hear of.
@@ -61,18 +61,18 @@ type Server struct {
 	// caches holds, for each shard, the cache of this node's replica.
 	caches [entry.MaxShards + 1]atomic.Pointer[catalog.RecordCache]
 
-	sluggishness sluggishness
-	load         atomic.Int64 // commands and queries since the last check
-	merger       *task.Batcher[[]proposal]
-	gateways     atomic.Int64
+	slowLeader slowLeader
+	load       atomic.Int64 // commands and queries since the last check
+	merger     *task.Batcher[[]proposal]
+	gateways   atomic.Int64
 
 	inProgress  callsInProgress
 	limits      queryLimits
 	watchers    watchers
 	scans       scans
 	claims      claims
-	relayed     *task.Batcher[*relayedBeat]
-	missed      missedBeats
+	relayed     *task.Batcher[*relayedHeartbeat]
+	detector    failureDetector
 	relocations relocations
 }
 
@@ -116,8 +116,8 @@ func (s *Server) Register(mux rpc.Mux) {
 	rpc.Handle(mux, backlogsRoute, s.backlogs)
 	handle(s, mux, rosterRoute, s.roster)
 	handle(s, mux, relayRoute, s.relay)
-	handle(s, mux, barsRoute, s.refreshBars)
-	rpc.Handle(mux, hearsayRoute, s.knownRoster)
+	handle(s, mux, cordonsRoute, s.refreshCordons)
+	rpc.Handle(mux, knownRosterRoute, s.knownRoster)
 	rpc.Handle(mux, probeRoute, s.inProgress.answerProbe)
 	rpc.Handle(mux, successorRoute, s.successor)
 	handle(s, mux, acceptLossRoute, s.acceptLoss)
@@ -166,12 +166,12 @@ func (s *Server) Run(ctx context.Context) (err error) {
 			s.claims.forgetLapsed(s.rt.Elapsed())
 			s.inProgress.forgetUnclaimed(s.rt.Elapsed())
 			s.countGateways()
-			s.checkSluggishness()
+			s.checkSlowLeader()
 			s.spreadLeaders()
 			s.markSilentNodes(ctx)
 		})
 	}, func() {
-		s.steer(ctx)
+		s.reconcile(ctx)
 	}, func() {
 		s.informWitnesses(ctx)
 	}, func() {

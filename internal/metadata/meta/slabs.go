@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // SlabRecords is what the home shards say about some slabs.
@@ -66,29 +66,29 @@ func (r SlabRecords) Disowns(slab uint64, copyID uint32) bool {
 	return r.Deleted[slab] || record != nil && !record.Wants(copyID)
 }
 
-// BarStores tells a shard on which stores a roster allows no new copy. The shard
+// CordonStores tells a shard on which stores a roster allows no new copy. The shard
 // keeps the newest that it is told, so any meta node may tell it.
-func (c *Client) BarStores(ctx context.Context, shard uint32, current *roster.Roster) error {
-	_, err := c.Do(ctx, shard, barCommand(current))
+func (c *Client) CordonStores(ctx context.Context, shard uint32, current *roster.Roster) error {
+	_, err := c.Do(ctx, shard, cordonCommand(current))
 	return err
 }
 
-func barCommand(current *roster.Roster) *catalog.Command {
-	barred := &catalog.BarredStores{RosterVersion: current.DrainsChangedAt, Stores: current.BarredStores()}
-	return &catalog.Command{Kind: &catalog.Command_BarStores{BarStores: barred}}
+func cordonCommand(current *roster.Roster) *catalog.Command {
+	cordoned := &catalog.CordonedStores{RosterVersion: current.DrainsChangedAt, Stores: current.CordonedStores()}
+	return &catalog.Command{Kind: &catalog.Command_CordonStores{CordonStores: cordoned}}
 }
 
-// RefreshBars has a shard's leader look up which stores are barred. It serves writers,
+// RefreshCordons has a shard's leader look up which stores are barred. It serves writers,
 // which may not say so themselves: one of them could then bar every store for good.
-func (c *Client) RefreshBars(ctx context.Context, shard uint32) error {
-	_, _, err := c.call(ctx, shard, barsRoute, &RefreshBarsRequest{Shard: shard}, attemptTimeout)
+func (c *Client) RefreshCordons(ctx context.Context, shard uint32) error {
+	_, _, err := c.call(ctx, shard, cordonsRoute, &RefreshCordonsRequest{Shard: shard}, attemptTimeout)
 	return err
 }
 
-func (s *Server) refreshBars(ctx context.Context, request *RefreshBarsRequest) (*Response, error) {
+func (s *Server) refreshCordons(ctx context.Context, request *RefreshCordonsRequest) (*Response, error) {
 	refreshing, cancel := s.rt.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
 	current, _ := s.client.RefreshRoster(refreshing) // The last one known will do.
-	batch := rpc.Marshal(&catalog.Batch{Commands: []*catalog.Command{barCommand(current)}})
+	batch := rpc.Marshal(&catalog.Batch{Commands: []*catalog.Command{cordonCommand(current)}})
 	return s.propose(ctx, &ProposeRequest{Group: request.Shard, Command: batch, Commands: 1, Essential: true})
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // A log entry has a budget of work (catalog/budget.go), so some things take several.
@@ -16,7 +16,7 @@ import (
 // their log entry had no budget left for. After an error, a result is nil unless it is known.
 func (c *Client) DoEach(ctx context.Context, shard uint32, commands []*catalog.Command) ([]*catalog.Result, error) {
 	results := make([]*catalog.Result, len(commands))
-	for deadline := c.rt.Elapsed() + patience; slices.Contains(results, nil); {
+	for deadline := c.rt.Elapsed() + retryTimeout; slices.Contains(results, nil); {
 		if c.rt.Elapsed() > deadline {
 			return results, unavailable(shard)
 		}

@@ -3,8 +3,8 @@ package meta
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // Unblock finishes a link or a rename that is in someone's way, or aborts it if

@@ -5,14 +5,14 @@ import (
 	"sync"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// watchPatience is how long a watch waits for a change. It is short, because a
+// watchTimeout is how long a watch waits for a change. It is short, because a
 // leader that has been deposed, or cut off, sees none.
-const watchPatience = 2 * time.Second
+const watchTimeout = 2 * time.Second
 
 // watchers are the requests that wait for a file to change.
 type watchers struct {
@@ -64,7 +64,7 @@ func (s *Server) watch(ctx context.Context, request *WatchRequest) (*Response, e
 		return nil, flow.ErrOverloaded
 	}
 	defer place.Release()
-	file := request.GetLook().GetTarget().GetPointer().GetFile()
+	file := request.GetFileQuery().GetTarget().GetPointer().GetFile()
 	shard := entry.ShardOf(file)
 	changed, remove := s.watchers.add(file)
 	defer remove()
@@ -75,9 +75,9 @@ func (s *Server) watch(ctx context.Context, request *WatchRequest) (*Response, e
 	version := view.Version(file)
 	view.Close()
 	if version == request.Version {
-		s.rt.Wait(ctx, changed, watchPatience)
+		s.rt.Wait(ctx, changed, watchTimeout)
 	}
-	view, answers, err := s.answer(ctx, shard, s.limits.forWatches(), request.Look.Query())
+	view, answers, err := s.answer(ctx, shard, s.limits.forWatches(), request.FileQuery.Query())
 	if err != nil {
 		return nil, err
 	}
@@ -87,14 +87,14 @@ func (s *Server) watch(ctx context.Context, request *WatchRequest) (*Response, e
 
 // Watch is a look at a file by its id, made once the file has left a version or
 // a little time has passed.
-func (c *Client) Watch(ctx context.Context, look *catalog.Look, version uint64) (*catalog.Answer, error) {
-	shard := entry.ShardOf(look.Target.Pointer.File)
-	response, _, err := c.call(ctx, shard, watchRoute, &WatchRequest{Look: look, Version: version, Call: c.newCall()}, watchPatience+attemptTimeout)
+func (c *Client) Watch(ctx context.Context, fileQuery *catalog.FileQuery, version uint64) (*catalog.Answer, error) {
+	shard := entry.ShardOf(fileQuery.Target.Pointer.File)
+	response, _, err := c.call(ctx, shard, watchRoute, &WatchRequest{FileQuery: fileQuery, Version: version, Call: c.newCall()}, watchTimeout+attemptTimeout)
 	if err != nil {
 		return nil, err
 	}
 	if response.Answers[0].Deferred {
-		return c.askLong(ctx, shard, look.Query())
+		return c.askLong(ctx, shard, fileQuery.Query())
 	}
 	return response.Answers[0], nil
 }

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // The stores are the witnesses of how far each group has come (see package timeline).
@@ -33,7 +33,7 @@ type Witnesses interface {
 }
 
 // askWitnesses asks all stores, whether or not the roster, which may be old, has them as down.
-func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.Testimony) {
+func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.WitnessReport) {
 	asking, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	stores := s.client.Roster().WithRole(config.Store)
@@ -113,7 +113,7 @@ func (s *Server) informWitnesses(ctx context.Context) {
 		known = map[string]*witness{}
 		for _, store := range s.client.Roster().WithRole(config.Store) {
 			w := before[store.Name]
-			if w == nil || w.store.Boot != store.Boot {
+			if w == nil || w.store.Incarnation != store.Incarnation {
 				w = &witness{}
 			}
 			w.store, known[store.Name], all = store, w, append(all, w)
@@ -125,7 +125,7 @@ func (s *Server) informWitnesses(ctx context.Context) {
 }
 
 func (s *Server) commitInIdleGroups(ctx context.Context) {
-	ctx, cancel := s.rt.WithTimeout(ctx, patience)
+	ctx, cancel := s.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	points := s.host.LatestPoints()
 	task.Each(s.rt, len(points), len(points), func(i int) { // At once, so that they share fsyncs.
@@ -215,7 +215,7 @@ func (s *Server) acceptLoss(ctx context.Context, _ *AcceptLossRequest) (*Respons
 
 // AcceptLoss tells a meta node that its groups are to go on from what they have.
 func (c *Client) AcceptLoss(ctx context.Context, node *roster.Node) error {
-	ctx, cancel := c.rt.WithTimeout(ctx, patience)
+	ctx, cancel := c.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	return c.network.Call(ctx, node.Target(), acceptLossRoute, &AcceptLossRequest{}, &Response{})
 }

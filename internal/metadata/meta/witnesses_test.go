@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/maintenance/members"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
@@ -120,7 +120,7 @@ func TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt(t *testing.T) {
 			before[name] = c.Copies(name)
 		}
 		refuses := func(name string) bool {
-			_, err := c.Inspector.Stores.Tally(context.Background(), name, 1)
+			_, err := c.Inspector.Stores.InventoryDigest(context.Background(), name, 1)
 			return err != nil
 		}
 		c.Until("the status to say so", 5*time.Second, func() bool { return status(c).OutdatedGroups == 3 })

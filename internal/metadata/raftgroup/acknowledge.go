@@ -21,19 +21,19 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 	if f == nil {
 		return
 	}
-	first := !f.heard || f.boot != m.Boot
+	first := !f.heard || f.incarnation != m.Incarnation
 	if first {
 		if f.appendedShown > 0 {
 			// It may have lost what the library believes it has, and only a new
 			// term makes the library forget.
-			g.resign("a follower has restarted", raftpb.MsgTimeoutNow)
+			g.stepDown("a follower has restarted", raftpb.MsgTimeoutNow)
 			return
 		}
-		*f = follower{heard: true, boot: m.Boot}
+		*f = follower{heard: true, incarnation: m.Incarnation}
 	}
-	f.heardTick, f.standing = g.ticks, max(f.standing, Standing(m.Standing))
-	f.voteless = m.Voteless && f.standing != Confirmed
-	f.stranger = g.isStranger(from, m) && f.standing != Confirmed
+	f.heardTick, f.recoveryState = g.ticks, max(f.recoveryState, RecoveryState(m.RecoveryState))
+	f.voteless = m.Voteless && f.recoveryState != Confirmed
+	f.unknownIncarnation = g.isUnknownIncarnation(from, m) && f.recoveryState != Confirmed
 
 	switch {
 	case m.kind() == raftpb.MsgHeartbeatResp:
@@ -87,14 +87,14 @@ func (g *group) readLimit(f *follower) uint64 {
 }
 
 func (g *group) limit(f *follower, reached func(*follower) uint64) uint64 {
-	if g.standing == Confirmed && f.standing == Confirmed {
+	if g.recoveryState == Confirmed && f.recoveryState == Confirmed {
 		return reached(f)
 	}
-	return quorumValue(g.known.members.voters, func(node uint64) (uint64, Standing) {
-		if voter := g.lead.followers[node]; !voter.voteless && !voter.stranger {
-			return reached(voter), voter.standing
+	return quorumValue(g.known.members.voters, func(node uint64) (uint64, RecoveryState) {
+		if voter := g.lead.followers[node]; !voter.voteless && !voter.unknownIncarnation {
+			return reached(voter), voter.recoveryState
 		}
-		return 0, Blank
+		return 0, Empty
 	})
 }
 

@@ -56,9 +56,9 @@ type applier struct {
 	awaited bool
 	// taken is set while it is among the ready ones or running, and for good once it has ended.
 	taken   bool
-	resting bool
-	// rests counts those since its last run, and bytesBeforeRest were queued when the latest began.
-	rests, bytesBeforeRest int
+	delayed bool
+	// delays counts those since its last run, and bytesBeforeDelay were queued when the latest began.
+	delays, bytesBeforeDelay int
 }
 
 func newApplier(g *group, state *State) *applier {
@@ -126,7 +126,7 @@ func (a *applier) apply(jobs []job) {
 			case entry.GetType() == raftpb.EntryConfChange:
 				o.change = a.changeMembers(entry.Data)
 			case kind == confirmationKind:
-				o.confirms = number == g.boot
+				o.confirms = number == g.incarnation
 			case kind == timelineKind:
 				a.beginTimeline(keys, o.index, number, command)
 				commands++

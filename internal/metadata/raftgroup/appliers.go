@@ -9,16 +9,16 @@ import (
 )
 
 const (
-	// followerRest is how long followers let commands gather. Nobody waits for their
+	// followerApplyDelay is how long followers let commands gather. Nobody waits for their
 	// results, and a long run is far cheaper than many short ones: a record that several
 	// commands change is stored once.
-	followerRest = 200 * time.Millisecond
+	followerApplyDelay = 200 * time.Millisecond
 	// All followers together would keep a core for tens of milliseconds, which a small machine cannot
 	// spare. So after each longestStretch of work, a part of the rest is taken early.
 	longestStretch, pauseFactor = time.Millisecond, 4
-	// A follower that has gathered busyRestBytes in a rest takes another, up to mostRests in a row.
-	busyRestBytes = 16 << 10
-	mostRests     = 5
+	// A follower that has gathered busyDelayBytes in a rest takes another, up to mostDelays in a row.
+	busyDelayBytes = 16 << 10
+	mostDelays     = 5
 	// longRunBytes of commands take longer to apply than it takes to wake another worker.
 	longRunBytes = 2 << 10
 )
@@ -29,12 +29,12 @@ const (
 // until the next round or tick, which calls one in too.
 type appliers struct {
 	host *Host
-	// wake is for the workers, and wakeResting for the goroutine that serves the resting appliers.
-	wake, wakeResting task.Signal
+	// wake is for the workers, and wakeDelayed for the goroutine that serves the resting appliers.
+	wake, wakeDelayed task.Signal
 
 	mu sync.Mutex
 	// ready have jobs that somebody waits for, and resting only jobs that can wait.
-	ready, resting []*applier
+	ready, delayed []*applier
 	// added is set if an applier has become ready since a worker was last called.
 	added bool
 	// called is set while a worker is on its way to the ready ones.
@@ -44,7 +44,7 @@ type appliers struct {
 
 func newAppliers(h *Host) *appliers {
 	// Run starts the first worker.
-	return &appliers{host: h, wake: task.NewSignal(), wakeResting: task.NewSignal(), called: true}
+	return &appliers{host: h, wake: task.NewSignal(), wakeDelayed: task.NewSignal(), called: true}
 }
 
 // submit queues a job. The caller flushes the host afterwards.
@@ -66,9 +66,9 @@ func (p *appliers) place(a *applier) {
 	case a.taken || len(a.queue) == 0 && !a.leftOpen:
 	case a.awaited:
 		a.taken, p.ready, p.added = true, append(p.ready, a), true
-	case !a.resting:
-		a.resting, p.resting = true, append(p.resting, a)
-		p.wakeResting.Notify()
+	case !a.delayed:
+		a.delayed, p.delayed = true, append(p.delayed, a)
+		p.wakeDelayed.Notify()
 	}
 }
 
@@ -108,15 +108,15 @@ func (p *appliers) work(ctx context.Context) {
 	}
 }
 
-// serveResting applies what the followers have gathered, and writes open batches back, one group after another.
-func (p *appliers) serveResting(ctx context.Context) {
-	for rt := p.host.rt; rt.Wait(ctx, p.wakeResting, task.Forever) && ctx.Err() == nil; {
-		rest, began := followerRest, rt.Elapsed()
+// serveDelayed applies what the followers have gathered, and writes open batches back, one group after another.
+func (p *appliers) serveDelayed(ctx context.Context) {
+	for rt := p.host.rt; rt.Wait(ctx, p.wakeDelayed, task.Forever) && ctx.Err() == nil; {
+		rest, began := followerApplyDelay, rt.Elapsed()
 		p.mu.Lock()
-		resting := p.resting
-		p.resting = nil
-		for _, a := range resting {
-			if a.resting = false; a.restsAgain() {
+		delayed := p.delayed
+		p.delayed = nil
+		for _, a := range delayed {
+			if a.delayed = false; a.delaysAgain() {
 				p.place(a)
 			} else if !a.taken && ctx.Err() == nil {
 				a.taken = true
@@ -137,18 +137,18 @@ func (p *appliers) serveResting(ctx context.Context) {
 	}
 }
 
-// restsAgain ends a rest. The caller holds the mutex.
-func (a *applier) restsAgain() bool {
-	gathered := a.queuedBytes - a.bytesBeforeRest
-	a.rests, a.bytesBeforeRest = a.rests+1, a.queuedBytes
-	return gathered >= busyRestBytes && a.rests < mostRests
+// delaysAgain ends a rest. The caller holds the mutex.
+func (a *applier) delaysAgain() bool {
+	gathered := a.queuedBytes - a.bytesBeforeDelay
+	a.delays, a.bytesBeforeDelay = a.delays+1, a.queuedBytes
+	return gathered >= busyDelayBytes && a.delays < mostDelays
 }
 
 // run does an applier's jobs. The caller holds the mutex, which is released meanwhile.
 func (p *appliers) run(a *applier) {
 	jobs, long := a.queue, a.queuedBytes >= longRunBytes
 	a.queue, a.queuedBytes, a.awaited = nil, 0, false
-	a.rests, a.bytesBeforeRest = 0, 0
+	a.delays, a.bytesBeforeDelay = 0, 0
 	p.mu.Unlock()
 	for _, j := range jobs {
 		long = long || len(j.entries) == 0 // It installs or deletes a whole state.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 const cadence = 5 * time.Millisecond

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 var (
@@ -60,7 +60,7 @@ func (x *chaos) read() {
 func (x *chaos) harm() {
 	for range 80 {
 		x.sleep(x.world.Between(0, 1500*time.Millisecond))
-		if x.stale != nil && x.stale.process.Alive() && x.stale.status().Standing == raftgroup.Confirmed {
+		if x.stale != nil && x.stale.process.Alive() && x.stale.status().RecoveryState == raftgroup.Confirmed {
 			x.stale = nil
 		}
 		x.strike(x.anyNode())

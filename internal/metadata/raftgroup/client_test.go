@@ -78,7 +78,7 @@ func (c *cluster) converge(nodes ...*node) (commands []string) {
 
 // refuse has the nodes try to write and read for a good while, and none succeed.
 func (c *cluster) refuse(nodes ...*node) {
-	for deadline := c.world.Elapsed() + patience; c.world.Elapsed() < deadline; c.sleep(50 * time.Millisecond) {
+	for deadline := c.world.Elapsed() + timeout; c.world.Elapsed() < deadline; c.sleep(50 * time.Millisecond) {
 		for _, n := range nodes {
 			_, err := c.read(n)
 			c.check(err != nil, "node %d answered a read without a quorum", n.id)

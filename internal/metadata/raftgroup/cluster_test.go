@@ -9,16 +9,16 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/kv"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 const (
 	theGroup = 7
-	// patience is how long, in simulated time, anything that should happen may take.
-	patience = 30 * time.Second
+	// timeout is how long, in simulated time, anything that should happen may take.
+	timeout = 30 * time.Second
 )
 
 // cluster runs real hosts in a simulated world. Its methods are for the director.
@@ -97,7 +97,7 @@ func (c *cluster) must(err error) { c.check(err == nil, "%v", err) }
 func (c *cluster) sleep(pause time.Duration) { task.Sleep(context.Background(), c.director, pause) }
 
 func (c *cluster) until(what string, holds func() bool) {
-	for deadline := c.world.Elapsed() + patience; !holds(); c.sleep(10 * time.Millisecond) {
+	for deadline := c.world.Elapsed() + timeout; !holds(); c.sleep(10 * time.Millisecond) {
 		if c.world.Elapsed() > deadline {
 			for _, n := range c.nodes {
 				what += fmt.Sprintf("\nnode %d, alive %v: %+v", n.id, n.process.Alive(), n.status())
@@ -225,11 +225,13 @@ func (c *cluster) settle(nodes ...*node) (leader *node) {
 		status := leader.status()
 		return !slices.ContainsFunc(nodes, func(n *node) bool {
 			own := n.status()
-			return !slices.Contains(status.CaughtUp, n.id) || own.Applied != status.Committed || own.Standing != raftgroup.Confirmed
+			return !slices.Contains(status.CaughtUp, n.id) || own.Applied != status.Committed || own.RecoveryState != raftgroup.Confirmed
 		})
 	})
 	return leader
 }
 
 // noWitnessObjects leaves these tests to the quorum rule alone.
-func noWitnessObjects(context.Context) raftgroup.Testimony { return raftgroup.Testimony{Enough: true} }
+func noWitnessObjects(context.Context) raftgroup.WitnessReport {
+	return raftgroup.WitnessReport{Enough: true}
+}

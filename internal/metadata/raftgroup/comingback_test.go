@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 // loseWrites saves commands on a bare majority and kills it, but for one member
@@ -131,7 +131,7 @@ func TestWholeClusterComesBackFromAPowerCut(t *testing.T) {
 			}
 			for _, n := range c.nodes {
 				c.start(n)
-				c.check(n.status().Standing == raftgroup.Unconfirmed, "node %d came back %v", n.id, n.status().Standing)
+				c.check(n.status().RecoveryState == raftgroup.Unconfirmed, "node %d came back %v", n.id, n.status().RecoveryState)
 			}
 		}
 		c.converge(c.nodes...)

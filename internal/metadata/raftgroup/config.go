@@ -68,7 +68,7 @@ type Config struct {
 	// not confirmed, and must not block.
 	MayVote func(group uint32) bool
 	// AskWitnesses returns, in a bounded time, what others have seen of the groups' logs.
-	AskWitnesses func(context.Context) Testimony
+	AskWitnesses func(context.Context) WitnessReport
 	// SegmentBytes is how far the log grows before the store is flushed and the
 	// log starts over. Zero means 64 MiB.
 	SegmentBytes int64

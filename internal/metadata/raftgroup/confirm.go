@@ -9,7 +9,7 @@ const reconfirmTicks = electionTicks / 2
 func (g *group) proposeConfirmations() {
 	for _, node := range g.known.members.all() {
 		f := g.lead.followers[node]
-		if _, answering := g.answering(node); !answering || f.standing == Confirmed {
+		if _, answering := g.answering(node); !answering || f.recoveryState == Confirmed {
 			continue
 		}
 		if f.confirmationIndex > min(f.appended, g.known.commit) {
@@ -18,7 +18,7 @@ func (g *group) proposeConfirmations() {
 		if f.confirmationIndex > 0 && g.ticks-f.confirmationTick < reconfirmTicks {
 			continue
 		}
-		if g.node.Propose(encodePayload(confirmationKind, f.boot, nil)) == nil {
+		if g.node.Propose(encodePayload(confirmationKind, f.incarnation, nil)) == nil {
 			g.drain()
 			f.confirmationIndex, f.confirmationTick = g.known.lastIndex, g.ticks
 		}
@@ -27,13 +27,13 @@ func (g *group) proposeConfirmations() {
 
 // confirm notes that the replica has applied its own nonce.
 func (g *group) confirm() {
-	was := g.standing
-	g.standing = Confirmed
-	if was == Blank {
+	was := g.recoveryState
+	g.recoveryState = Confirmed
+	if was == Empty {
 		g.submit(write{group: g, record: g.newRecord()})
 	}
 	if g.lead != nil {
-		g.lead.followers[g.self].standing = Confirmed
+		g.lead.followers[g.self].recoveryState = Confirmed
 		g.release()
 	}
 }

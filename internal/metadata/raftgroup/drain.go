@@ -56,7 +56,7 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 	g.endLeadership()
 	switch k.role {
 	case raft.StateCandidate:
-		g.election.acquaintances = maps.Clone(g.contacts)
+		g.election.knownIncarnations = maps.Clone(g.contacts)
 	case raft.StateLeader:
 		g.beginLeadership()
 	default:
@@ -79,10 +79,10 @@ func (g *group) send(m *raftpb.Message) {
 // that waits for the disk must not gain from a confirmation in the meantime.
 func (g *group) seal(m *raftpb.Message) *Message {
 	message := fromRaftMessage(m)
-	message.Group, message.Boot, message.Standing = g.id, g.boot, uint32(g.standing)
+	message.Group, message.Incarnation, message.RecoveryState = g.id, g.incarnation, uint32(g.recoveryState)
 	message.Voteless = g.voteless()
 	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
-		message.CandidateBoot = g.election.candidateBoot
+		message.CandidateIncarnation = g.election.candidateIncarnation
 	}
 	return message
 }

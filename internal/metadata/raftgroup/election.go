@@ -18,11 +18,11 @@ type election struct {
 	// settled is set once the replica has seen a leader or cast a vote. Until
 	// then it asks around eagerly: a pre-vote disturbs nobody.
 	settled bool
-	// candidateBoot is the boot that last asked for a vote.
-	candidateBoot uint64
-	grants        []grant
-	// acquaintances is the replica's contacts as they were when it last became a candidate.
-	acquaintances map[uint64]contact
+	// candidateIncarnation is the boot that last asked for a vote.
+	candidateIncarnation uint64
+	grants               []grant
+	// knownIncarnations is the replica's contacts as they were when it last became a candidate.
+	knownIncarnations map[uint64]contact
 	// witnessed is set if the last votes that were counted needed the witnesses' consent.
 	witnessed bool
 	// objection is theirs, if they last withheld it and there has been no leader since.
@@ -31,8 +31,8 @@ type election struct {
 
 // grant is a vote or pre-vote for this replica that the library has not seen yet.
 type grant struct {
-	vote     *raftpb.Message
-	standing Standing
+	vote          *raftpb.Message
+	recoveryState RecoveryState
 }
 
 func (g *group) randomTicks(below int) int { return int(g.host.rt.Random() % uint64(below)) }
@@ -108,7 +108,7 @@ func (g *group) gateCandidate(from uint64, m *Message) {
 	case m.kind() == raftpb.MsgVote && m.Term == g.known.term && g.known.role == raft.StateCandidate:
 		g.hastenElection() // The vote is split. If the rival wins after all, it will say so.
 	case g.writes.pending < maxPendingWrites:
-		g.election.candidateBoot = m.Boot
+		g.election.candidateIncarnation = m.Incarnation
 		g.releaseLeader()
 		g.step(toRaftMessage(from, g.self, m))
 	}
@@ -119,23 +119,23 @@ func (g *group) gateVoter(from uint64, m *Message) {
 	switch {
 	case m.Reject:
 		g.step(toRaftMessage(from, g.self, m))
-	case m.CandidateBoot != g.boot:
-	case m.kind() == raftpb.MsgPreVoteResp || !g.isStranger(from, m):
-		g.gateVote(toRaftMessage(from, g.self, m), Standing(m.Standing))
+	case m.CandidateIncarnation != g.incarnation:
+	case m.kind() == raftpb.MsgPreVoteResp || !g.isUnknownIncarnation(from, m):
+		g.gateVote(toRaftMessage(from, g.self, m), RecoveryState(m.RecoveryState))
 	case m.Term == g.known.term && g.known.role == raft.StateCandidate:
 		g.hastenElection() // In the next campaign it will count.
 	}
 }
 
 // gateVote takes a granted vote, which the library sees only once countVotes lets it.
-func (g *group) gateVote(vote *raftpb.Message, standing Standing) {
+func (g *group) gateVote(vote *raftpb.Message, recoveryState RecoveryState) {
 	k, e := &g.known, &g.election
 	wanted := vote.GetType() == raftpb.MsgPreVoteResp && k.role == raft.StatePreCandidate && vote.GetTerm() == k.term+1 ||
 		vote.GetType() == raftpb.MsgVoteResp && k.role == raft.StateCandidate && vote.GetTerm() == k.term
 	if _, repeated := e.granted(vote.GetFrom()); !wanted || repeated || !k.members.has(vote.GetFrom()) {
 		return
 	}
-	e.grants = append(e.grants, grant{vote, standing})
+	e.grants = append(e.grants, grant{vote, recoveryState})
 	g.countVotes()
 }
 
@@ -156,11 +156,11 @@ func (g *group) countVotes() {
 	e.grants = nil
 }
 
-func (e *election) granted(node uint64) (Standing, bool) {
+func (e *election) granted(node uint64) (RecoveryState, bool) {
 	for _, held := range e.grants {
 		if held.vote.GetFrom() == node {
-			return held.standing, true
+			return held.recoveryState, true
 		}
 	}
-	return Blank, false
+	return Empty, false
 }

@@ -7,7 +7,7 @@ import (
 	"fernhill.example/quarry/internal/base/kv"
 )
 
-// A node changes members only through Steer. Tests also take single steps.
+// A node changes members only through Reconcile. Tests also take single steps.
 
 // ErrBadChange refuses a change that the group's members do not allow.
 var ErrBadChange = errors.New("the change does not fit the group's members")

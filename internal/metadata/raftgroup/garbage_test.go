@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 // survives hands bytes to a handler of every node, and lets them run on.

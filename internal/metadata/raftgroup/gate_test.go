@@ -9,29 +9,29 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
-// puppet takes a node's place, so that a test can say just what it likes, when
+// fakePeer takes a node's place, so that a test can say just what it likes, when
 // it likes, to the one real node that is left.
-type puppet struct {
+type fakePeer struct {
 	*cluster
-	id       uint64
-	subject  *node
-	boot     uint64
-	standing raftgroup.Standing
-	heard    []*raftgroup.Message
+	id            uint64
+	subject       *node
+	incarnation   uint64
+	recoveryState raftgroup.RecoveryState
+	heard         []*raftgroup.Message
 }
 
 // stage keeps the leader of three, and turns the others into confirmed puppets.
-func stage(c *cluster) (subject *node, first, second *puppet) {
+func stage(c *cluster) (subject *node, first, second *fakePeer) {
 	subject = c.settle(c.nodes...)
-	var puppets []*puppet
+	var puppets []*fakePeer
 	for _, n := range c.without(subject) {
 		c.crash(n)
-		p := &puppet{cluster: c, id: n.id, subject: subject, boot: 1, standing: raftgroup.Confirmed}
+		p := &fakePeer{cluster: c, id: n.id, subject: subject, incarnation: 1, recoveryState: raftgroup.Confirmed}
 		mux := rpc.Mux{}
 		rpc.Handle(mux, rpc.Route{Name: "raft.envelope"}, func(_ context.Context, e *raftgroup.Envelope) (rpc.Message, error) {
 			p.heard = append(p.heard, e.Messages...)
@@ -43,15 +43,15 @@ func stage(c *cluster) (subject *node, first, second *puppet) {
 	return subject, puppets[0], puppets[1]
 }
 
-func (p *puppet) say(kind raftpb.MessageType, m *raftgroup.Message) {
-	m.Type, m.Group, m.Boot, m.Standing = int32(kind), theGroup, p.boot, uint32(p.standing)
+func (p *fakePeer) say(kind raftpb.MessageType, m *raftgroup.Message) {
+	m.Type, m.Group, m.Incarnation, m.RecoveryState = int32(kind), theGroup, p.incarnation, uint32(p.recoveryState)
 	envelope := &raftgroup.Envelope{From: p.id, Messages: []*raftgroup.Message{m}}
 	p.must(p.network.From(p.director, address(p.id)).Send(address(p.subject.id), rpc.Route{Name: "raft.envelope"}, envelope))
 	p.sleep(30 * time.Millisecond)
 }
 
 // latest returns the last message of a kind, or nil.
-func (p *puppet) latest(kind raftpb.MessageType) *raftgroup.Message {
+func (p *fakePeer) latest(kind raftpb.MessageType) *raftgroup.Message {
 	for _, m := range slices.Backward(p.heard) {
 		if m.Group == theGroup && m.Type == int32(kind) {
 			return m
@@ -60,14 +60,14 @@ func (p *puppet) latest(kind raftpb.MessageType) *raftgroup.Message {
 	return nil
 }
 
-func (p *puppet) await(kind raftpb.MessageType) *raftgroup.Message {
+func (p *fakePeer) await(kind raftpb.MessageType) *raftgroup.Message {
 	p.until(kind.String(), func() bool { return p.latest(kind) != nil })
 	return p.latest(kind)
 }
 
-func (p *puppet) grant(request, vote raftpb.MessageType) {
+func (p *fakePeer) grant(request, vote raftpb.MessageType) {
 	m := p.await(request)
-	p.say(vote, &raftgroup.Message{Term: m.Term, CandidateBoot: m.Boot})
+	p.say(vote, &raftgroup.Message{Term: m.Term, CandidateIncarnation: m.Incarnation})
 }
 
 func TestCandidateCannotWinOneTermTwice(t *testing.T) {
@@ -75,18 +75,18 @@ func TestCandidateCannotWinOneTermTwice(t *testing.T) {
 		_, candidate, _ := stage(c)
 		candidate.say(raftpb.MsgVote, &raftgroup.Message{Term: 50, LogTerm: 49, Index: 1000, Forced: true})
 		c.check(!candidate.await(raftpb.MsgVoteResp).Reject, "the first request was refused")
-		candidate.heard, candidate.boot = nil, 2
+		candidate.heard, candidate.incarnation = nil, 2
 		candidate.say(raftpb.MsgVote, &raftgroup.Message{Term: 50, LogTerm: 49, Index: 1000, Forced: true})
 		c.check(candidate.latest(raftpb.MsgVoteResp) == nil, "the candidate's next boot was answered too")
 	})
 }
 
-func TestVoteForAnEarlierBootDoesNotCount(t *testing.T) {
+func TestVoteForAnEarlierIncarnationDoesNotCount(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		subject, voter, _ := stage(c)
 		voter.grant(raftpb.MsgPreVote, raftpb.MsgPreVoteResp)
 		request := voter.await(raftpb.MsgVote)
-		voter.say(raftpb.MsgVoteResp, &raftgroup.Message{Term: request.Term, CandidateBoot: request.Boot + 1})
+		voter.say(raftpb.MsgVoteResp, &raftgroup.Message{Term: request.Term, CandidateIncarnation: request.Incarnation + 1})
 		c.check(subject.status().Leader == 0, "it was elected by a vote for another boot")
 		voter.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
 		c.check(subject.status().Leader == subject.id, "it was not elected by a vote of its own")
@@ -116,9 +116,9 @@ func TestUnconfirmedLeaderNeedsOneMore(t *testing.T) {
 }
 
 // stageRestarted has two unconfirmed puppets encourage the subject to campaign.
-func stageRestarted(c *cluster) (subject *node, first, second *puppet) {
+func stageRestarted(c *cluster) (subject *node, first, second *fakePeer) {
 	subject, first, second = stage(c)
-	first.standing, second.standing = raftgroup.Unconfirmed, raftgroup.Unconfirmed
+	first.recoveryState, second.recoveryState = raftgroup.Unconfirmed, raftgroup.Unconfirmed
 	first.grant(raftpb.MsgPreVote, raftpb.MsgPreVoteResp)
 	second.grant(raftpb.MsgPreVote, raftpb.MsgPreVoteResp)
 	first.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
@@ -126,10 +126,10 @@ func stageRestarted(c *cluster) (subject *node, first, second *puppet) {
 	return subject, first, second
 }
 
-func TestStrangersVoteOnlyHastensTheNextCampaign(t *testing.T) {
+func TestUnknownIncarnationsVoteOnlyHastensTheNextCampaign(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		subject, first, second := stageRestarted(c)
-		second.boot++
+		second.incarnation++
 		second.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
 		c.check(subject.status().Leader == 0, "it was elected by a stranger")
 		c.sleep(2 * moment)
@@ -137,13 +137,13 @@ func TestStrangersVoteOnlyHastensTheNextCampaign(t *testing.T) {
 	})
 }
 
-func TestLeaderThatNeedsAStrangerCampaignsAtOnce(t *testing.T) {
+func TestLeaderThatNeedsAnUnknownIncarnationCampaignsAtOnce(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		subject, first, second := stageRestarted(c)
 		second.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
 		appended := first.await(raftpb.MsgApp)
-		second.boot++
-		for _, p := range []*puppet{first, second} {
+		second.incarnation++
+		for _, p := range []*fakePeer{first, second} {
 			p.say(raftpb.MsgAppResp, &raftgroup.Message{Term: appended.Term, Index: appended.Index + 1})
 		}
 		c.check(subject.status().Committed <= appended.Index, "it committed with a stranger")
@@ -155,7 +155,7 @@ func TestLeaderThatNeedsAStrangerCampaignsAtOnce(t *testing.T) {
 	})
 }
 
-func TestVotelessAnswerDoesNotCountThoughItsBootIsKnown(t *testing.T) {
+func TestVotelessAnswerDoesNotCountThoughItsIncarnationIsKnown(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		subject, first, second := stageRestarted(c)
 		second.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
@@ -173,7 +173,7 @@ func proposeInVain(c *cluster, subject *node) *task.Future[string] {
 	return proposed
 }
 
-func TestHeartbeatCommitsOnlyWhatThisBootAcknowledged(t *testing.T) {
+func TestHeartbeatCommitsOnlyWhatThisIncarnationAcknowledged(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		subject, leader, _ := stage(c)
 		before := subject.status()

@@ -22,24 +22,24 @@ const (
 // group is this node's replica of one Raft group. Its methods need the mutex,
 // which do takes.
 type group struct {
-	host    *Host
-	id      uint32
-	self    uint64
-	boot    uint64 // this replica's nonce
-	logger  *slog.Logger
-	applier *applier
-	stopped atomic.Bool
+	host        *Host
+	id          uint32
+	self        uint64
+	incarnation uint64 // this replica's nonce
+	logger      *slog.Logger
+	applier     *applier
+	stopped     atomic.Bool
 
-	mu       sync.Mutex
-	node     *raft.RawNode
-	log      *replicaLog
-	applied  *State            // replaced, never changed
-	history  *timeline.History // as of applied; replaced, never changed
-	accepted acceptance
-	disputed bool   // a witness has seen what this node lacks, since the last timeline began
-	flushed  uint64 // the store would survive a crash with this index applied
-	standing Standing
-	ticks    int
+	mu            sync.Mutex
+	node          *raft.RawNode
+	log           *replicaLog
+	applied       *State            // replaced, never changed
+	history       *timeline.History // as of applied; replaced, never changed
+	accepted      acceptance
+	disputed      bool   // a witness has seen what this node lacks, since the last timeline began
+	flushed       uint64 // the store would survive a crash with this index applied
+	recoveryState RecoveryState
+	ticks         int
 
 	known     known
 	election  election
@@ -67,7 +67,7 @@ type known struct {
 
 func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
 	g := &group{
-		host: h, id: id, self: h.config.ID, boot: h.rt.Random(),
+		host: h, id: id, self: h.config.ID, incarnation: h.rt.Random(),
 		logger:    h.config.Logger.With("group", id),
 		log:       log,
 		applied:   state,
@@ -76,7 +76,7 @@ func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
 		sendingTo: map[uint64]bool{},
 	}
 	if log.onceConfirmed {
-		g.standing = Unconfirmed
+		g.recoveryState = Unconfirmed
 	}
 	g.applier = newApplier(g, state)
 	g.election.deadline = 1 + g.randomTicks(eagerTicks)

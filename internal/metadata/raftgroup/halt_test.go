@@ -14,8 +14,8 @@ import (
 
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/protocol"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 var errTooLong = errors.New("this program knows no commands so long")

@@ -15,7 +15,7 @@ import (
 type Host struct {
 	config   Config
 	rt       task.Runtime
-	writer   *logWriter
+	writer   *walWriter
 	outbox   *outbox
 	cadence  cadence
 	appliers *appliers
@@ -25,8 +25,8 @@ type Host struct {
 	lastSlot atomic.Uint32 // no key space is used twice in one boot
 	ticks    atomic.Int64
 
-	testimony              atomic.Pointer[datedTestimony]
-	wantTestimony, newLead task.Signal
+	witnessReport              atomic.Pointer[datedWitnessReport]
+	wantWitnessReport, newLead task.Signal
 
 	mu      sync.RWMutex
 	groups  []*group // sorted; replaced, never changed
@@ -46,12 +46,12 @@ func (h *Host) Run(ctx context.Context) error {
 	h.mu.Lock()
 	h.running, h.stop = ctx, cancel
 	h.spawnLocked(h.appliers.work)
-	h.spawnLocked(h.appliers.serveResting)
+	h.spawnLocked(h.appliers.serveDelayed)
 	h.spawnLocked(h.outbox.run)
 	h.spawnLocked(h.cadence.run)
 	h.spawnLocked(h.runTicker)
 	h.spawnLocked(h.runCheckpoints)
-	h.spawnLocked(h.runTestimonies)
+	h.spawnLocked(h.runWitnessReports)
 	h.mu.Unlock()
 
 	err := h.writer.run(ctx)
@@ -148,8 +148,8 @@ func (h *Host) group(id uint32) *group {
 	return nil
 }
 
-// groupOrBlank creates an empty replica if there is none, and it can.
-func (h *Host) groupOrBlank(id uint32) *group {
+// groupOrEmpty creates an empty replica if there is none, and it can.
+func (h *Host) groupOrEmpty(id uint32) *group {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	at, found := findGroup(h.groups, id)

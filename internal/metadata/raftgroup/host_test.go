@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 func TestFollowerNamesTheLeader(t *testing.T) {

@@ -31,8 +31,8 @@ func slotPrefix(group, slot uint32) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(prefix, group), slot)
 }
 
-// SeamsAt keeps each machine's keys from one on apart from those before it, and from other machines'.
-func SeamsAt(machineKey []byte) kv.Seams {
+// SplitPointsAt keeps each machine's keys from one on apart from those before it, and from other machines'.
+func SplitPointsAt(machineKey []byte) kv.SplitPoints {
 	return func(key []byte) []byte {
 		if len(key) < slotPrefixBytes || key[0] != dataTag {
 			return nil

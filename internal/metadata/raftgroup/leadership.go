@@ -9,18 +9,18 @@ type leadership struct {
 	reads     reads
 	// changeIndex is where the latest change of members stands in the log.
 	changeIndex uint64
-	// timeless is set if it could not tell the time at the last tick.
-	timeless bool
+	// timeUnknown is set if it could not tell the time at the last tick.
+	timeUnknown bool
 }
 
 // follower is what one boot of a member has said in this term.
 type follower struct {
-	heard     bool
-	heardTick int
-	boot      uint64
-	standing  Standing
+	heard         bool
+	heardTick     int
+	incarnation   uint64
+	recoveryState RecoveryState
 	// Neither a voteless member nor a stranger is part of any quorum.
-	voteless, stranger bool
+	voteless, unknownIncarnation bool
 	// appended and read are what it has acknowledged; the shown ones are as
 	// much of that as the library has been told.
 	appended, appendedShown uint64
@@ -41,7 +41,7 @@ type follower struct {
 func (g *group) beginLeadership() {
 	g.lead = &leadership{term: g.known.term, sinceTick: g.ticks, followers: map[uint64]*follower{}}
 	g.lead.track(g.known.members)
-	*g.lead.followers[g.self] = follower{heard: true, heardTick: g.ticks, boot: g.boot, standing: g.standing}
+	*g.lead.followers[g.self] = follower{heard: true, heardTick: g.ticks, incarnation: g.incarnation, recoveryState: g.recoveryState}
 	g.logger.Debug("leading", "term", g.known.term)
 	// It comes before any command, and before any replica is confirmed.
 	if g.election.witnessed || g.acceptedRecoveries() > 0 {

@@ -85,7 +85,7 @@ func TestUncommittedTailIsReplaced(t *testing.T) {
 	})
 }
 
-func TestLostStoreMakesTheReplicaBlank(t *testing.T) {
+func TestLostStoreMakesTheReplicaEmpty(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		leader := c.settle(c.nodes...)
 		c.save(leader, 5, 0)
@@ -94,7 +94,7 @@ func TestLostStoreMakesTheReplicaBlank(t *testing.T) {
 		c.wipe(leader)
 		leader.disk = log
 		c.start(leader)
-		c.check(leader.status().Standing == raftgroup.Blank, "it came back %v", leader.status().Standing)
+		c.check(leader.status().RecoveryState == raftgroup.Empty, "it came back %v", leader.status().RecoveryState)
 		c.converge(c.nodes...)
 	})
 }

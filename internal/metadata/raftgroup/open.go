@@ -52,12 +52,12 @@ func Open(config Config) (*Host, error) {
 		dropped:  map[uint32]bool{},
 		idle:     task.NewSignal(),
 
-		wantTestimony: task.NewSignal(),
-		newLead:       task.NewSignal(),
+		wantWitnessReport: task.NewSignal(),
+		newLead:           task.NewSignal(),
 	}
 	h.outbox = newOutbox(config, clocks)
 	h.cadence.host, h.cadence.wake = h, task.NewSignal()
-	h.writer, h.appliers = newLogWriter(h), newAppliers(h)
+	h.writer, h.appliers = newWALWriter(h), newAppliers(h)
 	for _, id := range slices.Sorted(maps.Keys(states)) {
 		h.recoverGroup(id, cmp.Or(logs[id], &replicaLog{}), states[id])
 	}
@@ -71,7 +71,7 @@ func Open(config Config) (*Host, error) {
 	sweepSlots(config.Store, states)
 	config.Store.Flush()
 	// A fresh segment records what recovery decided, and leaves any torn tail behind.
-	if h.writer.segment, err = createSegment(config.Dir, lastSegment+1, uint32(h.rt.Random()), h.image()); err != nil {
+	if h.writer.segment, err = createSegment(config.Dir, lastSegment+1, uint32(h.rt.Random()), h.checkpoint()); err != nil {
 		return nil, fmt.Errorf("start a segment of the Raft log: %w", err)
 	}
 	return h, nil

@@ -24,12 +24,12 @@ type outbox struct {
 	wake   task.Signal
 
 	mu        sync.Mutex
-	parcels   []parcel
+	batches   []peerBatch
 	sizeBytes int
 	sending   bool // by one goroutine at a time, which keeps the order
 }
 
-type parcel struct {
+type peerBatch struct {
 	to        uint64
 	messages  []*Message
 	sizeBytes int
@@ -47,11 +47,11 @@ func (o *outbox) post(to uint64, m *Message) {
 		return
 	}
 	o.sizeBytes += size
-	at := slices.IndexFunc(o.parcels, func(p parcel) bool { return p.to == to && p.sizeBytes < envelopeBytes })
+	at := slices.IndexFunc(o.batches, func(p peerBatch) bool { return p.to == to && p.sizeBytes < envelopeBytes })
 	if at < 0 {
-		at, o.parcels = len(o.parcels), append(o.parcels, parcel{to: to})
+		at, o.batches = len(o.batches), append(o.batches, peerBatch{to: to})
 	}
-	p := &o.parcels[at]
+	p := &o.batches[at]
 	p.messages, p.sizeBytes = append(p.messages, m), p.sizeBytes+size
 }
 
@@ -59,19 +59,19 @@ func (o *outbox) post(to uint64, m *Message) {
 // block, and keeps its caller for one round only: what comes meanwhile is left to outbox.run.
 func (o *outbox) sendPosted() {
 	o.mu.Lock()
-	if o.sending || len(o.parcels) == 0 {
+	if o.sending || len(o.batches) == 0 {
 		o.mu.Unlock()
 		return
 	}
-	parcels := o.parcels
-	o.parcels, o.sizeBytes, o.sending = nil, 0, true
+	batches := o.batches
+	o.batches, o.sizeBytes, o.sending = nil, 0, true
 	o.mu.Unlock()
-	for _, p := range parcels {
+	for _, p := range batches {
 		o.send(p)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.sending = false; len(o.parcels) > 0 {
+	if o.sending = false; len(o.batches) > 0 {
 		o.wake.Notify()
 	}
 }
@@ -82,7 +82,7 @@ func (o *outbox) run(ctx context.Context) {
 	}
 }
 
-func (o *outbox) send(p parcel) {
+func (o *outbox) send(p peerBatch) {
 	address := o.config.Address(p.to)
 	if address == "" {
 		return
@@ -90,5 +90,5 @@ func (o *outbox) send(p parcel) {
 	envelope := &Envelope{From: o.config.ID, Messages: p.messages}
 	o.clocks.sign(envelope)
 	// An envelope that is refused is one more that was lost.
-	_ = o.config.Network.Send(address, rpc.Route{Name: envelopeRoute, Lane: rpc.Express}, envelope)
+	_ = o.config.Network.Send(address, rpc.Route{Name: envelopeRoute, Class: rpc.Small}, envelope)
 }

@@ -41,7 +41,7 @@ func TestPausedCandidateAndTwoOldDisksInTurn(t *testing.T) {
 		restoreFirst, restoreSecond := c.backUp(first), c.backUp(second)
 		askFirst, askSecond := c.delay(sleeper, first), c.delay(sleeper, second)
 		c.split(sleeper, supporter)
-		c.network.Mend(address(first.id), address(sleeper.id))
+		c.network.Reconnect(address(first.id), address(sleeper.id))
 		c.on(first, func(context.Context) { first.host.TransferLeadership(theGroup, sleeper.id) })
 		c.sleep(moment)
 		sleeper.process.Pause()

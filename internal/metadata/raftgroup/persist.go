@@ -66,7 +66,7 @@ func (g *group) persist(m *raftpb.Message, ready *raft.Ready) {
 }
 
 func (g *group) newRecord() *Record {
-	return &Record{Group: g.id, Term: g.known.term, Vote: g.known.vote, Commit: g.known.commit, OnceConfirmed: g.standing != Blank}
+	return &Record{Group: g.id, Term: g.known.term, Vote: g.known.vote, Commit: g.known.commit, OnceConfirmed: g.recoveryState != Empty}
 }
 
 func (g *group) submit(job write) {
@@ -112,7 +112,7 @@ func (g *group) deliver(replies []reply) {
 	for _, r := range replies {
 		switch r.local.GetType() {
 		case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-			g.gateVote(r.local, g.standing)
+			g.gateVote(r.local, g.recoveryState)
 		case raftpb.MsgAppResp:
 			g.gateOwnAppend(r.local)
 		case raftpb.MsgStorageAppendResp:

@@ -6,24 +6,24 @@ package raftgroup
 // at most one disk is stale. So they are a quorum if the confirmed ones are a
 // majority; or if those that are not blank are a majority even without any one
 // of them; or if nobody is missing.
-func isQuorum(voters []uint64, present func(node uint64) (Standing, bool)) bool {
+func isQuorum(voters []uint64, present func(node uint64) (RecoveryState, bool)) bool {
 	var count [Confirmed + 1]int
 	for _, node := range voters {
-		if standing, ok := present(node); ok {
-			count[standing]++
+		if recoveryState, ok := present(node); ok {
+			count[recoveryState]++
 		}
 	}
 	majority := len(voters)/2 + 1
-	notBlank := count[Confirmed] + count[Unconfirmed]
-	return count[Confirmed] >= majority || notBlank > majority || (len(voters) > 0 && notBlank+count[Blank] == len(voters))
+	notEmpty := count[Confirmed] + count[Unconfirmed]
+	return count[Confirmed] >= majority || notEmpty > majority || (len(voters) > 0 && notEmpty+count[Empty] == len(voters))
 }
 
 // isConfirmedMajority reports whether the voters that are present are a quorum without
 // any disk that may be old.
-func isConfirmedMajority(voters []uint64, present func(node uint64) (Standing, bool)) bool {
+func isConfirmedMajority(voters []uint64, present func(node uint64) (RecoveryState, bool)) bool {
 	confirmed := 0
 	for _, node := range voters {
-		if standing, ok := present(node); ok && standing == Confirmed {
+		if recoveryState, ok := present(node); ok && recoveryState == Confirmed {
 			confirmed++
 		}
 	}
@@ -31,13 +31,13 @@ func isConfirmedMajority(voters []uint64, present func(node uint64) (Standing, b
 }
 
 // quorumValue returns the highest value that a quorum has reached, or zero.
-func quorumValue(voters []uint64, reached func(node uint64) (uint64, Standing)) uint64 {
+func quorumValue(voters []uint64, reached func(node uint64) (uint64, RecoveryState)) uint64 {
 	var highest uint64
 	for _, candidate := range voters {
 		value, _ := reached(candidate)
-		if value > highest && isQuorum(voters, func(node uint64) (Standing, bool) {
-			theirs, standing := reached(node)
-			return standing, theirs >= value
+		if value > highest && isQuorum(voters, func(node uint64) (RecoveryState, bool) {
+			theirs, recoveryState := reached(node)
+			return recoveryState, theirs >= value
 		}) {
 			highest = value
 		}

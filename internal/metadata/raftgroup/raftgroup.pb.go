@@ -96,13 +96,13 @@ type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The nonce that the sending replica drew when it started.
-	Boot     uint64 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
-	Standing uint32 `protobuf:"varint,3,opt,name=standing,proto3" json:"standing,omitempty"`
-	Type     int32  `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
-	Term     uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm  uint64 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index    uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	Commit   uint64 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RecoveryState uint32 `protobuf:"varint,3,opt,name=recovery_state,json=recoveryState,proto3" json:"recovery_state,omitempty"`
+	Type          int32  `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm       uint64 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index         uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Commit        uint64 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
 	// They follow index without a gap.
 	Entries    []*Entry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	Reject     bool     `protobuf:"varint,10,opt,name=reject,proto3" json:"reject,omitempty"`
@@ -112,7 +112,7 @@ type Message struct {
 	// In a request for a vote: do not wait for the present leader to fall silent.
 	Forced bool `protobuf:"varint,13,opt,name=forced,proto3" json:"forced,omitempty"`
 	// In a vote: the boot of the candidate that asked for it.
-	CandidateBoot uint64 `protobuf:"fixed64,14,opt,name=candidate_boot,json=candidateBoot,proto3" json:"candidate_boot,omitempty"`
+	CandidateIncarnation uint64 `protobuf:"fixed64,14,opt,name=candidate_incarnation,json=candidateIncarnation,proto3" json:"candidate_incarnation,omitempty"`
 	// The sender knows that it has left the group, or has yet to be admitted, and must be part of no quorum.
 	Voteless      bool `protobuf:"varint,15,opt,name=voteless,proto3" json:"voteless,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -156,16 +156,16 @@ func (x *Message) GetGroup() uint32 {
 	return 0
 }
 
-func (x *Message) GetBoot() uint64 {
+func (x *Message) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Boot
+		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *Message) GetStanding() uint32 {
+func (x *Message) GetRecoveryState() uint32 {
 	if x != nil {
-		return x.Standing
+		return x.RecoveryState
 	}
 	return 0
 }
@@ -240,9 +240,9 @@ func (x *Message) GetForced() bool {
 	return false
 }
 
-func (x *Message) GetCandidateBoot() uint64 {
+func (x *Message) GetCandidateIncarnation() uint64 {
 	if x != nil {
-		return x.CandidateBoot
+		return x.CandidateIncarnation
 	}
 	return 0
 }
@@ -816,11 +816,11 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
 	"\bmessages\x18\x03 \x03(\v2\x19.quarry.raftgroup.MessageR\bmessages\x12*\n" +
-	"\x11agreed_unix_nanos\x18\x04 \x01(\x10R\x0fagreedUnixNanos\"\x9d\x03\n" +
+	"\x11agreed_unix_nanos\x18\x04 \x01(\x10R\x0fagreedUnixNanos\"\xc4\x03\n" +
 	"\aMessage\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1a\n" +
-	"\bstanding\x18\x03 \x01(\rR\bstanding\x12\x12\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
+	"\x0erecovery_state\x18\x03 \x01(\rR\rrecoveryState\x12\x12\n" +
 	"\x04type\x18\x04 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x06 \x01(\x04R\alogTerm\x12\x14\n" +
@@ -832,8 +832,8 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\vreject_hint\x18\v \x01(\x04R\n" +
 	"rejectHint\x12\x14\n" +
 	"\x05reads\x18\f \x01(\x04R\x05reads\x12\x16\n" +
-	"\x06forced\x18\r \x01(\bR\x06forced\x12%\n" +
-	"\x0ecandidate_boot\x18\x0e \x01(\x06R\rcandidateBoot\x12\x1a\n" +
+	"\x06forced\x18\r \x01(\bR\x06forced\x123\n" +
+	"\x15candidate_incarnation\x18\x0e \x01(\x06R\x14candidateIncarnation\x12\x1a\n" +
 	"\bvoteless\x18\x0f \x01(\bR\bvoteless\"X\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +

@@ -52,8 +52,8 @@ func (m *Message) CloneVT() *Message {
 	}
 	r := new(Message)
 	r.Group = m.Group
-	r.Boot = m.Boot
-	r.Standing = m.Standing
+	r.Incarnation = m.Incarnation
+	r.RecoveryState = m.RecoveryState
 	r.Type = m.Type
 	r.Term = m.Term
 	r.LogTerm = m.LogTerm
@@ -63,7 +63,7 @@ func (m *Message) CloneVT() *Message {
 	r.RejectHint = m.RejectHint
 	r.Reads = m.Reads
 	r.Forced = m.Forced
-	r.CandidateBoot = m.CandidateBoot
+	r.CandidateIncarnation = m.CandidateIncarnation
 	r.Voteless = m.Voteless
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
@@ -331,10 +331,10 @@ func (this *Message) EqualVT(that *Message) bool {
 	if this.Group != that.Group {
 		return false
 	}
-	if this.Boot != that.Boot {
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
-	if this.Standing != that.Standing {
+	if this.RecoveryState != that.RecoveryState {
 		return false
 	}
 	if this.Type != that.Type {
@@ -381,7 +381,7 @@ func (this *Message) EqualVT(that *Message) bool {
 	if this.Forced != that.Forced {
 		return false
 	}
-	if this.CandidateBoot != that.CandidateBoot {
+	if this.CandidateIncarnation != that.CandidateIncarnation {
 		return false
 	}
 	if this.Voteless != that.Voteless {
@@ -774,9 +774,9 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.CandidateBoot != 0 {
+	if m.CandidateIncarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CandidateBoot))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CandidateIncarnation))
 		i--
 		dAtA[i] = 0x71
 	}
@@ -847,14 +847,14 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Standing != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Standing))
+	if m.RecoveryState != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryState))
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Boot != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -1405,11 +1405,11 @@ func (m *Message) SizeVT() (n int) {
 	if m.Group != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
 	}
-	if m.Boot != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
-	if m.Standing != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Standing))
+	if m.RecoveryState != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryState))
 	}
 	if m.Type != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Type))
@@ -1444,7 +1444,7 @@ func (m *Message) SizeVT() (n int) {
 	if m.Forced {
 		n += 2
 	}
-	if m.CandidateBoot != 0 {
+	if m.CandidateIncarnation != 0 {
 		n += 9
 	}
 	if m.Voteless {
@@ -1823,19 +1823,19 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Boot = 0
+			m.Incarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Standing", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryState", wireType)
 			}
-			m.Standing = 0
+			m.RecoveryState = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1845,7 +1845,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Standing |= uint32(b&0x7F) << shift
+				m.RecoveryState |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2059,13 +2059,13 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			m.Forced = bool(v != 0)
 		case 14:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CandidateBoot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateIncarnation", wireType)
 			}
-			m.CandidateBoot = 0
+			m.CandidateIncarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CandidateBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.CandidateIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 15:
 			if wireType != 0 {
@@ -3503,19 +3503,19 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Boot = 0
+			m.Incarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Standing", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryState", wireType)
 			}
-			m.Standing = 0
+			m.RecoveryState = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3525,7 +3525,7 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Standing |= uint32(b&0x7F) << shift
+				m.RecoveryState |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3739,13 +3739,13 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Forced = bool(v != 0)
 		case 14:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CandidateBoot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateIncarnation", wireType)
 			}
-			m.CandidateBoot = 0
+			m.CandidateIncarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CandidateBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.CandidateIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 15:
 			if wireType != 0 {

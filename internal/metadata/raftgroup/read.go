@@ -9,9 +9,9 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 )
 
-// narrowPatience is how long a reader waits for the quickest quorum before all members
+// narrowTimeout is how long a reader waits for the quickest quorum before all members
 // are asked, and so the most that a follower which stalls can cost it.
-const narrowPatience = 2 * time.Millisecond
+const narrowTimeout = 2 * time.Millisecond
 
 // View is a group's keys at one index of its log. It must be closed.
 type View struct {
@@ -30,7 +30,7 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 	if g.do(func() { round, err = g.joinRead() }); err != nil {
 		return nil, err
 	}
-	if !h.rt.Wait(ctx, round.done, narrowPatience) {
+	if !h.rt.Wait(ctx, round.done, narrowTimeout) {
 		if g.do(func() { g.widen(round) }); !h.rt.Wait(ctx, round.done, task.Forever) {
 			return nil, fmt.Errorf("wait for a quorum of group %d: %w", group, ctx.Err())
 		}

@@ -67,9 +67,9 @@ func (g *group) advanceReads() {
 
 func (g *group) askForRead() {
 	r := &g.lead.reads
-	r.asking.wide = r.asking.wide || !isQuorum(g.known.members.voters, func(node uint64) (Standing, bool) {
-		standing, supporting := g.supporting(node)
-		return standing, supporting && slices.Contains(r.quickest, node)
+	r.asking.wide = r.asking.wide || !isQuorum(g.known.members.voters, func(node uint64) (RecoveryState, bool) {
+		recoveryState, supporting := g.supporting(node)
+		return recoveryState, supporting && slices.Contains(r.quickest, node)
 	})
 	g.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.asking.number))
 }

@@ -19,7 +19,7 @@ func (h *Host) Register(mux rpc.Mux) {
 	mux[envelopeRoute] = func(ctx context.Context, request []byte) (rpc.Message, error) {
 		return nil, h.receiveEnvelope(ctx, request)
 	}
-	rpc.Handle(mux, rpc.Route{Name: pageRoute, Lane: rpc.Bulk}, h.receivePage)
+	rpc.Handle(mux, rpc.Route{Name: pageRoute, Class: rpc.Bulk}, h.receivePage)
 }
 
 func (h *Host) isPeer(node uint64) bool { return isNodeID(node) && node != h.config.ID }
@@ -42,7 +42,7 @@ func (h *Host) receiveEnvelope(connection context.Context, request []byte) error
 		g := h.group(m.Group)
 		if g == nil && (m.kind() == raftpb.MsgHeartbeat || m.kind() == raftpb.MsgApp ||
 			m.kind() == raftpb.MsgPreVote && h.config.MayVote(m.Group)) {
-			g = h.groupOrBlank(m.Group)
+			g = h.groupOrEmpty(m.Group)
 		}
 		g.doUnsent(func() { g.receive(envelope.From, m) })
 	}
@@ -53,7 +53,7 @@ func (h *Host) receiveEnvelope(connection context.Context, request []byte) error
 // receive is the gate: every message from a peer reaches the library through it.
 func (g *group) receive(from uint64, m *Message) {
 	if g.known.members.has(from) {
-		g.contacts[from] = contact{boot: m.Boot, standing: Standing(m.Standing), tick: g.ticks}
+		g.contacts[from] = contact{incarnation: m.Incarnation, recoveryState: RecoveryState(m.RecoveryState), tick: g.ticks}
 	}
 	switch m.kind() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:

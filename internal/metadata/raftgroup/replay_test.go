@@ -84,7 +84,7 @@ func FuzzReplayFrame(f *testing.F) {
 		for group, log := range logs {
 			log.reconcile(&State{Index: index, Term: term})
 			var copied replicaLog
-			if !copied.add(log.image(group, index)) || copied.lastIndex() != log.lastIndex() || copied.baseIndex != index {
+			if !copied.add(log.checkpoint(group, index)) || copied.lastIndex() != log.lastIndex() || copied.baseIndex != index {
 				t.Fatalf("the image of %+v gave %+v", log, copied)
 			}
 		}

@@ -85,8 +85,8 @@ func (l *replicaLog) reconcile(state *State) {
 	l.commit = min(max(l.commit, state.Index), l.lastIndex())
 }
 
-// image returns a record of all that a store flushed up to an index still needs.
-func (l *replicaLog) image(group uint32, flushed uint64) *Record {
+// checkpoint returns a record of all that a store flushed up to an index still needs.
+func (l *replicaLog) checkpoint(group uint32, flushed uint64) *Record {
 	index := min(max(flushed, l.baseIndex), l.lastIndex())
 	term, _ := l.termAt(index)
 	var entries []*Entry

@@ -47,23 +47,23 @@ func headroomBytes(segmentBytes int64) int64 {
 
 // segment is the file that the log is being written to.
 type segment struct {
-	file       disk.File
-	number     uint64
-	salt       uint32
-	frames     uint64
-	sizeBytes  int64 // up to the end of the last frame
-	fileBytes  int64
-	imageBytes int64
-	buffer     []byte
+	file            disk.File
+	number          uint64
+	salt            uint32
+	frames          uint64
+	sizeBytes       int64 // up to the end of the last frame
+	fileBytes       int64
+	checkpointBytes int64
+	buffer          []byte
 }
 
 // createSegment makes image the whole log, in a new file, and removes all others.
-func createSegment(dir disk.Dir, number uint64, salt uint32, image *Frame) (*segment, error) {
+func createSegment(dir disk.Dir, number uint64, salt uint32, checkpoint *Frame) (*segment, error) {
 	if err := dir.Remove(draftName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	s := &segment{number: number, salt: salt}
-	if err := s.publish(dir, image); err != nil {
+	if err := s.publish(dir, checkpoint); err != nil {
 		return nil, err
 	}
 	names, err := dir.List()
@@ -80,9 +80,9 @@ func createSegment(dir disk.Dir, number uint64, salt uint32, image *Frame) (*seg
 
 // succeed makes image the whole log, in the next segment. This one's file becomes
 // the draft for the segment after that.
-func (s *segment) succeed(dir disk.Dir, image *Frame) (*segment, error) {
+func (s *segment) succeed(dir disk.Dir, checkpoint *Frame) (*segment, error) {
 	next := &segment{number: s.number + 1, salt: s.salt + 1, buffer: s.buffer}
-	if err := next.publish(dir, image); err != nil {
+	if err := next.publish(dir, checkpoint); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(s.file.Close(), dir.Rename(segmentName(s.number), draftName)); err != nil {
@@ -92,7 +92,7 @@ func (s *segment) succeed(dir disk.Dir, image *Frame) (*segment, error) {
 }
 
 // publish writes the image over the draft, and gives that the segment's name.
-func (s *segment) publish(dir disk.Dir, image *Frame) (err error) {
+func (s *segment) publish(dir disk.Dir, checkpoint *Frame) (err error) {
 	if info, missing := dir.Stat(draftName); missing == nil {
 		s.fileBytes = info.SizeBytes
 		s.file, err = dir.Open(draftName)
@@ -103,7 +103,7 @@ func (s *segment) publish(dir disk.Dir, image *Frame) (err error) {
 		return err
 	}
 	header := binary.LittleEndian.AppendUint32(append(s.buffer[:0], segmentMagic...), segmentVersion)
-	if err = s.write(binary.LittleEndian.AppendUint32(header, s.salt), image, 0); err == nil {
+	if err = s.write(binary.LittleEndian.AppendUint32(header, s.salt), checkpoint, 0); err == nil {
 		err = dir.Rename(draftName, segmentName(s.number))
 	}
 	if err == nil {
@@ -112,7 +112,7 @@ func (s *segment) publish(dir disk.Dir, image *Frame) (err error) {
 	if err != nil {
 		return errors.Join(err, s.file.Close())
 	}
-	s.imageBytes = s.sizeBytes
+	s.checkpointBytes = s.sizeBytes
 	return nil
 }
 

@@ -113,5 +113,5 @@ func (h *Host) sendPage(ctx context.Context, to uint64, page *Page) error {
 	}
 	ctx, cancel := h.rt.WithTimeout(ctx, pageTimeout)
 	defer cancel()
-	return h.config.Network.Call(ctx, address, rpc.Route{Name: pageRoute, Lane: rpc.Bulk}, page, &PageReceipt{})
+	return h.config.Network.Call(ctx, address, rpc.Route{Name: pageRoute, Class: rpc.Bulk}, page, &PageReceipt{})
 }

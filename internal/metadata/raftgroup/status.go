@@ -12,7 +12,7 @@ import (
 type GroupStatus struct {
 	Group                            uint32
 	Leader, Term, Applied, Committed uint64
-	Standing                         Standing
+	RecoveryState                    RecoveryState
 	Voters, Learners                 []uint64
 	// CaughtUp is set on the leader: the members, itself included, that are
 	// confirmed, answer, and are being sent entries as they come.
@@ -28,8 +28,8 @@ type GroupStatus struct {
 	Objection Objection
 	// Founded is set once the replica has applied the beginning of its group's first timeline.
 	Founded bool
-	// Timeless is set on a leader that cannot tell the time.
-	Timeless bool
+	// TimeUnknown is set on a leader that cannot tell the time.
+	TimeUnknown bool
 }
 
 // Status describes every replica, in order of group.
@@ -48,9 +48,9 @@ func (h *Host) Status() []GroupStatus {
 func (g *group) status() GroupStatus {
 	k, waiting := g.known, g.waiting()
 	return GroupStatus{
-		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, Standing: g.standing,
+		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, RecoveryState: g.recoveryState,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
-		CaughtUp: g.caughtUp(), Timeless: g.established() && g.lead.timeless, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
+		CaughtUp: g.caughtUp(), TimeUnknown: g.established() && g.lead.timeUnknown, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
 		Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
 }
@@ -61,7 +61,7 @@ func (g *group) caughtUp() []uint64 {
 	}
 	var nodes []uint64
 	g.node.WithProgress(func(node uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if standing, answering := g.answering(node); answering && standing == Confirmed &&
+		if recoveryState, answering := g.answering(node); answering && recoveryState == Confirmed &&
 			progress.State == tracker.StateReplicate && !progress.IsPaused() {
 			nodes = append(nodes, node)
 		}

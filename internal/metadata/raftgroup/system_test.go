@@ -13,9 +13,9 @@ import (
 
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/kv"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 const realGroups = 16
@@ -54,7 +54,7 @@ func startRealCluster(tb testing.TB, segmentBytes int64) *realCluster {
 
 func (c *realCluster) start(i int, founding map[uint32][]uint64) {
 	logger, path := slog.New(slog.DiscardHandler), filepath.Join(c.path, address(uint64(i+1)))
-	store, storeErr := kv.OpenPebble(filepath.Join(path, "store"), raftgroup.SeamsAt([]byte("m")), logger)
+	store, storeErr := kv.OpenPebble(filepath.Join(path, "store"), raftgroup.SplitPointsAt([]byte("m")), logger)
 	dir, dirErr := disk.Open(path)
 	if err := errors.Join(storeErr, dirErr); err != nil {
 		c.tb.Fatal(err)

@@ -1,8 +1,8 @@
 package raftgroup_test
 
 import (
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 // tapped is a node's network, on which the cluster overhears, loses and delays envelopes.

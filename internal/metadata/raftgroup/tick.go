@@ -12,8 +12,8 @@ import (
 const (
 	// tickInterval is also the shortest time between heartbeats.
 	tickInterval = 100 * time.Millisecond
-	// restTicks lie between the heartbeats to a follower that lacks nothing.
-	restTicks = 3
+	// idleHeartbeatTicks lie between the heartbeats to a follower that lacks nothing.
+	idleHeartbeatTicks = 3
 	// electionTicks of silence, and up to half as many more, start an election. Usually
 	// the host suspects the leader's node before that (see liveness).
 	electionTicks = 10
@@ -33,8 +33,8 @@ const (
 	// abandonTicks without a page end an incoming snapshot.
 	abandonTicks = 2 * int(pageTimeout/tickInterval)
 
-	_ = uint(overdueTicks - restTicks - 1) // Asserts that a busy node that comes to rest is not suspected.
-	_ = uint(quietTicks - restTicks - 1)   // Asserts that a leader at rest does not seem quiet, however the ticks fall.
+	_ = uint(overdueTicks - idleHeartbeatTicks - 1) // Asserts that a busy node that comes to rest is not suspected.
+	_ = uint(quietTicks - idleHeartbeatTicks - 1)   // Asserts that a leader at rest does not seem quiet, however the ticks fall.
 )
 
 func (h *Host) runTicker(ctx context.Context) {

@@ -11,17 +11,17 @@ import (
 
 // contact is the last word from a member, in whatever term.
 type contact struct {
-	boot     uint64
-	standing Standing
-	tick     int
+	incarnation   uint64
+	recoveryState RecoveryState
+	tick          int
 }
 
-func (g *group) inContact(node uint64) (Standing, bool) {
+func (g *group) inContact(node uint64) (RecoveryState, bool) {
 	if node == g.self {
-		return g.standing, true
+		return g.recoveryState, true
 	}
 	c, ok := g.contacts[node]
-	return c.standing, ok && g.ticks-c.tick <= silentTicks
+	return c.recoveryState, ok && g.ticks-c.tick <= silentTicks
 }
 
 func (g *group) waiting() string {
@@ -48,12 +48,12 @@ func (g *group) explainNoQuorum() string {
 	var reasons []string
 	for _, node := range g.known.members.voters {
 		name := cmp.Or(g.host.config.Name(node), fmt.Sprint("node ", node))
-		switch standing, present := g.inContact(node); {
+		switch recoveryState, present := g.inContact(node); {
 		case !present:
 			reasons = append(reasons, name+" does not answer")
-		case standing == Unconfirmed:
+		case recoveryState == Unconfirmed:
 			reasons = append(reasons, name+" has restarted, and cannot tell whether its disk is up to date")
-		case standing == Blank:
+		case recoveryState == Empty:
 			reasons = append(reasons, name+" has a new disk")
 		}
 	}

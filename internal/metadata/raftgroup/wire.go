@@ -23,7 +23,7 @@ func (m *Message) kind() raftpb.MessageType { return raftpb.MessageType(m.Type) 
 // wellFormed reports whether some replica could have sent the message. The
 // library trusts its peers, and panics at much that this refuses.
 func (m *Message) wellFormed() bool {
-	if m.Term == 0 || max(m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint) > maxCounter || Standing(m.Standing) > Confirmed {
+	if m.Term == 0 || max(m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint) > maxCounter || RecoveryState(m.RecoveryState) > Confirmed {
 		return false
 	}
 	switch m.kind() {

@@ -18,17 +18,17 @@ import (
 // nothing and add nothing to their logs, and remain the plain old copies that they were.
 
 const (
-	// testimonyLife is how long the witnesses' answers are used for elections.
-	testimonyLife = 5 * time.Second
-	// testimonyPause is the least time between two rounds of questions.
-	testimonyPause = 250 * time.Millisecond
+	// witnessReportLife is how long the witnesses' answers are used for elections.
+	witnessReportLife = 5 * time.Second
+	// witnessReportPause is the least time between two rounds of questions.
+	witnessReportPause = 250 * time.Millisecond
 	// acceptanceLife is how long a replica remembers that the operator accepts a loss.
 	// It is short, so that the acceptance cannot cover a later mistake.
 	acceptanceLife = 30 * time.Second
 )
 
-// Testimony is what the witnesses have seen of all groups.
-type Testimony struct {
+// WitnessReport is what the witnesses have seen of all groups.
+type WitnessReport struct {
 	Witnesses []Witness
 	// Enough is set if enough of them have answered.
 	Enough bool
@@ -46,9 +46,9 @@ type Witness struct {
 	Seen *timeline.Points
 }
 
-// datedTestimony is a testimony, and when it was asked for.
-type datedTestimony struct {
-	Testimony
+// datedWitnessReport is a testimony, and when it was asked for.
+type datedWitnessReport struct {
+	WitnessReport
 	askedAt time.Duration
 }
 
@@ -65,28 +65,28 @@ type acceptance struct {
 	until      time.Duration
 }
 
-// runTestimonies asks the witnesses whenever an election waits for them.
-func (h *Host) runTestimonies(ctx context.Context) {
-	for h.rt.Wait(ctx, h.wantTestimony, task.Forever) && ctx.Err() == nil {
+// runWitnessReports asks the witnesses whenever an election waits for them.
+func (h *Host) runWitnessReports(ctx context.Context) {
+	for h.rt.Wait(ctx, h.wantWitnessReport, task.Forever) && ctx.Err() == nil {
 		h.askWitnesses(ctx)
-		h.rt.Wait(ctx, h.wantTestimony, 0) // Those who came meanwhile get this answer too.
+		h.rt.Wait(ctx, h.wantWitnessReport, 0) // Those who came meanwhile get this answer too.
 		for _, g := range h.allGroups() {
 			g.do(g.countVotes)
 		}
-		task.Sleep(ctx, h.rt, testimonyPause)
+		task.Sleep(ctx, h.rt, witnessReportPause)
 	}
 }
 
-func (h *Host) askWitnesses(ctx context.Context) Testimony {
-	dated := &datedTestimony{askedAt: h.rt.Elapsed()}
-	dated.Testimony = h.config.AskWitnesses(ctx)
-	h.testimony.Store(dated)
-	return dated.Testimony
+func (h *Host) askWitnesses(ctx context.Context) WitnessReport {
+	dated := &datedWitnessReport{askedAt: h.rt.Elapsed()}
+	dated.WitnessReport = h.config.AskWitnesses(ctx)
+	h.witnessReport.Store(dated)
+	return dated.WitnessReport
 }
 
-func (h *Host) freshTestimony() *Testimony {
-	if t := h.testimony.Load(); t != nil && h.rt.Elapsed()-t.askedAt <= testimonyLife {
-		return &t.Testimony
+func (h *Host) freshWitnessReport() *WitnessReport {
+	if t := h.witnessReport.Load(); t != nil && h.rt.Elapsed()-t.askedAt <= witnessReportLife {
+		return &t.WitnessReport
 	}
 	return nil
 }
@@ -96,14 +96,14 @@ func (g *group) witnessesAllow() bool {
 	if g.acceptedRecoveries() > 0 {
 		return true
 	}
-	t := g.host.freshTestimony()
+	t := g.host.freshWitnessReport()
 	if t == nil || slices.ContainsFunc(g.election.grants, func(held grant) bool { return slices.Contains(t.Unheard, held.vote.GetFrom()) }) {
-		g.host.wantTestimony.Notify()
+		g.host.wantWitnessReport.Notify()
 		return false
 	}
 	objection := g.objectionIn(*t)
 	if objection.Kind != timeline.Objection_OBJECTION_NONE && objection.Witness == "" {
-		g.host.wantTestimony.Notify() // Those who are missing may be just starting.
+		g.host.wantWitnessReport.Notify() // Those who are missing may be just starting.
 	}
 	if objection.Witness != "" && objection.Kind != g.election.objection.Kind {
 		g.logger.Error("this replica may not lead: " + objection.String())
@@ -121,7 +121,7 @@ func (g *group) objection() Objection {
 }
 
 // objectionIn returns the gravest objection.
-func (g *group) objectionIn(t Testimony) (objection Objection) {
+func (g *group) objectionIn(t WitnessReport) (objection Objection) {
 	if !t.Enough {
 		objection.Kind = timeline.Objection_OBJECTION_TOO_FEW_STORES
 	}
@@ -181,11 +181,11 @@ func (o Objection) String() string {
 // Dispute says that a witness, which was away when the groups started, has seen what one of them
 // lacks. They stop, and this node's replicas lead again only with the witnesses' consent.
 func (h *Host) Dispute() {
-	h.testimony.Store(nil)
+	h.witnessReport.Store(nil)
 	for _, g := range h.allGroups() {
 		g.do(func() {
 			if g.disputed = true; g.lead != nil {
-				g.resign("a store has seen changes that the metadata lacks", raftpb.MsgHeartbeatResp)
+				g.stepDown("a store has seen changes that the metadata lacks", raftpb.MsgHeartbeatResp)
 			}
 		})
 	}

@@ -138,7 +138,7 @@ func (h *Host) awaitWriteBack(g *group) bool {
 
 // hurry has an applier store all that it has been given. It waits for that, but not for an applier that is slow.
 func (p *appliers) hurry(ctx context.Context, a *applier) {
-	const patience = 50 * time.Millisecond
+	const timeout = 50 * time.Millisecond
 	p.mu.Lock()
 	if len(a.queue) == 0 && !a.leftOpen {
 		p.mu.Unlock()
@@ -149,7 +149,7 @@ func (p *appliers) hurry(ctx context.Context, a *applier) {
 	p.place(a)
 	p.mu.Unlock()
 	p.serveAdded()
-	p.host.rt.Wait(ctx, wanted, patience)
+	p.host.rt.Wait(ctx, wanted, timeout)
 }
 
 // release gives up an applier that the caller has taken, once no reader waits

@@ -34,7 +34,7 @@ func TestAReadSeesWhatABusyLeaderHasNotYetStored(t *testing.T) {
 	})
 }
 
-func TestAnOpenBatchIsStoredAfterARest(t *testing.T) {
+func TestAnOpenBatchIsStoredAfterTheApplyDelay(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		leader := c.settle(c.nodes...)
 		c.openBatch(leader)

@@ -21,7 +21,7 @@ func (r *Roster) Recover(floor uint64) *Roster {
 	next := r.WithNodes(r.Nodes)
 	next.Version = max(r.Version, floor) + 1
 	next.DrainsChangedAt = next.Version
-	next.Rulebook = &entry.Rulebook{Revision: max(r.Rulebook.GetRevision(), floor) + 1, Rules: r.Rulebook.GetRules()}
+	next.RuleSet = &entry.RuleSet{Revision: max(r.RuleSet.GetRevision(), floor) + 1, Rules: r.RuleSet.GetRules()}
 	return next
 }
 
@@ -54,10 +54,10 @@ func (r *Roster) change(command *Command) bool {
 		return follows
 	case *Command_PutBucket:
 		return r.putBucket(c.PutBucket)
-	case *Command_DoomBucket:
-		return r.doom(c.DoomBucket)
-	case *Command_SpareBucket:
-		return r.spare(c.SpareBucket)
+	case *Command_BeginDeleteBucket:
+		return r.beginDelete(c.BeginDeleteBucket)
+	case *Command_CancelDeleteBucket:
+		return r.cancelDelete(c.CancelDeleteBucket)
 	case *Command_DeleteBucket:
 		return r.deleteBucket(c.DeleteBucket)
 	case *Command_AddKey:

@@ -32,8 +32,8 @@ func (r *Roster) putBucket(c *PutBucket) bool {
 	case !known:
 		r.Buckets = slices.Insert(slices.Clone(r.Buckets), i, c.Bucket)
 	}
-	if c.Rules != nil && !slices.EqualFunc(r.Rulebook.In(c.Bucket), c.Rules.Rules, (*entry.Rule).EqualVT) {
-		r.Rulebook = r.Rulebook.With(c.Bucket, c.Rules.Rules)
+	if c.Rules != nil && !slices.EqualFunc(r.RuleSet.In(c.Bucket), c.Rules.Rules, (*entry.Rule).EqualVT) {
+		r.RuleSet = r.RuleSet.With(c.Bucket, c.Rules.Rules)
 	}
-	return len(r.Rulebook.GetRules()) <= entry.MaxRules
+	return len(r.RuleSet.GetRules()) <= entry.MaxRules
 }

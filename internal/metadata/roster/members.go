@@ -74,8 +74,8 @@ func (r *Roster) remove(c *Remove) bool {
 	return true
 }
 
-// BarredStores returns, sorted, the stores that may never get another copy.
-func (r *Roster) BarredStores() (names []string) {
+// CordonedStores returns, sorted, the stores that may never get another copy.
+func (r *Roster) CordonedStores() (names []string) {
 	for _, n := range r.Removed {
 		if n.Role == string(config.Store) {
 			names = append(names, n.Name)

@@ -62,7 +62,7 @@ func TestADrainThatWouldBreakRedundancyIsRefused(t *testing.T) {
 func TestANodeCannotTalkItselfBackIn(t *testing.T) {
 	r := founded(3, "abc", "abcd")
 	account := r.Node("store-1").CloneVT()
-	account.Boot++
+	account.Incarnation++
 	if r = beat(drain(r, "store-1"), account); !r.Node("store-1").Draining() || !r.Reflects(account) {
 		t.Fatalf("after a restart: %v", r.Node("store-1"))
 	}

@@ -29,10 +29,10 @@ func (r *Roster) WasRemoved(name string) bool {
 	return slices.ContainsFunc(r.Removed, func(n *Node) bool { return n.Name == name })
 }
 
-// Rival returns the node, present or removed, whose name or id an account claims
+// ConflictingNode returns the node, present or removed, whose name or id an account claims
 // without being that node, or nil. An old copy of the authority issues such identities.
 // A node that was revived is also the rival of its former self.
-func (r *Roster) Rival(account *Node) *Node {
+func (r *Roster) ConflictingNode(account *Node) *Node {
 	if known := r.Node(account.Name); known != nil {
 		if known.Id == account.Id && known.Serial == account.Serial && known.RevivedAt <= account.RevivedAt {
 			return nil
@@ -48,12 +48,12 @@ func (r *Roster) Rival(account *Node) *Node {
 // Reflects reports whether a node's account of itself would change nothing.
 func (r *Roster) Reflects(account *Node) bool {
 	known := r.Node(account.Name)
-	return r.Rival(account) != nil || known != nil && asRecorded(account, known).EqualVT(known)
+	return r.ConflictingNode(account) != nil || known != nil && asRecorded(account, known).EqualVT(known)
 }
 
 // record takes in a node's account of itself, which may be its first.
 func (r *Roster) record(account *Node) bool {
-	if account.GetId() == 0 || r.Rival(account) != nil {
+	if account.GetId() == 0 || r.ConflictingNode(account) != nil {
 		return false
 	}
 	r.Nodes = slices.Clone(r.Nodes)

@@ -100,7 +100,7 @@ func (r *Roster) Shards() int { return len(r.Groups) - 1 }
 func (r *Roster) StoresEpoch() uint64 {
 	hash := xxhash.New()
 	for _, n := range r.WithRole(config.Store) {
-		_, _ = fmt.Fprintln(hash, n.Id, n.Boot, n.Serving(), n.DrainedAt) // It cannot fail.
+		_, _ = fmt.Fprintln(hash, n.Id, n.Incarnation, n.Serving(), n.DrainedAt) // It cannot fail.
 	}
 	return hash.Sum64()
 }

@@ -204,8 +204,8 @@ type Roster struct {
 	// How many keys were ever revoked.
 	Revocations uint64 `protobuf:"varint,10,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// The buckets that someone is trying to delete.
-	Dooms    []*Doom         `protobuf:"bytes,11,rep,name=dooms,proto3" json:"dooms,omitempty"`
-	Rulebook *entry.Rulebook `protobuf:"bytes,12,opt,name=rulebook,proto3" json:"rulebook,omitempty"`
+	DeleteIntents []*DeleteIntent `protobuf:"bytes,11,rep,name=delete_intents,json=deleteIntents,proto3" json:"delete_intents,omitempty"`
+	RuleSet       *entry.RuleSet  `protobuf:"bytes,12,opt,name=rule_set,json=ruleSet,proto3" json:"rule_set,omitempty"`
 	// The keys of cluster.json that have been rotated, and how often any of them has changed.
 	ClusterKeys   []*ClusterKey `protobuf:"bytes,20,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
 	Rotations     uint64        `protobuf:"varint,21,opt,name=rotations,proto3" json:"rotations,omitempty"`
@@ -313,16 +313,16 @@ func (x *Roster) GetRevocations() uint64 {
 	return 0
 }
 
-func (x *Roster) GetDooms() []*Doom {
+func (x *Roster) GetDeleteIntents() []*DeleteIntent {
 	if x != nil {
-		return x.Dooms
+		return x.DeleteIntents
 	}
 	return nil
 }
 
-func (x *Roster) GetRulebook() *entry.Rulebook {
+func (x *Roster) GetRuleSet() *entry.RuleSet {
 	if x != nil {
-		return x.Rulebook
+		return x.RuleSet
 	}
 	return nil
 }
@@ -341,8 +341,8 @@ func (x *Roster) GetRotations() uint64 {
 	return 0
 }
 
-// Doom is the intent to delete a bucket, and the roster's version that first had it.
-type Doom struct {
+// DeleteIntent is the intent to delete a bucket, and the roster's version that first had it.
+type DeleteIntent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
@@ -350,20 +350,20 @@ type Doom struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Doom) Reset() {
-	*x = Doom{}
+func (x *DeleteIntent) Reset() {
+	*x = DeleteIntent{}
 	mi := &file_internal_metadata_roster_roster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Doom) String() string {
+func (x *DeleteIntent) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Doom) ProtoMessage() {}
+func (*DeleteIntent) ProtoMessage() {}
 
-func (x *Doom) ProtoReflect() protoreflect.Message {
+func (x *DeleteIntent) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_roster_roster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -375,19 +375,19 @@ func (x *Doom) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Doom.ProtoReflect.Descriptor instead.
-func (*Doom) Descriptor() ([]byte, []int) {
+// Deprecated: Use DeleteIntent.ProtoReflect.Descriptor instead.
+func (*DeleteIntent) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Doom) GetBucket() string {
+func (x *DeleteIntent) GetBucket() string {
 	if x != nil {
 		return x.Bucket
 	}
 	return ""
 }
 
-func (x *Doom) GetVersion() uint64 {
+func (x *DeleteIntent) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
@@ -481,7 +481,7 @@ type Rebalance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// Sorted by store.
-	Tilts         []*Tilt `protobuf:"bytes,2,rep,name=tilts,proto3" json:"tilts,omitempty"`
+	Imbalances    []*Imbalance `protobuf:"bytes,2,rep,name=imbalances,proto3" json:"imbalances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,15 +523,15 @@ func (x *Rebalance) GetRound() uint64 {
 	return 0
 }
 
-func (x *Rebalance) GetTilts() []*Tilt {
+func (x *Rebalance) GetImbalances() []*Imbalance {
 	if x != nil {
-		return x.Tilts
+		return x.Imbalances
 	}
 	return nil
 }
 
-// Tilt is how far a store is from its fair share.
-type Tilt struct {
+// Imbalance is how far a store is from its fair share.
+type Imbalance struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Store       string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	StoredBytes int64                  `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
@@ -541,20 +541,20 @@ type Tilt struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tilt) Reset() {
-	*x = Tilt{}
+func (x *Imbalance) Reset() {
+	*x = Imbalance{}
 	mi := &file_internal_metadata_roster_roster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tilt) String() string {
+func (x *Imbalance) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tilt) ProtoMessage() {}
+func (*Imbalance) ProtoMessage() {}
 
-func (x *Tilt) ProtoReflect() protoreflect.Message {
+func (x *Imbalance) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_metadata_roster_roster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -566,26 +566,26 @@ func (x *Tilt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tilt.ProtoReflect.Descriptor instead.
-func (*Tilt) Descriptor() ([]byte, []int) {
+// Deprecated: Use Imbalance.ProtoReflect.Descriptor instead.
+func (*Imbalance) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Tilt) GetStore() string {
+func (x *Imbalance) GetStore() string {
 	if x != nil {
 		return x.Store
 	}
 	return ""
 }
 
-func (x *Tilt) GetStoredBytes() int64 {
+func (x *Imbalance) GetStoredBytes() int64 {
 	if x != nil {
 		return x.StoredBytes
 	}
 	return 0
 }
 
-func (x *Tilt) GetSurplusBytes() int64 {
+func (x *Imbalance) GetSurplusBytes() int64 {
 	if x != nil {
 		return x.SurplusBytes
 	}
@@ -600,12 +600,12 @@ type Node struct {
 	Rack    string                 `protobuf:"bytes,4,opt,name=rack,proto3" json:"rack,omitempty"`
 	Address string                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	// Random for each start of the process.
-	Boot uint64 `protobuf:"varint,6,opt,name=boot,proto3" json:"boot,omitempty"`
-	Disk Disk   `protobuf:"varint,7,opt,name=disk,proto3,enum=quarry.roster.Disk" json:"disk,omitempty"`
+	Incarnation uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Disk        Disk   `protobuf:"varint,7,opt,name=disk,proto3,enum=quarry.roster.Disk" json:"disk,omitempty"`
 	// The root group has not heard from it for a while.
 	Down bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
 	// A meta node whose commits were slow lately.
-	Sluggish bool `protobuf:"varint,9,opt,name=sluggish,proto3" json:"sluggish,omitempty"`
+	Slow bool `protobuf:"varint,9,opt,name=slow,proto3" json:"slow,omitempty"`
 	// The roster's version when the operator had it drained; zero while it is in service.
 	DrainedAt uint64 `protobuf:"varint,10,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
 	// From its identity; see config.Member.
@@ -682,9 +682,9 @@ func (x *Node) GetAddress() string {
 	return ""
 }
 
-func (x *Node) GetBoot() uint64 {
+func (x *Node) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Boot
+		return x.Incarnation
 	}
 	return 0
 }
@@ -703,9 +703,9 @@ func (x *Node) GetDown() bool {
 	return false
 }
 
-func (x *Node) GetSluggish() bool {
+func (x *Node) GetSlow() bool {
 	if x != nil {
-		return x.Sluggish
+		return x.Slow
 	}
 	return false
 }
@@ -984,8 +984,8 @@ type Command struct {
 	//
 	//	*Command_Node
 	//	*Command_PutBucket
-	//	*Command_DoomBucket
-	//	*Command_SpareBucket
+	//	*Command_BeginDeleteBucket
+	//	*Command_CancelDeleteBucket
 	//	*Command_DeleteBucket
 	//	*Command_Drain
 	//	*Command_Undrain
@@ -1059,25 +1059,25 @@ func (x *Command) GetPutBucket() *PutBucket {
 	return nil
 }
 
-func (x *Command) GetDoomBucket() string {
+func (x *Command) GetBeginDeleteBucket() string {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_DoomBucket); ok {
-			return x.DoomBucket
+		if x, ok := x.Kind.(*Command_BeginDeleteBucket); ok {
+			return x.BeginDeleteBucket
 		}
 	}
 	return ""
 }
 
-func (x *Command) GetSpareBucket() string {
+func (x *Command) GetCancelDeleteBucket() string {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_SpareBucket); ok {
-			return x.SpareBucket
+		if x, ok := x.Kind.(*Command_CancelDeleteBucket); ok {
+			return x.CancelDeleteBucket
 		}
 	}
 	return ""
 }
 
-func (x *Command) GetDeleteBucket() *Doom {
+func (x *Command) GetDeleteBucket() *DeleteIntent {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_DeleteBucket); ok {
 			return x.DeleteBucket
@@ -1196,17 +1196,17 @@ type Command_PutBucket struct {
 	PutBucket *PutBucket `protobuf:"bytes,30,opt,name=put_bucket,json=putBucket,proto3,oneof"`
 }
 
-type Command_DoomBucket struct {
-	DoomBucket string `protobuf:"bytes,3,opt,name=doom_bucket,json=doomBucket,proto3,oneof"`
+type Command_BeginDeleteBucket struct {
+	BeginDeleteBucket string `protobuf:"bytes,3,opt,name=begin_delete_bucket,json=beginDeleteBucket,proto3,oneof"`
 }
 
-type Command_SpareBucket struct {
-	SpareBucket string `protobuf:"bytes,4,opt,name=spare_bucket,json=spareBucket,proto3,oneof"`
+type Command_CancelDeleteBucket struct {
+	CancelDeleteBucket string `protobuf:"bytes,4,opt,name=cancel_delete_bucket,json=cancelDeleteBucket,proto3,oneof"`
 }
 
 type Command_DeleteBucket struct {
 	// Takes effect only if this very doom still stands.
-	DeleteBucket *Doom `protobuf:"bytes,5,opt,name=delete_bucket,json=deleteBucket,proto3,oneof"`
+	DeleteBucket *DeleteIntent `protobuf:"bytes,5,opt,name=delete_bucket,json=deleteBucket,proto3,oneof"`
 }
 
 type Command_Drain struct {
@@ -1256,9 +1256,9 @@ func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_PutBucket) isCommand_Kind() {}
 
-func (*Command_DoomBucket) isCommand_Kind() {}
+func (*Command_BeginDeleteBucket) isCommand_Kind() {}
 
-func (*Command_SpareBucket) isCommand_Kind() {}
+func (*Command_CancelDeleteBucket) isCommand_Kind() {}
 
 func (*Command_DeleteBucket) isCommand_Kind() {}
 
@@ -1351,7 +1351,7 @@ type PutBucket struct {
 	Bucket   string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Expected Expected               `protobuf:"varint,2,opt,name=expected,proto3,enum=quarry.roster.Expected" json:"expected,omitempty"`
 	// Unset, it leaves them as they are. Its revision is ignored.
-	Rules         *entry.Rulebook `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules         *entry.RuleSet `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1400,7 +1400,7 @@ func (x *PutBucket) GetExpected() Expected {
 	return Expected_EXPECTED_EITHER
 }
 
-func (x *PutBucket) GetRules() *entry.Rulebook {
+func (x *PutBucket) GetRules() *entry.RuleSet {
 	if x != nil {
 		return x.Rules
 	}
@@ -1631,7 +1631,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xc9\x04\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xe0\x04\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -1643,12 +1643,12 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x11drains_changed_at\x18\b \x01(\x04R\x0fdrainsChangedAt\x12&\n" +
 	"\x04keys\x18\t \x03(\v2\x12.quarry.roster.KeyR\x04keys\x12 \n" +
 	"\vrevocations\x18\n" +
-	" \x01(\x04R\vrevocations\x12)\n" +
-	"\x05dooms\x18\v \x03(\v2\x13.quarry.roster.DoomR\x05dooms\x122\n" +
-	"\brulebook\x18\f \x01(\v2\x16.quarry.entry.RulebookR\brulebook\x12<\n" +
+	" \x01(\x04R\vrevocations\x12B\n" +
+	"\x0edelete_intents\x18\v \x03(\v2\x1b.quarry.roster.DeleteIntentR\rdeleteIntents\x120\n" +
+	"\brule_set\x18\f \x01(\v2\x15.quarry.entry.RuleSetR\aruleSet\x12<\n" +
 	"\fcluster_keys\x18\x14 \x03(\v2\x19.quarry.roster.ClusterKeyR\vclusterKeys\x12\x1c\n" +
-	"\trotations\x18\x15 \x01(\x04R\trotations\"8\n" +
-	"\x04Doom\x12\x16\n" +
+	"\trotations\x18\x15 \x01(\x04R\trotations\"@\n" +
+	"\fDeleteIntent\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8f\x01\n" +
 	"\x05Group\x12\x1a\n" +
@@ -1658,24 +1658,26 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x06moving\x18\x04 \x01(\bR\x06moving\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"L\n" +
+	"generation\"[\n" +
 	"\tRebalance\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
-	"\x05tilts\x18\x02 \x03(\v2\x13.quarry.roster.TiltR\x05tilts\"d\n" +
-	"\x04Tilt\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x128\n" +
+	"\n" +
+	"imbalances\x18\x02 \x03(\v2\x18.quarry.roster.ImbalanceR\n" +
+	"imbalances\"i\n" +
+	"\tImbalance\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xd0\x02\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xd6\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x12\n" +
 	"\x04rack\x18\x04 \x01(\tR\x04rack\x12\x18\n" +
-	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04boot\x18\x06 \x01(\x04R\x04boot\x12'\n" +
+	"\aaddress\x18\x05 \x01(\tR\aaddress\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\x12'\n" +
 	"\x04disk\x18\a \x01(\x0e2\x13.quarry.roster.DiskR\x04disk\x12\x12\n" +
-	"\x04down\x18\b \x01(\bR\x04down\x12\x1a\n" +
-	"\bsluggish\x18\t \x01(\bR\bsluggish\x12\x1d\n" +
+	"\x04down\x18\b \x01(\bR\x04down\x12\x12\n" +
+	"\x04slow\x18\t \x01(\bR\x04slow\x12\x1d\n" +
 	"\n" +
 	"drained_at\x18\n" +
 	" \x01(\x04R\tdrainedAt\x12\x16\n" +
@@ -1700,15 +1702,14 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\"Z\n" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
-	"\trotations\x18\x02 \x01(\x04R\trotations\"\xea\x05\n" +
+	"\trotations\x18\x02 \x01(\x04R\trotations\"\x90\x06\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
-	"put_bucket\x18\x1e \x01(\v2\x18.quarry.roster.PutBucketH\x00R\tputBucket\x12!\n" +
-	"\vdoom_bucket\x18\x03 \x01(\tH\x00R\n" +
-	"doomBucket\x12#\n" +
-	"\fspare_bucket\x18\x04 \x01(\tH\x00R\vspareBucket\x12:\n" +
-	"\rdelete_bucket\x18\x05 \x01(\v2\x13.quarry.roster.DoomH\x00R\fdeleteBucket\x12\x16\n" +
+	"put_bucket\x18\x1e \x01(\v2\x18.quarry.roster.PutBucketH\x00R\tputBucket\x120\n" +
+	"\x13begin_delete_bucket\x18\x03 \x01(\tH\x00R\x11beginDeleteBucket\x122\n" +
+	"\x14cancel_delete_bucket\x18\x04 \x01(\tH\x00R\x12cancelDeleteBucket\x12B\n" +
+	"\rdelete_bucket\x18\x05 \x01(\v2\x1b.quarry.roster.DeleteIntentH\x00R\fdeleteBucket\x12\x16\n" +
 	"\x05drain\x18\x06 \x01(\tH\x00R\x05drain\x12\x1a\n" +
 	"\aundrain\x18\a \x01(\tH\x00R\aundrain\x12/\n" +
 	"\x06remove\x18\b \x01(\v2\x15.quarry.roster.RemoveH\x00R\x06remove\x12\x1c\n" +
@@ -1726,11 +1727,11 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aReceipt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x04R\vfingerprint\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04note\"\x86\x01\n" +
+	"\x04note\x18\x03 \x01(\fR\x04note\"\x85\x01\n" +
 	"\tPutBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
-	"\bexpected\x18\x02 \x01(\x0e2\x17.quarry.roster.ExpectedR\bexpected\x12,\n" +
-	"\x05rules\x18\x03 \x01(\v2\x16.quarry.entry.RulebookR\x05rules\";\n" +
+	"\bexpected\x18\x02 \x01(\x0e2\x17.quarry.roster.ExpectedR\bexpected\x12+\n" +
+	"\x05rules\x18\x03 \x01(\v2\x15.quarry.entry.RuleSetR\x05rules\";\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1782,27 +1783,27 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
-	(Disk)(0),              // 0: quarry.roster.Disk
-	(Right)(0),             // 1: quarry.roster.Right
-	(Expected)(0),          // 2: quarry.roster.Expected
-	(*Roster)(nil),         // 3: quarry.roster.Roster
-	(*Doom)(nil),           // 4: quarry.roster.Doom
-	(*Group)(nil),          // 5: quarry.roster.Group
-	(*Rebalance)(nil),      // 6: quarry.roster.Rebalance
-	(*Tilt)(nil),           // 7: quarry.roster.Tilt
-	(*Node)(nil),           // 8: quarry.roster.Node
-	(*Key)(nil),            // 9: quarry.roster.Key
-	(*AddKey)(nil),         // 10: quarry.roster.AddKey
-	(*ClusterKey)(nil),     // 11: quarry.roster.ClusterKey
-	(*SetClusterKey)(nil),  // 12: quarry.roster.SetClusterKey
-	(*Command)(nil),        // 13: quarry.roster.Command
-	(*Receipt)(nil),        // 14: quarry.roster.Receipt
-	(*PutBucket)(nil),      // 15: quarry.roster.PutBucket
-	(*Remove)(nil),         // 16: quarry.roster.Remove
-	(*Moves)(nil),          // 17: quarry.roster.Moves
-	(*Move)(nil),           // 18: quarry.roster.Move
-	(*Progress)(nil),       // 19: quarry.roster.Progress
-	(*entry.Rulebook)(nil), // 20: quarry.entry.Rulebook
+	(Disk)(0),             // 0: quarry.roster.Disk
+	(Right)(0),            // 1: quarry.roster.Right
+	(Expected)(0),         // 2: quarry.roster.Expected
+	(*Roster)(nil),        // 3: quarry.roster.Roster
+	(*DeleteIntent)(nil),  // 4: quarry.roster.DeleteIntent
+	(*Group)(nil),         // 5: quarry.roster.Group
+	(*Rebalance)(nil),     // 6: quarry.roster.Rebalance
+	(*Imbalance)(nil),     // 7: quarry.roster.Imbalance
+	(*Node)(nil),          // 8: quarry.roster.Node
+	(*Key)(nil),           // 9: quarry.roster.Key
+	(*AddKey)(nil),        // 10: quarry.roster.AddKey
+	(*ClusterKey)(nil),    // 11: quarry.roster.ClusterKey
+	(*SetClusterKey)(nil), // 12: quarry.roster.SetClusterKey
+	(*Command)(nil),       // 13: quarry.roster.Command
+	(*Receipt)(nil),       // 14: quarry.roster.Receipt
+	(*PutBucket)(nil),     // 15: quarry.roster.PutBucket
+	(*Remove)(nil),        // 16: quarry.roster.Remove
+	(*Moves)(nil),         // 17: quarry.roster.Moves
+	(*Move)(nil),          // 18: quarry.roster.Move
+	(*Progress)(nil),      // 19: quarry.roster.Progress
+	(*entry.RuleSet)(nil), // 20: quarry.entry.RuleSet
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	8,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
@@ -1810,17 +1811,17 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	8,  // 2: quarry.roster.Roster.removed:type_name -> quarry.roster.Node
 	6,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
 	9,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
-	4,  // 5: quarry.roster.Roster.dooms:type_name -> quarry.roster.Doom
-	20, // 6: quarry.roster.Roster.rulebook:type_name -> quarry.entry.Rulebook
+	4,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
+	20, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
 	11, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
-	7,  // 8: quarry.roster.Rebalance.tilts:type_name -> quarry.roster.Tilt
+	7,  // 8: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
 	0,  // 9: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
 	1,  // 10: quarry.roster.Key.right:type_name -> quarry.roster.Right
 	9,  // 11: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
 	11, // 12: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
 	8,  // 13: quarry.roster.Command.node:type_name -> quarry.roster.Node
 	15, // 14: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
-	4,  // 15: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.Doom
+	4,  // 15: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
 	16, // 16: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
 	17, // 17: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
 	6,  // 18: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
@@ -1829,7 +1830,7 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	12, // 21: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
 	14, // 22: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
 	2,  // 23: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	20, // 24: quarry.roster.PutBucket.rules:type_name -> quarry.entry.Rulebook
+	20, // 24: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
 	18, // 25: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
 	26, // [26:26] is the sub-list for method output_type
 	26, // [26:26] is the sub-list for method input_type
@@ -1846,8 +1847,8 @@ func file_internal_metadata_roster_roster_proto_init() {
 	file_internal_metadata_roster_roster_proto_msgTypes[10].OneofWrappers = []any{
 		(*Command_Node)(nil),
 		(*Command_PutBucket)(nil),
-		(*Command_DoomBucket)(nil),
-		(*Command_SpareBucket)(nil),
+		(*Command_BeginDeleteBucket)(nil),
+		(*Command_CancelDeleteBucket)(nil),
 		(*Command_DeleteBucket)(nil),
 		(*Command_Drain)(nil),
 		(*Command_Undrain)(nil),

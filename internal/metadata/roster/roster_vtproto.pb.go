@@ -65,18 +65,18 @@ func (m *Roster) CloneVT() *Roster {
 		}
 		r.Keys = tmpContainer
 	}
-	if rhs := m.Dooms; rhs != nil {
-		tmpContainer := make([]*Doom, len(rhs))
+	if rhs := m.DeleteIntents; rhs != nil {
+		tmpContainer := make([]*DeleteIntent, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Dooms = tmpContainer
+		r.DeleteIntents = tmpContainer
 	}
-	if rhs := m.Rulebook; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Rulebook }); ok {
-			r.Rulebook = vtpb.CloneVT()
+	if rhs := m.RuleSet; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.RuleSet }); ok {
+			r.RuleSet = vtpb.CloneVT()
 		} else {
-			r.Rulebook = proto.Clone(rhs).(*entry.Rulebook)
+			r.RuleSet = proto.Clone(rhs).(*entry.RuleSet)
 		}
 	}
 	if rhs := m.ClusterKeys; rhs != nil {
@@ -97,11 +97,11 @@ func (m *Roster) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Doom) CloneVT() *Doom {
+func (m *DeleteIntent) CloneVT() *DeleteIntent {
 	if m == nil {
-		return (*Doom)(nil)
+		return (*DeleteIntent)(nil)
 	}
-	r := new(Doom)
+	r := new(DeleteIntent)
 	r.Bucket = m.Bucket
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
@@ -111,7 +111,7 @@ func (m *Doom) CloneVT() *Doom {
 	return r
 }
 
-func (m *Doom) CloneMessageVT() proto.Message {
+func (m *DeleteIntent) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -154,12 +154,12 @@ func (m *Rebalance) CloneVT() *Rebalance {
 	}
 	r := new(Rebalance)
 	r.Round = m.Round
-	if rhs := m.Tilts; rhs != nil {
-		tmpContainer := make([]*Tilt, len(rhs))
+	if rhs := m.Imbalances; rhs != nil {
+		tmpContainer := make([]*Imbalance, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Tilts = tmpContainer
+		r.Imbalances = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -172,11 +172,11 @@ func (m *Rebalance) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Tilt) CloneVT() *Tilt {
+func (m *Imbalance) CloneVT() *Imbalance {
 	if m == nil {
-		return (*Tilt)(nil)
+		return (*Imbalance)(nil)
 	}
-	r := new(Tilt)
+	r := new(Imbalance)
 	r.Store = m.Store
 	r.StoredBytes = m.StoredBytes
 	r.SurplusBytes = m.SurplusBytes
@@ -187,7 +187,7 @@ func (m *Tilt) CloneVT() *Tilt {
 	return r
 }
 
-func (m *Tilt) CloneMessageVT() proto.Message {
+func (m *Imbalance) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -201,10 +201,10 @@ func (m *Node) CloneVT() *Node {
 	r.Role = m.Role
 	r.Rack = m.Rack
 	r.Address = m.Address
-	r.Boot = m.Boot
+	r.Incarnation = m.Incarnation
 	r.Disk = m.Disk
 	r.Down = m.Down
-	r.Sluggish = m.Sluggish
+	r.Slow = m.Slow
 	r.DrainedAt = m.DrainedAt
 	r.Serial = m.Serial
 	r.RevivedAt = m.RevivedAt
@@ -341,21 +341,21 @@ func (m *Command_PutBucket) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_DoomBucket) CloneVT() isCommand_Kind {
+func (m *Command_BeginDeleteBucket) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_DoomBucket)(nil)
+		return (*Command_BeginDeleteBucket)(nil)
 	}
-	r := new(Command_DoomBucket)
-	r.DoomBucket = m.DoomBucket
+	r := new(Command_BeginDeleteBucket)
+	r.BeginDeleteBucket = m.BeginDeleteBucket
 	return r
 }
 
-func (m *Command_SpareBucket) CloneVT() isCommand_Kind {
+func (m *Command_CancelDeleteBucket) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_SpareBucket)(nil)
+		return (*Command_CancelDeleteBucket)(nil)
 	}
-	r := new(Command_SpareBucket)
-	r.SpareBucket = m.SpareBucket
+	r := new(Command_CancelDeleteBucket)
+	r.CancelDeleteBucket = m.CancelDeleteBucket
 	return r
 }
 
@@ -493,10 +493,10 @@ func (m *PutBucket) CloneVT() *PutBucket {
 	r.Bucket = m.Bucket
 	r.Expected = m.Expected
 	if rhs := m.Rules; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Rulebook }); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.RuleSet }); ok {
 			r.Rules = vtpb.CloneVT()
 		} else {
-			r.Rules = proto.Clone(rhs).(*entry.Rulebook)
+			r.Rules = proto.Clone(rhs).(*entry.RuleSet)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -691,28 +691,28 @@ func (this *Roster) EqualVT(that *Roster) bool {
 	if this.Revocations != that.Revocations {
 		return false
 	}
-	if len(this.Dooms) != len(that.Dooms) {
+	if len(this.DeleteIntents) != len(that.DeleteIntents) {
 		return false
 	}
-	for i, vx := range this.Dooms {
-		vy := that.Dooms[i]
+	for i, vx := range this.DeleteIntents {
+		vy := that.DeleteIntents[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Doom{}
+				p = &DeleteIntent{}
 			}
 			if q == nil {
-				q = &Doom{}
+				q = &DeleteIntent{}
 			}
 			if !p.EqualVT(q) {
 				return false
 			}
 		}
 	}
-	if equal, ok := interface{}(this.Rulebook).(interface{ EqualVT(*entry.Rulebook) bool }); ok {
-		if !equal.EqualVT(that.Rulebook) {
+	if equal, ok := interface{}(this.RuleSet).(interface{ EqualVT(*entry.RuleSet) bool }); ok {
+		if !equal.EqualVT(that.RuleSet) {
 			return false
 		}
-	} else if !proto.Equal(this.Rulebook, that.Rulebook) {
+	} else if !proto.Equal(this.RuleSet, that.RuleSet) {
 		return false
 	}
 	if len(this.ClusterKeys) != len(that.ClusterKeys) {
@@ -745,7 +745,7 @@ func (this *Roster) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Doom) EqualVT(that *Doom) bool {
+func (this *DeleteIntent) EqualVT(that *DeleteIntent) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -760,8 +760,8 @@ func (this *Doom) EqualVT(that *Doom) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Doom) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Doom)
+func (this *DeleteIntent) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DeleteIntent)
 	if !ok {
 		return false
 	}
@@ -825,17 +825,17 @@ func (this *Rebalance) EqualVT(that *Rebalance) bool {
 	if this.Round != that.Round {
 		return false
 	}
-	if len(this.Tilts) != len(that.Tilts) {
+	if len(this.Imbalances) != len(that.Imbalances) {
 		return false
 	}
-	for i, vx := range this.Tilts {
-		vy := that.Tilts[i]
+	for i, vx := range this.Imbalances {
+		vy := that.Imbalances[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Tilt{}
+				p = &Imbalance{}
 			}
 			if q == nil {
-				q = &Tilt{}
+				q = &Imbalance{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -852,7 +852,7 @@ func (this *Rebalance) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Tilt) EqualVT(that *Tilt) bool {
+func (this *Imbalance) EqualVT(that *Imbalance) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -870,8 +870,8 @@ func (this *Tilt) EqualVT(that *Tilt) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Tilt) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Tilt)
+func (this *Imbalance) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Imbalance)
 	if !ok {
 		return false
 	}
@@ -898,7 +898,7 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.Address != that.Address {
 		return false
 	}
-	if this.Boot != that.Boot {
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	if this.Disk != that.Disk {
@@ -907,7 +907,7 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.Down != that.Down {
 		return false
 	}
-	if this.Sluggish != that.Sluggish {
+	if this.Slow != that.Slow {
 		return false
 	}
 	if this.DrainedAt != that.DrainedAt {
@@ -1095,8 +1095,8 @@ func (this *Command_Node) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_DoomBucket) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_DoomBucket)
+func (this *Command_BeginDeleteBucket) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_BeginDeleteBucket)
 	if !ok {
 		return false
 	}
@@ -1106,14 +1106,14 @@ func (this *Command_DoomBucket) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if this.DoomBucket != that.DoomBucket {
+	if this.BeginDeleteBucket != that.BeginDeleteBucket {
 		return false
 	}
 	return true
 }
 
-func (this *Command_SpareBucket) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_SpareBucket)
+func (this *Command_CancelDeleteBucket) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_CancelDeleteBucket)
 	if !ok {
 		return false
 	}
@@ -1123,7 +1123,7 @@ func (this *Command_SpareBucket) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if this.SpareBucket != that.SpareBucket {
+	if this.CancelDeleteBucket != that.CancelDeleteBucket {
 		return false
 	}
 	return true
@@ -1142,10 +1142,10 @@ func (this *Command_DeleteBucket) EqualVT(thatIface isCommand_Kind) bool {
 	}
 	if p, q := this.DeleteBucket, that.DeleteBucket; p != q {
 		if p == nil {
-			p = &Doom{}
+			p = &DeleteIntent{}
 		}
 		if q == nil {
-			q = &Doom{}
+			q = &DeleteIntent{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1434,7 +1434,7 @@ func (this *PutBucket) EqualVT(that *PutBucket) bool {
 	if this.Expected != that.Expected {
 		return false
 	}
-	if equal, ok := interface{}(this.Rules).(interface{ EqualVT(*entry.Rulebook) bool }); ok {
+	if equal, ok := interface{}(this.Rules).(interface{ EqualVT(*entry.RuleSet) bool }); ok {
 		if !equal.EqualVT(that.Rules) {
 			return false
 		}
@@ -1613,8 +1613,8 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
-	if m.Rulebook != nil {
-		if vtmsg, ok := interface{}(m.Rulebook).(interface {
+	if m.RuleSet != nil {
+		if vtmsg, ok := interface{}(m.RuleSet).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -1624,7 +1624,7 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Rulebook)
+			encoded, err := proto.Marshal(m.RuleSet)
 			if err != nil {
 				return 0, err
 			}
@@ -1635,9 +1635,9 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x62
 	}
-	if len(m.Dooms) > 0 {
-		for iNdEx := len(m.Dooms) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Dooms[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.DeleteIntents) > 0 {
+		for iNdEx := len(m.DeleteIntents) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DeleteIntents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1737,7 +1737,7 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Doom) MarshalVT() (dAtA []byte, err error) {
+func (m *DeleteIntent) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1750,12 +1750,12 @@ func (m *Doom) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Doom) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DeleteIntent) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Doom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DeleteIntent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1920,9 +1920,9 @@ func (m *Rebalance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Tilts) > 0 {
-		for iNdEx := len(m.Tilts) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Tilts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Imbalances) > 0 {
+		for iNdEx := len(m.Imbalances) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Imbalances[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1940,7 +1940,7 @@ func (m *Rebalance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Tilt) MarshalVT() (dAtA []byte, err error) {
+func (m *Imbalance) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1953,12 +1953,12 @@ func (m *Tilt) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Tilt) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Imbalance) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Tilt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Imbalance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2048,9 +2048,9 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.Sluggish {
+	if m.Slow {
 		i--
-		if m.Sluggish {
+		if m.Slow {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2073,8 +2073,8 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Boot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Boot))
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -2402,30 +2402,30 @@ func (m *Command_Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_DoomBucket) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_BeginDeleteBucket) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_DoomBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_BeginDeleteBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i -= len(m.DoomBucket)
-	copy(dAtA[i:], m.DoomBucket)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DoomBucket)))
+	i -= len(m.BeginDeleteBucket)
+	copy(dAtA[i:], m.BeginDeleteBucket)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BeginDeleteBucket)))
 	i--
 	dAtA[i] = 0x1a
 	return len(dAtA) - i, nil
 }
-func (m *Command_SpareBucket) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_CancelDeleteBucket) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_SpareBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_CancelDeleteBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i -= len(m.SpareBucket)
-	copy(dAtA[i:], m.SpareBucket)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SpareBucket)))
+	i -= len(m.CancelDeleteBucket)
+	copy(dAtA[i:], m.CancelDeleteBucket)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CancelDeleteBucket)))
 	i--
 	dAtA[i] = 0x22
 	return len(dAtA) - i, nil
@@ -3048,19 +3048,19 @@ func (m *Roster) SizeVT() (n int) {
 	if m.Revocations != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revocations))
 	}
-	if len(m.Dooms) > 0 {
-		for _, e := range m.Dooms {
+	if len(m.DeleteIntents) > 0 {
+		for _, e := range m.DeleteIntents {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Rulebook != nil {
-		if size, ok := interface{}(m.Rulebook).(interface {
+	if m.RuleSet != nil {
+		if size, ok := interface{}(m.RuleSet).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Rulebook)
+			l = proto.Size(m.RuleSet)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3077,7 +3077,7 @@ func (m *Roster) SizeVT() (n int) {
 	return n
 }
 
-func (m *Doom) SizeVT() (n int) {
+func (m *DeleteIntent) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3140,8 +3140,8 @@ func (m *Rebalance) SizeVT() (n int) {
 	if m.Round != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
 	}
-	if len(m.Tilts) > 0 {
-		for _, e := range m.Tilts {
+	if len(m.Imbalances) > 0 {
+		for _, e := range m.Imbalances {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3150,7 +3150,7 @@ func (m *Rebalance) SizeVT() (n int) {
 	return n
 }
 
-func (m *Tilt) SizeVT() (n int) {
+func (m *Imbalance) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3195,8 +3195,8 @@ func (m *Node) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Boot != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Boot))
+	if m.Incarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
 	if m.Disk != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
@@ -3204,7 +3204,7 @@ func (m *Node) SizeVT() (n int) {
 	if m.Down {
 		n += 2
 	}
-	if m.Sluggish {
+	if m.Slow {
 		n += 2
 	}
 	if m.DrainedAt != 0 {
@@ -3339,23 +3339,23 @@ func (m *Command_Node) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_DoomBucket) SizeVT() (n int) {
+func (m *Command_BeginDeleteBucket) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	l = len(m.DoomBucket)
+	l = len(m.BeginDeleteBucket)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
-func (m *Command_SpareBucket) SizeVT() (n int) {
+func (m *Command_CancelDeleteBucket) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	l = len(m.SpareBucket)
+	l = len(m.CancelDeleteBucket)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -3944,7 +3944,7 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 			}
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dooms", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteIntents", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3971,14 +3971,14 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Dooms = append(m.Dooms, &Doom{})
-			if err := m.Dooms[len(m.Dooms)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.DeleteIntents = append(m.DeleteIntents, &DeleteIntent{})
+			if err := m.DeleteIntents[len(m.DeleteIntents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Rulebook", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RuleSet", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4005,17 +4005,17 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Rulebook == nil {
-				m.Rulebook = &entry.Rulebook{}
+			if m.RuleSet == nil {
+				m.RuleSet = &entry.RuleSet{}
 			}
-			if unmarshal, ok := interface{}(m.Rulebook).(interface {
+			if unmarshal, ok := interface{}(m.RuleSet).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Rulebook); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.RuleSet); err != nil {
 					return err
 				}
 			}
@@ -4095,7 +4095,7 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Doom) UnmarshalVT(dAtA []byte) error {
+func (m *DeleteIntent) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4118,10 +4118,10 @@ func (m *Doom) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Doom: wiretype end group for non-group")
+			return fmt.Errorf("proto: DeleteIntent: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Doom: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DeleteIntent: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4565,7 +4565,7 @@ func (m *Rebalance) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tilts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Imbalances", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4592,8 +4592,8 @@ func (m *Rebalance) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tilts = append(m.Tilts, &Tilt{})
-			if err := m.Tilts[len(m.Tilts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Imbalances = append(m.Imbalances, &Imbalance{})
+			if err := m.Imbalances[len(m.Imbalances)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4619,7 +4619,7 @@ func (m *Rebalance) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tilt) UnmarshalVT(dAtA []byte) error {
+func (m *Imbalance) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4642,10 +4642,10 @@ func (m *Tilt) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tilt: wiretype end group for non-group")
+			return fmt.Errorf("proto: Imbalance: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tilt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Imbalance: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4918,9 +4918,9 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Boot = 0
+			m.Incarnation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4930,7 +4930,7 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Boot |= uint64(b&0x7F) << shift
+				m.Incarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4976,7 +4976,7 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			m.Down = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sluggish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4993,7 +4993,7 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Sluggish = bool(v != 0)
+			m.Slow = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DrainedAt", wireType)
@@ -5689,7 +5689,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DoomBucket", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BeginDeleteBucket", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -5717,11 +5717,11 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Kind = &Command_DoomBucket{DoomBucket: string(dAtA[iNdEx:postIndex])}
+			m.Kind = &Command_BeginDeleteBucket{BeginDeleteBucket: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SpareBucket", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelDeleteBucket", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -5749,7 +5749,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Kind = &Command_SpareBucket{SpareBucket: string(dAtA[iNdEx:postIndex])}
+			m.Kind = &Command_CancelDeleteBucket{CancelDeleteBucket: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -5785,7 +5785,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Doom{}
+				v := &DeleteIntent{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -6501,7 +6501,7 @@ func (m *PutBucket) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Rules == nil {
-				m.Rules = &entry.Rulebook{}
+				m.Rules = &entry.RuleSet{}
 			}
 			if unmarshal, ok := interface{}(m.Rules).(interface {
 				UnmarshalVT([]byte) error
@@ -7312,7 +7312,7 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dooms", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteIntents", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7339,14 +7339,14 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Dooms = append(m.Dooms, &Doom{})
-			if err := m.Dooms[len(m.Dooms)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.DeleteIntents = append(m.DeleteIntents, &DeleteIntent{})
+			if err := m.DeleteIntents[len(m.DeleteIntents)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Rulebook", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RuleSet", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7373,17 +7373,17 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Rulebook == nil {
-				m.Rulebook = &entry.Rulebook{}
+			if m.RuleSet == nil {
+				m.RuleSet = &entry.RuleSet{}
 			}
-			if unmarshal, ok := interface{}(m.Rulebook).(interface {
+			if unmarshal, ok := interface{}(m.RuleSet).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Rulebook); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.RuleSet); err != nil {
 					return err
 				}
 			}
@@ -7463,7 +7463,7 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Doom) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *DeleteIntent) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7486,10 +7486,10 @@ func (m *Doom) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Doom: wiretype end group for non-group")
+			return fmt.Errorf("proto: DeleteIntent: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Doom: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DeleteIntent: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7937,7 +7937,7 @@ func (m *Rebalance) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tilts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Imbalances", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7964,8 +7964,8 @@ func (m *Rebalance) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tilts = append(m.Tilts, &Tilt{})
-			if err := m.Tilts[len(m.Tilts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Imbalances = append(m.Imbalances, &Imbalance{})
+			if err := m.Imbalances[len(m.Imbalances)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7991,7 +7991,7 @@ func (m *Rebalance) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tilt) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Imbalance) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8014,10 +8014,10 @@ func (m *Tilt) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tilt: wiretype end group for non-group")
+			return fmt.Errorf("proto: Imbalance: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tilt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Imbalance: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8310,9 +8310,9 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Boot = 0
+			m.Incarnation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8322,7 +8322,7 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Boot |= uint64(b&0x7F) << shift
+				m.Incarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8368,7 +8368,7 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Down = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sluggish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8385,7 +8385,7 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Sluggish = bool(v != 0)
+			m.Slow = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DrainedAt", wireType)
@@ -9105,7 +9105,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DoomBucket", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BeginDeleteBucket", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -9137,11 +9137,11 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Kind = &Command_DoomBucket{DoomBucket: stringValue}
+			m.Kind = &Command_BeginDeleteBucket{BeginDeleteBucket: stringValue}
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SpareBucket", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelDeleteBucket", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -9173,7 +9173,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Kind = &Command_SpareBucket{SpareBucket: stringValue}
+			m.Kind = &Command_CancelDeleteBucket{CancelDeleteBucket: stringValue}
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -9209,7 +9209,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Doom{}
+				v := &DeleteIntent{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -9935,7 +9935,7 @@ func (m *PutBucket) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Rules == nil {
-				m.Rules = &entry.Rulebook{}
+				m.Rules = &entry.RuleSet{}
 			}
 			if unmarshal, ok := interface{}(m.Rules).(interface {
 				UnmarshalVTUnsafe([]byte) error

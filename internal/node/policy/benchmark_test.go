@@ -6,15 +6,15 @@ import (
 	"slices"
 	"testing"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/node/policy"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
-	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/node/policy"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // BenchmarkAppends measures the checks that a batch of appends goes through.

@@ -6,12 +6,12 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/protocol"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -71,7 +71,7 @@ func isIDOrAbsent(name string) condition {
 
 func (c *call) isID(id uint64) bool { return c.hasShard(uint64(entry.ShardOf(id))) }
 
-var watchesAFile = within("look", within("target", within("pointer", isID("file"))))
+var watchesAFile = within("file_query", within("target", within("pointer", isID("file"))))
 
 // within applies a condition to the message in a field.
 func within(name string, inner condition) condition {
@@ -184,7 +184,7 @@ var ownHeartbeat = decoded(func(c *call, request *meta.RosterRequest) error {
 		return nil
 	case rpc.Identity{ID: n.Id, Name: n.Name, Role: n.Role, Serial: n.Serial, RevivedAt: n.RevivedAt} != c.caller.Identity:
 		return errors.New("a heartbeat must be the caller's own")
-	case n.Down || n.DrainedAt != 0 || n.Sluggish && c.role != metas:
+	case n.Down || n.DrainedAt != 0 || n.Slow && c.role != metas:
 		return errors.New("a heartbeat says what is not for its sender to say")
 	case n.SizeVT() > maxAccountBytes:
 		return fmt.Errorf("a heartbeat is longer than %d bytes", maxAccountBytes)

@@ -14,13 +14,13 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/node/policy"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/node/policy"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -60,7 +60,7 @@ func TestNonsenseEndsNoNode(t *testing.T) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
-					v := newVandal(stealing(c, name), seed)
+					v := newFuzzer(stealing(c, name), seed)
 					for range 30 {
 						v.refresh()
 						for range 100 {
@@ -79,9 +79,9 @@ func TestNonsenseEndsNoNode(t *testing.T) {
 	}
 }
 
-// vandal fills messages with numbers that are extreme, or that mean something in the cluster.
-type vandal struct {
-	thief
+// fuzzer fills messages with numbers that are extreme, or that mean something in the cluster.
+type fuzzer struct {
+	attacker
 	*rand.Rand
 	names    []string
 	numbers  []uint64
@@ -90,159 +90,159 @@ type vandal struct {
 	sound []*catalog.Command
 }
 
-func newVandal(t thief, seed uint64) *vandal {
-	v := &vandal{thief: t, Rand: rand.New(rand.NewPCG(seed, 0)), names: []string{"default/a", "default/b", "default/c"}}
+func newFuzzer(t attacker, seed uint64) *fuzzer {
+	v := &fuzzer{attacker: t, Rand: rand.New(rand.NewPCG(seed, 0)), names: []string{"default/a", "default/b", "default/c"}}
 	v.numbers = []uint64{0, 1, 1, 2, 3, 10, 1 << 20, 1 << 30, math.MaxInt32, math.MaxUint32, math.MaxInt64, 1 << 63, math.MaxUint64, math.MaxUint64 - 9, t.holder()}
 	return v
 }
 
-func pick[T any](v *vandal, choices []T) T { return choices[v.IntN(len(choices))] }
+func pick[T any](v *fuzzer, choices []T) T { return choices[v.IntN(len(choices))] }
 
 // refresh writes to the files, keeps the vandal's lease, and prepares sound commands.
-func (v *vandal) refresh() {
+func (f *fuzzer) refresh() {
 	ctx := context.Background()
-	v.sequence += 1 << 32
-	renewal := &catalog.Renew{Lease: &catalog.Lease{Holder: v.holder(), Sequence: v.sequence}}
+	f.sequence += 1 << 32
+	renewal := &catalog.Renew{Lease: &catalog.Lease{Holder: f.holder(), Sequence: f.sequence}}
 	renew := &catalog.Command{Kind: &catalog.Command_Renew{Renew: renewal}}
-	result, err := v.Meta.Do(ctx, 1, renew)
-	v.Must(err)
+	result, err := f.Meta.Do(ctx, 1, renew)
+	f.Must(err)
 	renewal.Ticket = &result.Ticket
-	_, err = v.Meta.Do(ctx, 1, renew)
-	v.Must(err)
+	_, err = f.Meta.Do(ctx, 1, renew)
+	f.Must(err)
 	const serial = math.MaxUint64
-	wanted := &catalog.Slab{Kind: catalog.SlabKind_SLAB_KIND_PACK, Writer: v.holder(), Serial: serial, Copies: []*catalog.Copy{{Store: "store-1"}, {Store: "store-2"}, {Store: "store-3"}}}
-	v.sound = []*catalog.Command{renew, {Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}}}
-	created, err := v.Meta.Do(ctx, 1, v.sound[1])
-	v.Must(err)
-	for _, name := range v.names {
-		_ = v.Append(name, []byte("0123456789")) // The vandal may have spoilt the file.
-		seen, err := v.Meta.Ask(ctx, 1, (&catalog.Look{Target: &catalog.Target{Name: name}, Reader: v.holder(), Limit: 100, To: math.MaxInt64, Detail: true}).Query())
-		if v.Must(err); len(seen.Extents) == 0 {
+	wanted := &catalog.Slab{Kind: catalog.SlabKind_SLAB_KIND_PACK, Writer: f.holder(), Serial: serial, Copies: []*catalog.Copy{{Store: "store-1"}, {Store: "store-2"}, {Store: "store-3"}}}
+	f.sound = []*catalog.Command{renew, {Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}}}
+	created, err := f.Meta.Do(ctx, 1, f.sound[1])
+	f.Must(err)
+	for _, name := range f.names {
+		_ = f.Append(name, []byte("0123456789")) // The vandal may have spoilt the file.
+		seen, err := f.Meta.Ask(ctx, 1, (&catalog.FileQuery{Target: &catalog.Target{Name: name}, Reader: f.holder(), Limit: 100, To: math.MaxInt64, Detail: true}).Query())
+		if f.Must(err); len(seen.Extents) == 0 {
 			continue
 		}
-		e, x := seen.Entry, pick(v, seen.Extents)
+		e, x := seen.Entry, pick(f, seen.Extents)
 		chunks := []*catalog.NewChunk{{Chunk: &entry.Chunk{Slab: created.Slab.GetId(), Length: x.Length}, Serial: serial, End: x.Length + 16}}
 		swap := &catalog.Swap{
 			File: e.Id, From: x.Offset, To: x.End(), Digest: entry.DigestOf(e, x.End(), []*entry.Extent{x}),
-			Writer: v.holder(), Chunks: chunks, Until: entry.Never, Requested: true,
+			Writer: f.holder(), Chunks: chunks, Until: entry.Never, Requested: true,
 		}
-		change := &catalog.Change{Target: &catalog.Target{Name: name, Roster: math.MaxUint64}, Writer: v.holder(), Chunks: chunks}
-		v.numbers = append(v.numbers, e.Id, x.Chunk.Slab)
-		v.sound = append(v.sound,
+		change := &catalog.Change{Target: &catalog.Target{Name: name, Roster: math.MaxUint64}, Writer: f.holder(), Chunks: chunks}
+		f.numbers = append(f.numbers, e.Id, x.Chunk.Slab)
+		f.sound = append(f.sound,
 			&catalog.Command{Kind: &catalog.Command_Swap{Swap: swap}},
-			&catalog.Command{Kind: &catalog.Command_Review{Review: &catalog.Review{File: e.Id, Round: e.Progress.Round}}},
+			&catalog.Command{Kind: &catalog.Command_RepackReport{RepackReport: &catalog.RepackReport{File: e.Id, Round: e.Progress.Round}}},
 			&catalog.Command{Kind: &catalog.Command_Change{Change: change}})
-		v.beginLink(name, e.Id)
+		f.beginLink(name, e.Id)
 	}
 }
 
 // beginLink leaves a transaction for the vandal to go on with.
-func (v *vandal) beginLink(name string, file uint64) {
-	destination := pick(v, v.names)
-	link := &catalog.Change{Verb: catalog.Verb_VERB_LINK, Key: v.newKey(), Target: &catalog.Target{Name: name}, Destination: destination}
-	begun, err := v.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_Change{Change: link}})
-	v.Must(err)
+func (f *fuzzer) beginLink(name string, file uint64) {
+	destination := pick(f, f.names)
+	link := &catalog.Change{Verb: catalog.Verb_VERB_LINK, Key: f.newKey(), Target: &catalog.Target{Name: name}, Destination: destination}
+	begun, err := f.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_Change{Change: link}})
+	f.Must(err)
 	id, pointer := begun.Transaction.GetId(), &catalog.Pointer{File: file, Generation: file}
-	v.sound = append(v.sound,
+	f.sound = append(f.sound,
 		&catalog.Command{Kind: &catalog.Command_Lock{Lock: &catalog.Lock{Transaction: id, Name: destination}}},
 		&catalog.Command{Kind: &catalog.Command_Freeze{Freeze: &catalog.Freeze{Transaction: id, Pointer: pointer}}},
 		&catalog.Command{Kind: &catalog.Command_Decide{Decide: &catalog.Decide{Transaction: id, MayReplace: true, Replaced: pointer}}},
 		&catalog.Command{Kind: &catalog.Command_Unlock{Unlock: &catalog.Unlock{Transaction: id, Name: destination, File: file, Displaced: file}}})
 }
 
-func (v *vandal) newKey() []byte { return fmt.Appendf(nil, "%0*d", catalog.KeyBytes, v.Int32()) }
+func (f *fuzzer) newKey() []byte { return fmt.Appendf(nil, "%0*d", catalog.KeyBytes, f.Int32()) }
 
-func (v *vandal) strike() {
-	switch v.IntN(5) {
+func (f *fuzzer) strike() {
+	switch f.IntN(5) {
 	case 0:
-		route := pick(v, policy.RuledRoutes())
+		route := pick(f, policy.RuledRoutes())
 		request := policy.NewRequest(route)
-		v.fill(request.ProtoReflect(), 4)
+		f.fill(request.ProtoReflect(), 4)
 		server := "meta-1"
 		if strings.HasPrefix(route, "store.") {
 			server = "store-2"
 		}
-		_ = v.call(server, route, request.(rpc.Message))
+		_ = f.call(server, route, request.(rpc.Message))
 	case 1:
 		query := &catalog.Query{}
-		v.fill(query.ProtoReflect(), 4)
-		_ = v.ask(query)
+		f.fill(query.ProtoReflect(), 4)
+		_ = f.ask(query)
 	case 2:
 		command := &catalog.Command{}
-		v.fill(command.ProtoReflect(), 4)
-		_ = v.propose(command)
+		f.fill(command.ProtoReflect(), 4)
+		_ = f.propose(command)
 	default:
-		command := pick(v, v.sound).CloneVT()
+		command := pick(f, f.sound).CloneVT()
 		if change := command.GetChange(); change != nil {
-			change.Key = v.newKey()
+			change.Key = f.newKey()
 		}
-		for range 1 + v.IntN(2) {
+		for range 1 + f.IntN(2) {
 			command.ProtoReflect().Range(func(_ protoreflect.FieldDescriptor, kind protoreflect.Value) bool {
-				v.spoil(kind.Message())
+				f.spoil(kind.Message())
 				return false
 			})
 		}
-		_ = v.propose(command)
+		_ = f.propose(command)
 	}
 }
 
-func (v *vandal) readAnyhow(name string) {
-	if reader, err := v.Files.Open(context.Background(), name, files.Range{To: 1 << 20}); err == nil {
+func (f *fuzzer) readAnyhow(name string) {
+	if reader, err := f.Files.Open(context.Background(), name, files.Range{To: 1 << 20}); err == nil {
 		_, _ = reader.WriteTo(io.Discard)
 		reader.Close()
 	}
 }
 
 // fill sets about half of a message's fields, and one of each oneof.
-func (v *vandal) fill(m protoreflect.Message, depth int) {
+func (f *fuzzer) fill(m protoreflect.Message, depth int) {
 	fields := m.Descriptor().Fields()
-	for _, i := range v.Perm(fields.Len()) {
-		if depth > 0 && v.IntN(2) == 0 {
-			v.set(m, fields.Get(i), depth)
+	for _, i := range f.Perm(fields.Len()) {
+		if depth > 0 && f.IntN(2) == 0 {
+			f.set(m, fields.Get(i), depth)
 		}
 	}
 }
 
 // spoil changes one field, at any depth.
-func (v *vandal) spoil(m protoreflect.Message) {
+func (f *fuzzer) spoil(m protoreflect.Message) {
 	fields := m.Descriptor().Fields()
-	switch field := fields.Get(v.IntN(fields.Len())); {
-	case field.Message() == nil || !m.Has(field) || v.IntN(4) == 0:
+	switch field := fields.Get(f.IntN(fields.Len())); {
+	case field.Message() == nil || !m.Has(field) || f.IntN(4) == 0:
 		m.Clear(field)
-		v.set(m, field, 2)
+		f.set(m, field, 2)
 	case field.IsList():
-		v.spoil(m.Get(field).List().Get(0).Message())
+		f.spoil(m.Get(field).List().Get(0).Message())
 	default:
-		v.spoil(m.Get(field).Message())
+		f.spoil(m.Get(field).Message())
 	}
 }
 
-func (v *vandal) set(m protoreflect.Message, field protoreflect.FieldDescriptor, depth int) {
+func (f *fuzzer) set(m protoreflect.Message, field protoreflect.FieldDescriptor, depth int) {
 	switch {
 	case field.IsMap():
 	case field.IsList():
-		for list, count := m.Mutable(field).List(), v.IntN(4); list.Len() < count; {
-			list.Append(v.value(field, list.NewElement(), depth))
+		for list, count := m.Mutable(field).List(), f.IntN(4); list.Len() < count; {
+			list.Append(f.value(field, list.NewElement(), depth))
 		}
 	default:
-		m.Set(field, v.value(field, m.NewField(field), depth))
+		m.Set(field, f.value(field, m.NewField(field), depth))
 	}
 }
 
-func (v *vandal) value(field protoreflect.FieldDescriptor, zero protoreflect.Value, depth int) protoreflect.Value {
-	number := pick(v, v.numbers[:min(len(v.numbers), 15+v.IntN(2)*len(v.numbers))])
+func (f *fuzzer) value(field protoreflect.FieldDescriptor, zero protoreflect.Value, depth int) protoreflect.Value {
+	number := pick(f, f.numbers[:min(len(f.numbers), 15+f.IntN(2)*len(f.numbers))])
 	switch zero.Interface().(type) {
 	case protoreflect.Message:
-		v.fill(zero.Message(), depth-1)
+		f.fill(zero.Message(), depth-1)
 		return zero
 	case protoreflect.EnumNumber:
-		return protoreflect.ValueOfEnum(field.Enum().Values().Get(v.IntN(field.Enum().Values().Len())).Number())
+		return protoreflect.ValueOfEnum(field.Enum().Values().Get(f.IntN(field.Enum().Values().Len())).Number())
 	case bool:
-		return protoreflect.ValueOf(v.IntN(2) == 0)
+		return protoreflect.ValueOf(f.IntN(2) == 0)
 	case string:
-		return protoreflect.ValueOf(pick(v, append([]string{"", "/", "\xff", "store-1", "meta-1", "default"}, v.names...)))
+		return protoreflect.ValueOf(pick(f, append([]string{"", "/", "\xff", "store-1", "meta-1", "default"}, f.names...)))
 	case []byte:
-		return protoreflect.ValueOf(fmt.Appendf(nil, "%040d", v.Int32())[40-pick(v, []int{0, 1, catalog.KeyBytes, catalog.KeyBytes, 40}):])
+		return protoreflect.ValueOf(fmt.Appendf(nil, "%040d", f.Int32())[40-pick(f, []int{0, 1, catalog.KeyBytes, catalog.KeyBytes, 40}):])
 	case int32:
 		return protoreflect.ValueOf(int32(number))
 	case uint32:

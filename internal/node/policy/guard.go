@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/protocol"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
-	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // startupWait is how long after its start a store makes callers wait for its first
@@ -38,7 +38,7 @@ type Guard struct {
 	self      config.Node
 	waitUntil time.Duration
 	refusals  refusals
-	dismissal atomic.Pointer[rpc.Refusal]
+	exclusion atomic.Pointer[rpc.Refusal]
 }
 
 // NewGuard returns the guard of a node that is starting.
@@ -107,15 +107,15 @@ func (c *call) judge(name string, rule route, request []byte) *rpc.Refusal {
 // certified it, and it may have joined a moment ago.
 func (g *Guard) checkMembership(who rpc.Identity) *rpc.Refusal {
 	current := g.Members.Roster()
-	switch rival := current.Rival(&roster.Node{Id: who.ID, Name: who.Name, Serial: who.Serial, RevivedAt: who.RevivedAt}); {
-	case rival == nil:
+	switch conflicting := current.ConflictingNode(&roster.Node{Id: who.ID, Name: who.Name, Serial: who.Serial, RevivedAt: who.RevivedAt}); {
+	case conflicting == nil:
 		return nil
 	case current.WasRemoved(who.Name):
 		return refuse(rpc.Removed, "%s is no longer a member", who.Name)
-	case rival.Name == who.Name && rival.RevivedAt > who.RevivedAt:
-		return refuse(rpc.Removed, "%s was revived at %s", rival.Name, rival.Address)
+	case conflicting.Name == who.Name && conflicting.RevivedAt > who.RevivedAt:
+		return refuse(rpc.Removed, "%s was revived at %s", conflicting.Name, conflicting.Address)
 	default:
-		return refuse(rpc.Duplicate, "the cluster gave this node's name or id to %s at %s", rival.Name, rival.Address)
+		return refuse(rpc.Duplicate, "the cluster gave this node's name or id to %s at %s", conflicting.Name, conflicting.Address)
 	}
 }
 

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -22,13 +22,13 @@ func remove(c *rig.Cluster, name string) {
 func TestARemovedNodeIsRefusedAlsoAfterRestarts(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		id, holder := writeSomething(c)
-		thief := stealing(c, "repacker-1")
-		c.CutPower(thief.Name)
-		c.Must(thief.read(holder, id))
-		remove(c, thief.Name)
+		attacker := stealing(c, "repacker-1")
+		c.CutPower(attacker.Name)
+		c.Must(attacker.read(holder, id))
+		remove(c, attacker.Name)
 		c.Sleep(3 * time.Second)
 		for _, a := range slices.Concat(storeAttempts(id, holder), shardAttempts(), rosterAttempts()) {
-			err := a.try(thief)
+			err := a.try(attacker)
 			c.Check(rpc.ReasonOf(err) == rpc.Removed, "it tried to %s, and got: %v", a.what, err)
 		}
 
@@ -37,24 +37,24 @@ func TestARemovedNodeIsRefusedAlsoAfterRestarts(t *testing.T) {
 		c.CutPower(holder)
 		c.Start(holder)
 		c.Sleep(5 * time.Second)
-		c.Check(rpc.ReasonOf(thief.read(holder, id)) == rpc.Removed, "the store has forgotten")
+		c.Check(rpc.ReasonOf(attacker.read(holder, id)) == rpc.Removed, "the store has forgotten")
 	})
 }
 
 func TestAStoreThatMissedARemovalLearnsOfItBeforeItAnswers(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		id, holder := writeSomething(c)
-		thief := stealing(c, "repacker-1")
-		c.CutPower(thief.Name)
+		attacker := stealing(c, "repacker-1")
+		c.CutPower(attacker.Name)
 		c.CutPower(holder)
-		remove(c, thief.Name)
+		remove(c, attacker.Name)
 		task.Each(c.Runtime, 1000, 1000, func(i int) {
 			if c.Sleep(time.Duration(i) * 100 * time.Microsecond); i == 100 {
 				c.Start(holder)
 			}
-			c.Check(thief.read(holder, id) != nil, "the removed node read a user's bytes")
+			c.Check(attacker.read(holder, id) != nil, "the removed node read a user's bytes")
 		})
-		c.Check(rpc.ReasonOf(thief.read(holder, id)) == rpc.Removed, "the store has not come back")
+		c.Check(rpc.ReasonOf(attacker.read(holder, id)) == rpc.Removed, "the store has not come back")
 	})
 }
 
@@ -85,7 +85,7 @@ func TestAStoreCannotLieToThoseWhoCallIt(t *testing.T) {
 			return nil, &rpc.Refusal{Reason: rpc.Removed}
 		},
 		"that it is a meta node": func(*roster.Roster) (rpc.Message, error) {
-			return &meta.Directions{Targets: []string{"meta/meta-9/0@store-1", "meta/store-1/0@store-1", "store/store-1/0@elsewhere"}}, nil
+			return &meta.MetaAddresses{Targets: []string{"meta/meta-9/0@store-1", "meta/store-1/0@store-1", "store/store-1/0@elsewhere"}}, nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,7 +117,7 @@ func TestNothingIsSentToANodeAtAnothersAddress(t *testing.T) {
 		c.Must(stealing(c, "store-1").beat(moved))
 		current, err := c.Meta.RefreshRoster(context.Background())
 		c.Must(err)
-		_, err = c.Inspector.Stores.Tally(context.Background(), current.Node("store-1").Target(), 1)
+		_, err = c.Inspector.Stores.InventoryDigest(context.Background(), current.Node("store-1").Target(), 1)
 		c.Check(errors.Is(err, rpc.ErrNotSent), "store-2 has answered for store-1: %v", err)
 	})
 }

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 )
 
 const (
@@ -88,14 +88,14 @@ func (w watched) Call(ctx context.Context, target string, route rpc.Route, reque
 		w.guard.refusals.note("another node refused a call", peer.Name, refusal)
 		// On any other node's word, one store could stop every node that calls it.
 		if peer.Role == string(config.Meta) && (refusal.Reason == rpc.Removed || refusal.Reason == rpc.Duplicate) {
-			w.guard.dismissal.Store(refusal)
+			w.guard.exclusion.Store(refusal)
 		}
 	}
 	return err
 }
 
-// Dismissal says why the cluster has no place for this node, or is nil. Nobody gives such
+// Exclusion says why the cluster has no place for this node, or is nil. Nobody gives such
 // a node a roster, so it usually learns this from a meta node's refusal.
-func (g *Guard) Dismissal() *rpc.Refusal {
-	return cmp.Or(g.dismissal.Load(), g.checkMembership(g.self.Certified()))
+func (g *Guard) Exclusion() *rpc.Refusal {
+	return cmp.Or(g.exclusion.Load(), g.checkMembership(g.self.Certified()))
 }

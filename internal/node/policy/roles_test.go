@@ -10,13 +10,13 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
@@ -24,24 +24,24 @@ import (
 // attempt is something that a thief may try, and the roles whose certificates should serve for it.
 type attempt struct {
 	what, allowed string
-	try           func(thief) error
+	try           func(attacker) error
 }
 
 func storeAttempts(id *store.CopyID, holder string) []attempt {
 	absent := &store.CopyID{Slab: 1<<40 | 1}
 	shaped := &store.ShapeRequest{Id: absent, Shape: &store.Shape{}}
 	return []attempt{
-		{"read a user's bytes", "gateway repacker", func(t thief) error { return t.read(holder, id) }},
-		{"write a copy", "gateway repacker", func(t thief) error { return t.call(holder, "store.Append", &store.AppendRequest{Id: absent}) }},
-		{"delete a copy", "meta", func(t thief) error {
+		{"read a user's bytes", "gateway repacker", func(t attacker) error { return t.read(holder, id) }},
+		{"write a copy", "gateway repacker", func(t attacker) error { return t.call(holder, "store.Append", &store.AppendRequest{Id: absent}) }},
+		{"delete a copy", "meta", func(t attacker) error {
 			return t.call(holder, "store.Delete", &store.CopyList{Ids: []*store.CopyID{absent}})
 		}},
-		{"cut a copy short", "meta", func(t thief) error { return t.call(holder, "store.Seal", shaped) }},
-		{"have a copy fetched", "meta", func(t thief) error { return t.call(holder, "store.Fetch", &store.FetchRequest{}) }},
-		{"grant a copy", "meta", func(t thief) error {
+		{"cut a copy short", "meta", func(t attacker) error { return t.call(holder, "store.Seal", shaped) }},
+		{"have a copy fetched", "meta", func(t attacker) error { return t.call(holder, "store.Fetch", &store.FetchRequest{}) }},
+		{"grant a copy", "meta", func(t attacker) error {
 			return t.call(holder, "store.Grant", &store.GrantRequest{Id: absent, Reader: t.Name})
 		}},
-		{"list a store's copies", "gateway", func(t thief) error { return t.call(holder, "store.List", &store.ListRequest{After: absent}) }},
+		{"list a store's copies", "gateway", func(t attacker) error { return t.call(holder, "store.List", &store.ListRequest{After: absent}) }},
 	}
 }
 
@@ -58,42 +58,42 @@ func shardAttempts() []attempt {
 	}
 	release := &catalog.Command{Kind: &catalog.Command_Released{Released: &catalog.Released{}}}
 	return []attempt{
-		{"change a file", "gateway", func(t thief) error { return t.propose(change(t.holder())) }},
-		{"write under another's lease", "", func(t thief) error { return t.propose(change(entry.NewHolder(other, 0))) }},
-		{"renew its lease", "gateway repacker", func(t thief) error { return t.propose(renew(t.holder())) }},
-		{"renew another's lease", "", func(t thief) error { return t.propose(renew(entry.NewHolder(other, 0))) }},
-		{"open a lease that is nobody's", "", func(t thief) error { return t.propose(renew(0)) }},
-		{"read under another's lease", "", func(t thief) error { return t.ask((&catalog.Look{Reader: entry.NewHolder(other, 0)}).Query()) }},
-		{"open a pack slab", "gateway repacker", func(t thief) error { return t.propose(create(catalog.SlabKind_SLAB_KIND_PACK, t.holder())) }},
-		{"open a staging slab", "gateway", func(t thief) error { return t.propose(create(catalog.SlabKind_SLAB_KIND_STAGING, t.holder())) }},
-		{"release a slab", "meta", func(t thief) error { return t.propose(release) }},
-		{"hide a release behind a renewal", "", func(t thief) error { return t.propose(renew(t.holder()), release) }},
-		{"renew its lease in a round", "gateway repacker", func(t thief) error { return t.proposeAll(proposal(renew(t.holder()))) }},
-		{"hide a release in a round", "", func(t thief) error { return t.proposeAll(proposal(renew(t.holder())), proposal(release)) }},
-		{"hide a release inside a renewal", "", func(t thief) error {
+		{"change a file", "gateway", func(t attacker) error { return t.propose(change(t.holder())) }},
+		{"write under another's lease", "", func(t attacker) error { return t.propose(change(entry.NewHolder(other, 0))) }},
+		{"renew its lease", "gateway repacker", func(t attacker) error { return t.propose(renew(t.holder())) }},
+		{"renew another's lease", "", func(t attacker) error { return t.propose(renew(entry.NewHolder(other, 0))) }},
+		{"open a lease that is nobody's", "", func(t attacker) error { return t.propose(renew(0)) }},
+		{"read under another's lease", "", func(t attacker) error { return t.ask((&catalog.FileQuery{Reader: entry.NewHolder(other, 0)}).Query()) }},
+		{"open a pack slab", "gateway repacker", func(t attacker) error { return t.propose(create(catalog.SlabKind_SLAB_KIND_PACK, t.holder())) }},
+		{"open a staging slab", "gateway", func(t attacker) error { return t.propose(create(catalog.SlabKind_SLAB_KIND_STAGING, t.holder())) }},
+		{"release a slab", "meta", func(t attacker) error { return t.propose(release) }},
+		{"hide a release behind a renewal", "", func(t attacker) error { return t.propose(renew(t.holder()), release) }},
+		{"renew its lease in a round", "gateway repacker", func(t attacker) error { return t.proposeAll(proposal(renew(t.holder()))) }},
+		{"hide a release in a round", "", func(t attacker) error { return t.proposeAll(proposal(renew(t.holder())), proposal(release)) }},
+		{"hide a release inside a renewal", "", func(t attacker) error {
 			both := slices.Concat(rpc.Marshal(renew(t.holder())), rpc.Marshal(release))
 			batch := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), both)
 			return t.call("meta-1", "meta.propose", &meta.ProposeRequest{Group: 1, Command: batch, Commands: 1})
 		}},
-		{"miscount its commands", "", func(t thief) error {
+		{"miscount its commands", "", func(t attacker) error {
 			request := proposal(renew(t.holder()))
 			request.Commands++
 			return t.call("meta-1", "meta.propose", request)
 		}},
-		{"bar stores", "meta", func(t thief) error {
-			return t.propose(&catalog.Command{Kind: &catalog.Command_BarStores{BarStores: &catalog.BarredStores{}}})
+		{"bar stores", "meta", func(t attacker) error {
+			return t.propose(&catalog.Command{Kind: &catalog.Command_CordonStores{CordonStores: &catalog.CordonedStores{}}})
 		}},
-		{"list names", "gateway", func(t thief) error { return t.ask(&catalog.Query{Kind: &catalog.Query_List{List: &catalog.List{}}}) }},
-		{"look at a file", "gateway repacker", func(t thief) error { return t.ask((&catalog.Look{}).Query()) }},
-		{"ask for its own tally", "gateway meta store", func(t thief) error { return t.ask(catalog.TallyQuery(t.Name)) }},
-		{"ask for another's tally", "gateway meta", func(t thief) error { return t.ask(catalog.TallyQuery("store-3")) }},
-		{"query the root group as a shard", "", func(t thief) error { return t.call("meta-1", "meta.ask", &meta.AskRequest{}) }},
+		{"list names", "gateway", func(t attacker) error { return t.ask(&catalog.Query{Kind: &catalog.Query_List{List: &catalog.List{}}}) }},
+		{"look at a file", "gateway repacker", func(t attacker) error { return t.ask((&catalog.FileQuery{}).Query()) }},
+		{"ask for its own tally", "gateway meta store", func(t attacker) error { return t.ask(catalog.InventoryDigestQuery(t.Name)) }},
+		{"ask for another's tally", "gateway meta", func(t attacker) error { return t.ask(catalog.InventoryDigestQuery("store-3")) }},
+		{"query the root group as a shard", "", func(t attacker) error { return t.call("meta-1", "meta.ask", &meta.AskRequest{}) }},
 	}
 }
 
 func rosterAttempts() []attempt {
-	altered := func(name string, alter func(*roster.Node)) func(thief) error {
-		return func(t thief) error {
+	altered := func(name string, alter func(*roster.Node)) func(attacker) error {
+		return func(t attacker) error {
 			account := &roster.Node{Id: t.ID, Name: t.Name, Role: t.Role}
 			if known := t.Meta.Roster().Node(cmp.Or(name, t.Name)); known != nil {
 				account = known.CloneVT()
@@ -103,20 +103,20 @@ func rosterAttempts() []attempt {
 		}
 	}
 	return []attempt{
-		{"make an admin key", "gateway", func(t thief) error {
+		{"make an admin key", "gateway", func(t attacker) error {
 			key := &roster.AddKey{Key: &roster.Key{Id: t.Name, Right: roster.Right_RIGHT_ADMIN}}
 			return t.changeRoster(&roster.Command{Kind: &roster.Command_AddKey{AddKey: key}})
 		}},
-		{"drain a node", "gateway", func(t thief) error {
+		{"drain a node", "gateway", func(t attacker) error {
 			return t.changeRoster(&roster.Command{Kind: &roster.Command_Drain{Drain: "none"}})
 		}},
-		{"move a group", "meta", func(t thief) error {
+		{"move a group", "meta", func(t attacker) error {
 			return t.changeRoster(&roster.Command{Kind: &roster.Command_Moves{Moves: &roster.Moves{}}})
 		}},
-		{"say that another has caught up", "", func(t thief) error {
+		{"say that another has caught up", "", func(t attacker) error {
 			return t.changeRoster(&roster.Command{Kind: &roster.Command_Progress{Progress: &roster.Progress{CaughtUp: 77}}})
 		}},
-		{"record a node", "", func(t thief) error {
+		{"record a node", "", func(t attacker) error {
 			return t.changeRoster(&roster.Command{Kind: &roster.Command_Node{Node: &roster.Node{}}})
 		}},
 		{"move another node", "", altered("store-3", func(n *roster.Node) { n.Address = "elsewhere" })},
@@ -124,12 +124,12 @@ func rosterAttempts() []attempt {
 		{"claim a later certificate", "", altered("", func(n *roster.Node) { n.RevivedAt++ })},
 		{"swell the roster", "", altered("", func(n *roster.Node) { n.Rack = strings.Repeat("r", 1<<20) })},
 		{"have an unknown value recorded", "", altered("", func(n *roster.Node) { n.Disk = 99 })},
-		{"keep a dead node alive", "meta", func(t thief) error {
+		{"keep a dead node alive", "meta", func(t attacker) error {
 			return t.call("meta-1", "meta.relay", &meta.RosterRequest{Alive: []uint64{77}})
 		}},
-		{"send Raft messages", "meta", func(t thief) error { return t.call("meta-1", "raft.envelope", &raftgroup.Envelope{From: t.ID}) }},
-		{"send Raft messages as another", "", func(t thief) error { return t.call("meta-1", "raft.envelope", &raftgroup.Envelope{From: 77}) }},
-		{"send a snapshot as another", "", func(t thief) error { return t.call("meta-1", "raft.page", &raftgroup.Page{From: 77}) }},
+		{"send Raft messages", "meta", func(t attacker) error { return t.call("meta-1", "raft.envelope", &raftgroup.Envelope{From: t.ID}) }},
+		{"send Raft messages as another", "", func(t attacker) error { return t.call("meta-1", "raft.envelope", &raftgroup.Envelope{From: 77}) }},
+		{"send a snapshot as another", "", func(t attacker) error { return t.call("meta-1", "raft.page", &raftgroup.Page{From: 77}) }},
 	}
 }
 
@@ -137,10 +137,10 @@ func TestACertificateServesForWhatItsRoleNeedsAndNoMore(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		attempts := slices.Concat(storeAttempts(writeSomething(c)), shardAttempts(), rosterAttempts())
 		for _, name := range []string{"meta-1", "store-1", "repacker-1", "gateway-2"} {
-			thief := stealing(c, name)
+			attacker := stealing(c, name)
 			for _, a := range attempts {
-				err := a.try(thief)
-				if allowed := rpc.ReasonOf(err) == 0; allowed != slices.Contains(strings.Fields(a.allowed), thief.Role) {
+				err := a.try(attacker)
+				if allowed := rpc.ReasonOf(err) == 0; allowed != slices.Contains(strings.Fields(a.allowed), attacker.Role) {
 					t.Errorf("%s tried to %s, and got: %v", name, a.what, err)
 				}
 			}

@@ -97,7 +97,7 @@ func allow(request proto.Message, callers roles, conditions ...condition) route 
 	return route{request: message, schema: protocol.SchemaOf(request), check: by(callers, conditions...).compile("this call", message)}
 }
 
-func (r route) evenIfDismissed() route {
+func (r route) evenIfExcluded() route {
 	r.open = true
 	return r
 }

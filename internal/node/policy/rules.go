@@ -5,20 +5,20 @@
 package policy
 
 import (
-	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/internal/base/timeline"
 )
 
 // routes has a rule for each call: its request, who may make it, and what else must hold.
 // docs/security.md says the same in words.
 var routes = map[string]route{
 	"node.report":     allow(&inspect.ReportRequest{}, gateways|metas),
-	"node.directions": allow(&meta.DirectionsRequest{}, everyone).evenIfDismissed(),
+	"node.directions": allow(&meta.MetaAddressesRequest{}, everyone).evenIfExcluded(),
 
 	"raft.envelope": allow(&raftgroup.Envelope{}, metas, isCaller("from")),
 	"raft.page":     allow(&raftgroup.Page{}, metas, isCaller("from")),
@@ -30,13 +30,13 @@ var routes = map[string]route{
 	"meta.propose_all":  allow(&meta.ProposeAllRequest{}, writers|metas, permittedRound),
 	"meta.await":        allow(&meta.ProbeRequest{}, writers|metas),
 	"meta.ask":          allow(&meta.AskRequest{}, everyone, isShard("shard"), each("queries", shardQueries)),
-	"meta.scan":         allow(&meta.ScanRequest{}, gateways, isShard("shard"), within("look", ownLease("reader"))),
-	"meta.watch":        allow(&meta.WatchRequest{}, gateways, watchesAFile, within("look", ownLease("reader"))),
+	"meta.scan":         allow(&meta.ScanRequest{}, gateways, isShard("shard"), within("file_query", ownLease("reader"))),
+	"meta.watch":        allow(&meta.WatchRequest{}, gateways, watchesAFile, within("file_query", ownLease("reader"))),
 	"meta.probe":        allow(&meta.ProbeRequest{}, everyone),
 	"meta.successor":    allow(&meta.SuccessorRequest{}, everyone),
 	"meta.claim":        allow(&meta.ClaimRequest{}, repackers, isShard("shard")),
 	"meta.backlogs":     allow(&meta.BacklogsRequest{}, repackers),
-	"meta.refresh_bars": allow(&meta.RefreshBarsRequest{}, writers, isShard("shard")),
+	"meta.refresh_bars": allow(&meta.RefreshCordonsRequest{}, writers, isShard("shard")),
 	"meta.compare":      allow(&meta.CompareRequest{}, metas),
 	"meta.accept_loss":  allow(&meta.AcceptLossRequest{}, gateways),
 
@@ -44,7 +44,7 @@ var routes = map[string]route{
 	"store.Read":   allow(&store.ReadRequest{}, writers|stores, grantedIfStore),
 	"store.Stat":   allow(&store.CopyList{}, gateways|metas),
 	"store.List":   allow(&store.ListRequest{}, gateways),
-	"store.Tally":  allow(&store.TallyRequest{}, gateways|metas),
+	"store.Tally":  allow(&store.InventoryDigestRequest{}, gateways|metas),
 	"store.Seal":   allow(&store.ShapeRequest{}, metas),
 	"store.Verify": allow(&store.ShapeRequest{}, metas),
 	"store.Grant":  allow(&store.GrantRequest{}, metas),
@@ -74,68 +74,68 @@ var shardCommands = kindsOf(&catalog.Command{}, map[string]rule{
 	"forget_transaction": by(gateways | metas),
 	"adopt_rules":        by(gateways | metas),
 	// Writing and repacking. A gateway repacks too, when a user asks for it.
-	"renew":        by(writers, ownRenewal),
-	"create_slab":  by(writers, ownLease("writer"), onlyPacksIfRepacker),
-	"leave_slab":   by(gateways, ownLease("writer")),
-	"swap":         by(writers, ownLease("writer")),
-	"review":       by(writers),
-	"suspect_slab": by(writers | metas),
+	"renew":         by(writers, ownRenewal),
+	"create_slab":   by(writers, ownLease("writer"), onlyPacksIfRepacker),
+	"leave_slab":    by(gateways, ownLease("writer")),
+	"swap":          by(writers, ownLease("writer")),
+	"repack_report": by(writers),
+	"suspect_slab":  by(writers | metas),
 	// Everything that leads to the deletion or the moving of a copy, and all housekeeping.
-	"expire_lease":  by(metas),
-	"fence":         by(metas),
-	"release_hold":  by(metas),
-	"released":      by(metas),
-	"close_slab":    by(metas),
-	"mark_sealed":   by(metas),
-	"forget_slab":   by(metas),
-	"strand_slab":   by(metas),
-	"clear_suspect": by(metas),
-	"reserve_copy":  by(metas),
-	"replace_copy":  by(metas),
-	"abandon_copy":  by(metas),
-	"bar_stores":    by(metas),
-	"scrubbed_to":   by(metas),
-	"offer_code":    by(metas),
-	"sweep":         by(metas),
-	"unbind":        by(metas),
-	"reconsider":    by(metas),
-	"forget_notice": by(metas),
+	"expire_lease":          by(metas),
+	"fence":                 by(metas),
+	"release_hold":          by(metas),
+	"released":              by(metas),
+	"close_slab":            by(metas),
+	"mark_sealed":           by(metas),
+	"forget_slab":           by(metas),
+	"evacuate_slab":         by(metas),
+	"clear_suspect":         by(metas),
+	"reserve_copy":          by(metas),
+	"replace_copy":          by(metas),
+	"abandon_copy":          by(metas),
+	"cordon_stores":         by(metas),
+	"scrubbed_to":           by(metas),
+	"offer_code":            by(metas),
+	"sweep":                 by(metas),
+	"unbind":                by(metas),
+	"recheck_rules":         by(metas),
+	"forget_outbox_message": by(metas),
 })
 
 // shardQueries has a rule for each field of a catalog.Query.
 var shardQueries = kindsOf(&catalog.Query{}, map[string]rule{
-	"look":       by(writers, ownLease("reader")),
-	"list":       by(gateways),
-	"parts":      by(gateways),
-	"check":      by(writers),
-	"summary":    by(writers | metas),
-	"slabs":      by(everyone),
-	"tally":      by(gateways|metas|stores, ownNameIfStore),
-	"holds":      by(gateways | metas),
-	"all_slabs":  by(gateways | metas),
-	"slabs_on":   by(gateways | metas),
-	"audit":      by(gateways),
-	"chores":     by(metas),
-	"suspects":   by(metas),
-	"unscrubbed": by(metas),
-	"wasteful":   by(metas),
+	"file_query":       by(writers, ownLease("reader")),
+	"list":             by(gateways),
+	"parts":            by(gateways),
+	"check":            by(writers),
+	"summary":          by(writers | metas),
+	"slabs":            by(everyone),
+	"inventory_digest": by(gateways|metas|stores, ownNameIfStore),
+	"holds":            by(gateways | metas),
+	"all_slabs":        by(gateways | metas),
+	"slabs_on":         by(gateways | metas),
+	"audit":            by(gateways),
+	"pending_gc":       by(metas),
+	"suspects":         by(metas),
+	"unscrubbed":       by(metas),
+	"wasteful":         by(metas),
 })
 
 // rosterCommands has a rule for each field of a roster.Command.
 var rosterCommands = kindsOf(&roster.Command{}, map[string]rule{
 	// Users and the operator act through a gateway.
-	"receipt":         by(gateways),
-	"put_bucket":      by(gateways),
-	"doom_bucket":     by(gateways),
-	"spare_bucket":    by(gateways),
-	"delete_bucket":   by(gateways),
-	"add_key":         by(gateways),
-	"revoke_key":      by(gateways),
-	"set_cluster_key": by(gateways),
-	"drain":           by(gateways),
-	"undrain":         by(gateways),
-	"remove":          by(gateways),
-	"replicas":        by(gateways),
+	"receipt":              by(gateways),
+	"put_bucket":           by(gateways),
+	"begin_delete_bucket":  by(gateways),
+	"cancel_delete_bucket": by(gateways),
+	"delete_bucket":        by(gateways),
+	"add_key":              by(gateways),
+	"revoke_key":           by(gateways),
+	"set_cluster_key":      by(gateways),
+	"drain":                by(gateways),
+	"undrain":              by(gateways),
+	"remove":               by(gateways),
+	"replicas":             by(gateways),
 
 	"moves":     by(metas),
 	"rebalance": by(metas),

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"fernhill.example/quarry/internal/node/policy"
 	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/node/policy"
 )
 
 const listingPath = "../../base/protocol/messages.txt"

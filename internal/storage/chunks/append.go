@@ -32,14 +32,14 @@ func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset
 	record := to.record
 	held, synced := record.Copies[copyIndex], store.Durability_DURABILITY_SYNCED
 	if copyIndex >= warmCopy+record.Code.Needed() && record.Kind != catalog.SlabKind_SLAB_KIND_STAGING {
-		synced = store.Durability_DURABILITY_SHELVED
+		synced = store.Durability_DURABILITY_SYNCED_UNCACHED
 	}
 	sliceBytes, durability := 2<<20, store.Durability_DURABILITY_DEFERRED
 	if pace == Yielding {
 		sliceBytes, durability = 512<<10, synced
 	}
 	for len(frames) > 0 {
-		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: held.Id}, Offset: offset, Durability: durability, Room: roomFor(record, pace)}
+		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: held.Id}, Offset: offset, Durability: durability, SpaceClass: spaceClassFor(record, pace)}
 		if offset == 0 {
 			request.ExpectedBytes = to.expectedBytes
 		}
@@ -54,12 +54,12 @@ func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset
 	return nil
 }
 
-func roomFor(record *catalog.Slab, pace Pace) store.Room {
+func spaceClassFor(record *catalog.Slab, pace Pace) store.SpaceClass {
 	switch {
 	case pace == Freeing:
-		return store.Room_ROOM_RESERVE
+		return store.SpaceClass_SPACE_CLASS_EMERGENCY
 	case record.Kind == catalog.SlabKind_SLAB_KIND_STAGING:
-		return store.Room_ROOM_TWICE
+		return store.SpaceClass_SPACE_CLASS_STAGED
 	}
-	return store.Room_ROOM_ONCE
+	return store.SpaceClass_SPACE_CLASS_NORMAL
 }

@@ -10,23 +10,23 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
 	// MaxLength is the length of the chunks that large writes and repacks make.
 	MaxLength = 8 << 20
 
-	// patience bounds all attempts at one write or read.
-	patience       = 20 * time.Second
+	// retryTimeout bounds all attempts at one write or read.
+	retryTimeout   = 20 * time.Second
 	cachedSlabs    = 1 << 16
 	recentSuspects = 1024
 	recentlyGone   = 64
@@ -48,7 +48,7 @@ type Client struct {
 	session  *lease.Session
 	stores   store.Client
 	picker   *placement.Picker
-	coder    *slab.Coder
+	coder    *slab.ErasureCoder
 	rebuilds *flow.Limit
 	logger   *slog.Logger
 	buffers  rpc.BufferPool
@@ -70,7 +70,7 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	gone, _ := lru.New[uint64, struct{}](recentlyGone)
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
-		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
+		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
 		places: places, suspected: suspected, refreshed: refreshed, gone: gone,
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/storage/codec"
 )
 
 // block is one block of a compressed chunk, and the parts that want some of it.

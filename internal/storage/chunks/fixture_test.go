@@ -5,11 +5,11 @@ import (
 	"log/slog"
 	"time"
 
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -28,14 +28,14 @@ func newWriter(c *rig.Cluster) writer {
 	return writer{c, chunks.NewClient(c.Runtime, metadata, session, c.Inspector.Stores, slog.New(slog.DiscardHandler))}
 }
 
-func (w writer) newLane(home uint32) *chunks.Lane {
-	return w.NewLane(catalog.SlabKind_SLAB_KIND_UPLOAD, home)
+func (w writer) newSlabWriter(home uint32) *chunks.SlabWriter {
+	return w.NewSlabWriter(catalog.SlabKind_SLAB_KIND_UPLOAD, home)
 }
 
 // write returns a new chunk, and the simulated time that it took.
-func (w writer) write(lane *chunks.Lane, payload []byte) (chunks.Written, time.Duration) {
+func (w writer) write(slabWriter *chunks.SlabWriter, payload []byte) (chunks.Written, time.Duration) {
 	began := w.Runtime.Elapsed()
-	written, err := lane.Write(context.Background(), [][]byte{payload})
+	written, err := slabWriter.Write(context.Background(), [][]byte{payload})
 	w.Must(err)
 	return written[0], w.Runtime.Elapsed() - began
 }

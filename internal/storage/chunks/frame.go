@@ -3,8 +3,8 @@ package chunks
 import (
 	"slices"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/slab"
 )
 

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // openSlab is a slab that this process may still name in a commit.
@@ -39,7 +39,7 @@ func (s *openSlab) release() {
 
 // reportLength lets a slab that many shards may name be closed while one of them is down.
 func (s *openSlab) reportLength() {
-	ctx, cancel := s.client.rt.WithTimeout(context.Background(), patience)
+	ctx, cancel := s.client.rt.WithTimeout(context.Background(), retryTimeout)
 	defer cancel()
 	leave := &catalog.LeaveSlab{Slab: s.record.Id, Writer: s.record.Writer, Length: s.length}
 	// If this is lost, the slab closes once all those shards have answered.
@@ -49,13 +49,13 @@ func (s *openSlab) reportLength() {
 // open records a new slab in its home shard, before any byte of it is written.
 // With home zero any shard will do, and the first to answer decides. One that is late may be
 // electing a leader, so another is asked; but it is not given up, as all may be as slow.
-func (l *Lane) open(ctx context.Context, stores []string) (slab *openSlab, err error) {
-	c := l.client
-	if l.home != 0 {
-		return l.openIn(ctx, l.home, stores)
+func (w *SlabWriter) open(ctx context.Context, stores []string) (slab *openSlab, err error) {
+	c := w.client
+	if w.home != 0 {
+		return w.openIn(ctx, w.home, stores)
 	}
 	const shortestWait, longestWait = 50 * time.Millisecond, 2 * time.Second
-	ctx, end := c.rt.WithTimeout(ctx, patience)
+	ctx, end := c.rt.WithTimeout(ctx, retryTimeout)
 	defer end()
 	var tries []*task.Future[*openSlab]
 	shards := c.meta.Shards()
@@ -64,7 +64,7 @@ func (l *Lane) open(ctx context.Context, stores []string) (slab *openSlab, err e
 		shard := uint32((first+len(tries))%shards) + 1
 		tries = append(tries, task.Start(c.rt, func() (*openSlab, error) {
 			defer end()
-			return l.openIn(ctx, shard, stores)
+			return w.openIn(ctx, shard, stores)
 		}))
 		if !task.Sleep(ctx, c.rt, min(wait, longestWait)) {
 			break
@@ -86,18 +86,18 @@ func (l *Lane) open(ctx context.Context, stores []string) (slab *openSlab, err e
 	return slab, nil
 }
 
-func (l *Lane) openIn(ctx context.Context, home uint32, stores []string) (*openSlab, error) {
-	c := l.client
+func (w *SlabWriter) openIn(ctx context.Context, home uint32, stores []string) (*openSlab, error) {
+	c := w.client
 	if err := c.session.Ensure(ctx, home); err != nil {
 		return nil, err
 	}
-	wanted := &catalog.Slab{Kind: l.kind, Code: l.code, Writer: c.session.Holder(), Serial: c.session.OpenSerial(), ExcludedShards: l.excludedShards()}
+	wanted := &catalog.Slab{Kind: w.kind, Code: w.code, Writer: c.session.Holder(), Serial: c.session.OpenSerial(), ExcludedShards: w.excludedShards()}
 	for _, name := range stores {
 		wanted.Copies = append(wanted.Copies, &catalog.Copy{Store: name})
 	}
 	result, err := c.meta.Do(ctx, home, &catalog.Command{Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}})
 	if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CONDITION_FAILED {
-		c.agreeOnBars(ctx, home)
+		c.agreeOnCordons(ctx, home)
 		err = fmt.Errorf("%w: one of %v is being drained", meta.ErrUnavailable, stores)
 	} else if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
 		if err = c.session.Refresh(ctx, home); err == nil {
@@ -114,11 +114,11 @@ func (l *Lane) openIn(ctx context.Context, home uint32, stores []string) (*openS
 	return slab, nil
 }
 
-// agreeOnBars brings up to date whichever is behind, this process or the shard, so
+// agreeOnCordons brings up to date whichever is behind, this process or the shard, so
 // that a write need not wait for the next heartbeat of either.
-func (c *Client) agreeOnBars(ctx context.Context, shard uint32) {
+func (c *Client) agreeOnCordons(ctx context.Context, shard uint32) {
 	refreshing, cancel := c.rt.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
 	_, _ = c.meta.RefreshRoster(refreshing) // Or the next heartbeat does.
-	_ = c.meta.RefreshBars(ctx, shard)      // Or the shard's leader does, within a second.
+	_ = c.meta.RefreshCordons(ctx, shard)   // Or the shard's leader does, within a second.
 }

@@ -18,7 +18,7 @@ func TestANewSlabCostsOneCommitWhenAllAreSuddenlySlow(t *testing.T) {
 			rig.Play(t, rig.Shape{Shards: shards}, func(c *rig.Cluster) {
 				w := newWriter(c)
 				c.CommitDelay = commit
-				_, took := w.write(w.newLane(0), []byte{1})
+				_, took := w.write(w.newSlabWriter(0), []byte{1})
 				c.Check(took > commit && took < commit*3/2, "a write waited %v of simulated time", took)
 			})
 		})
@@ -30,7 +30,7 @@ func TestANewSlabDoesNotWaitForAShardThatIsDown(t *testing.T) {
 		w, slowest := newWriter(c), time.Duration(0)
 		c.Processes["meta-2"].Pause()
 		for range 40 {
-			_, took := w.write(w.newLane(0), []byte{1})
+			_, took := w.write(w.newSlabWriter(0), []byte{1})
 			slowest = max(slowest, took)
 		}
 		c.Check(slowest > 50*time.Millisecond && slowest < 200*time.Millisecond, "the slowest write waited %v of simulated time", slowest)
@@ -42,7 +42,7 @@ func TestOneRefusalTellsAWriterOfADrain(t *testing.T) {
 		ctx, w := context.Background(), newWriter(c)
 		drained, err := c.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Drain{Drain: "store-1"}})
 		c.Must(err)
-		c.Must(c.Meta.EachShard(func(shard uint32) error { return c.Meta.BarStores(ctx, shard, drained) }))
+		c.Must(c.Meta.EachShard(func(shard uint32) error { return c.Meta.CordonStores(ctx, shard, drained) }))
 		refusals := 0
 		onResults(c, func(result *catalog.Result) {
 			if result.Outcome == catalog.Outcome_OUTCOME_CONDITION_FAILED {
@@ -50,7 +50,7 @@ func TestOneRefusalTellsAWriterOfADrain(t *testing.T) {
 			}
 		})
 		for range 20 {
-			w.write(w.newLane(0), []byte{1})
+			w.write(w.newSlabWriter(0), []byte{1})
 		}
 		c.Check(refusals == 1, "%d slabs were refused", refusals)
 	})

@@ -8,8 +8,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -78,9 +78,9 @@ func (c *Client) byPreference(copies []*catalog.Copy, first int) []*catalog.Copy
 	return append(good, troubled...)
 }
 
-// complain avoids a store that did not answer, and tells repair about a copy
+// reportFailure avoids a store that did not answer, and tells repair about a copy
 // that is missing or damaged.
-func (c *Client) complain(id uint64, name string, cause error) {
+func (c *Client) reportFailure(id uint64, name string, cause error) {
 	if !errors.Is(cause, store.ErrMissing) && !errors.Is(cause, store.ErrDamaged) {
 		c.picker.Avoid(name)
 		return

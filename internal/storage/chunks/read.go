@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/storage/slab"
 )
 
 const (
@@ -90,7 +90,7 @@ func (c *Client) Read(ctx context.Context, parts []Part) error {
 // readStored fills parts that count their chunks' stored bytes. It makes every request
 // once before it repeats any, or a lost slab would use up the patience of the others.
 func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadError) {
-	ctx, cancel := c.rt.WithTimeout(ctx, patience)
+	ctx, cancel := c.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	backoff := task.Backoff{First: 20 * time.Millisecond, Longest: time.Second}
 	for requests := requestsFor(parts); len(requests) > 0; {

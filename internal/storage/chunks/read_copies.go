@@ -5,10 +5,10 @@ import (
 	"context"
 	"slices"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 // readCopies asks one copy after another, the next as soon as the last has failed
@@ -27,7 +27,7 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 		first = int(c.rt.Random() % uint64(len(copies)))
 	}
 	copies = c.byPreference(copies, first)
-	q := newInquiry(id, offsets, lengths, len(copies))
+	q := newHedgedRead(id, offsets, lengths, len(copies))
 	filled := make([]bool, len(parts))
 	for asked, answered := 0, 0; answered < len(copies) && ctx.Err() == nil; {
 		timeout := task.Forever
@@ -44,11 +44,11 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 		answered++
 		r := <-q.replies
 		complete := r.err == nil && fillAll(parts, filled, r.Frames, lengths)
-		if r.Return(); complete {
+		if r.Release(); complete {
 			return nil, nil
 		}
 		if err = cmp.Or(r.err, store.ErrDamaged); ctx.Err() == nil {
-			c.complain(id, r.from, err)
+			c.reportFailure(id, r.from, err)
 		}
 	}
 	var missing []Part

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 // rebuildsAtOnce bounds a process's reads that go around a store. Each fetches six
@@ -76,7 +76,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 	defer cancel()
 	own := r.copies[r.cuts[0].Fragment]
 	order, count, timeout := c.fragmentOrder(r, own, 2*slowAfter(bytes))
-	q := newInquiry(r.slabID, offsets, lengths, len(order))
+	q := newHedgedRead(r.slabID, offsets, lengths, len(order))
 	var waiting []string
 	rebuilding := c.rebuilds.Claim(flow.NoKey)
 	defer rebuilding.Release()
@@ -104,7 +104,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 			continue
 		}
 		answer := <-q.replies
-		defer answer.Return()
+		defer answer.Release()
 		waiting = slices.DeleteFunc(waiting, func(name string) bool { return name == answer.from })
 		from := slices.IndexFunc(r.copies, func(held *catalog.Copy) bool { return held.Store == answer.from })
 		r.frames[from] = answer.Frames
@@ -116,7 +116,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		}
 		err, count = cmp.Or(answer.err, store.ErrDamaged), asked+max(r.needed-r.answers()-len(waiting), 1)
 		if ctx.Err() == nil && (answer.err != nil || !r.sound(from)) {
-			c.complain(r.slabID, answer.from, err)
+			c.reportFailure(r.slabID, answer.from, err)
 		}
 	}
 	return fmt.Errorf("fewer than %d of its %d fragments are sound and within reach: %w", r.needed, len(r.copies), cmp.Or(err, ctx.Err()))

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
@@ -40,8 +40,8 @@ func newColdFile(c *rig.Cluster, length, values int) coldFile {
 // fetchedFor reads a range, and returns how much the gateway got from stores for it.
 func (f coldFile) fetchedFor(from, length int) (fetched int) {
 	f.Overhear = func(caller string, _, response rpc.Message) {
-		if loan, ok := response.(*store.Loan); ok && caller == f.Config.Name {
-			fetched += len(loan.Frames)
+		if pooled, ok := response.(*store.PooledBuffer); ok && caller == f.Config.Name {
+			fetched += len(pooled.Frames)
 		}
 	}
 	reader, err := f.Files.Open(context.Background(), coldName, files.Range{From: int64(from), To: int64(from + length)})

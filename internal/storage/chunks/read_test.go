@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -22,14 +22,14 @@ func TestALostSlabKeepsNoOtherFromBeingRead(t *testing.T) {
 		w := newWriter(c)
 		var parts []chunks.Part
 		var lost chunks.Written
-		for lane := w.newLane(1); len(parts) < 12; parts = append(parts, whole(lost)) {
-			lost, _ = w.write(lane, make([]byte, 1<<20))
+		for slabWriter := w.newSlabWriter(1); len(parts) < 12; parts = append(parts, whole(lost)) {
+			lost, _ = w.write(slabWriter, make([]byte, 1<<20))
 		}
 		for _, name := range w.storesOf(lost) {
 			c.Processes[name].Kill()
 		}
 		content := []byte("sound")
-		written, _ := w.write(w.newLane(1), content)
+		written, _ := w.write(w.newSlabWriter(1), content)
 		sound := whole(written)
 		failure, failed := errors.AsType[*chunks.ReadError](w.Client.Read(context.Background(), append(parts, sound)))
 		c.Check(failed && errors.Is(failure, chunks.ErrUnavailable), "the read ended with %v", failure)

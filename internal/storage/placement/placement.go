@@ -18,8 +18,8 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 const (
@@ -43,14 +43,14 @@ type Picker struct {
 	rings   [ringCount][]*roster.Node
 	// copiesPerRack goes with the rings.
 	copiesPerRack int
-	avoided       map[string]avoidance
+	avoided       map[string]circuitBreaker
 }
 
-type avoidance struct{ until, length time.Duration }
+type circuitBreaker struct{ until, length time.Duration }
 
 // NewPicker returns a Picker over whatever roster is current.
 func NewPicker(rt task.Runtime, current func() *roster.Roster) *Picker {
-	return &Picker{rt: rt, roster: current, avoided: map[string]avoidance{}}
+	return &Picker{rt: rt, roster: current, avoided: map[string]circuitBreaker{}}
 }
 
 // Avoid notes that a store was slow, or failed.
@@ -65,7 +65,7 @@ func (p *Picker) Avoid(store string) {
 	if now < last.until+last.length {
 		length = min(2*last.length, longestAvoidance)
 	}
-	p.avoided[store] = avoidance{until: now + length, length: length}
+	p.avoided[store] = circuitBreaker{until: now + length, length: length}
 }
 
 // Responsive reports whether a store is expected to answer promptly.

@@ -9,9 +9,9 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // play runs a script on racks that have the given numbers of stores.

@@ -16,14 +16,14 @@ const (
 	// Rebalancing begins when a store is this far from its fair share, and that is
 	// worth a part of its disk; or when it has next to nothing. Young slabs come
 	// and go, and are not worth chasing.
-	beginAtTilt       = 0.25
-	beginAtPartOfDisk = 0.01
-	nearlyEmptyAtTilt = 0.9
+	beginAtImbalance       = 0.25
+	beginAtPartOfDisk      = 0.01
+	nearlyEmptyAtImbalance = 0.9
 	// It goes on until all are much nearer, or a round has achieved too little.
-	endAtTilt     = 0.08
-	leastProgress = 0.05
-	// leastTiltBytes is not worth a move, however small the cluster.
-	leastTiltBytes = 1 << 20
+	endAtImbalance = 0.08
+	leastProgress  = 0.05
+	// leastImbalanceBytes is not worth a move, however small the cluster.
+	leastImbalanceBytes = 1 << 20
 )
 
 // Usage is how full a store is.
@@ -41,18 +41,18 @@ func PlanRebalance(last *roster.Rebalance, stores []Usage) *roster.Rebalance {
 		s, share := stores[i], float64(fair)
 		surplus := s.StoredBytes - fair
 		off := math.Abs(float64(surplus))
-		if off > leastTiltBytes {
-			begin = begin || off > max(beginAtTilt*share, beginAtPartOfDisk*float64(s.StoredBytes+s.FreeBytes)) ||
-				surplus < 0 && off > nearlyEmptyAtTilt*share
-			goOn = goOn || off > endAtTilt*share
+		if off > leastImbalanceBytes {
+			begin = begin || off > max(beginAtImbalance*share, beginAtPartOfDisk*float64(s.StoredBytes+s.FreeBytes)) ||
+				surplus < 0 && off > nearlyEmptyAtImbalance*share
+			goOn = goOn || off > endAtImbalance*share
 		}
 		// What one store lacks may be a small surplus on each of the others.
-		if off > endAtTilt*share/float64(max(len(stores), 8)) {
-			next.Tilts = append(next.Tilts, &roster.Tilt{Store: s.Store, StoredBytes: s.StoredBytes, SurplusBytes: surplus})
+		if off > endAtImbalance*share/float64(max(len(stores), 8)) {
+			next.Imbalances = append(next.Imbalances, &roster.Imbalance{Store: s.Store, StoredBytes: s.StoredBytes, SurplusBytes: surplus})
 		}
 	}
 	if !begin && (!goOn || !Progressed(last, next)) {
-		next.Tilts = nil
+		next.Imbalances = nil
 	}
 	return next
 }
@@ -64,8 +64,8 @@ func Progressed(last, next *roster.Rebalance) bool {
 
 // Surplus is how many bytes a round sets out to move.
 func Surplus(round *roster.Rebalance) (bytes int64) {
-	for _, tilt := range round.GetTilts() {
-		bytes += max(tilt.SurplusBytes, 0)
+	for _, imbalance := range round.GetImbalances() {
+		bytes += max(imbalance.SurplusBytes, 0)
 	}
 	return bytes
 }
@@ -109,22 +109,22 @@ type Round struct {
 // NewRound reads a plan, which may be nil.
 func NewRound(plan *roster.Rebalance) Round {
 	r := Round{plan: plan}
-	for _, tilt := range plan.GetTilts() {
-		r.neediest = max(r.neediest, -tilt.SurplusBytes)
+	for _, imbalance := range plan.GetImbalances() {
+		r.neediest = max(r.neediest, -imbalance.SurplusBytes)
 	}
 	return r
 }
 
 // HasSurplus reports whether a store is one of those that give.
-func (r Round) HasSurplus(store string) bool { return r.tilt(store).GetSurplusBytes() > 0 }
+func (r Round) HasSurplus(store string) bool { return r.imbalance(store).GetSurplusBytes() > 0 }
 
 // Gives reports whether a store gives up its copy of a slab. The copies drawn add
 // up to about its surplus, with no word between the shards; and as the lot is a
 // hash, a new leader draws exactly those that its predecessor has not yet moved.
 func (r Round) Gives(store string, slab uint64, length int64) bool {
-	tilt := r.tilt(store)
-	return r.HasSurplus(store) && length < tilt.SurplusBytes+r.neediest &&
-		float64(r.turn(store, entry.ShardOf(slab), entry.BinOf(slab)))+r.lot(store, slab) < binsToGive(tilt)
+	imbalance := r.imbalance(store)
+	return r.HasSurplus(store) && length < imbalance.SurplusBytes+r.neediest &&
+		float64(r.turn(store, entry.ShardOf(slab), entry.BinOf(slab)))+r.lot(store, slab) < binsToGive(imbalance)
 }
 
 // GivingBins returns the bins that have all of a shard's slabs that a store gives.
@@ -132,14 +132,14 @@ func (r Round) Gives(store string, slab uint64, length int64) bool {
 func (r Round) GivingBins(store string, shard uint32) (bins entry.BinSet) {
 	if r.HasSurplus(store) {
 		for bin := range bins {
-			bins[bin] = float64(r.turn(store, shard, bin)) < binsToGive(r.tilt(store))
+			bins[bin] = float64(r.turn(store, shard, bin)) < binsToGive(r.imbalance(store))
 		}
 	}
 	return bins
 }
 
-func binsToGive(tilt *roster.Tilt) float64 {
-	return entry.Bins * float64(tilt.SurplusBytes) / float64(tilt.StoredBytes)
+func binsToGive(imbalance *roster.Imbalance) float64 {
+	return entry.Bins * float64(imbalance.SurplusBytes) / float64(imbalance.StoredBytes)
 }
 
 // turn is how many bins a store gives before this one.
@@ -149,14 +149,14 @@ func (r Round) turn(store string, shard uint32, bin int) int {
 
 // Takes reports whether a store may be given a copy of a slab: the more it lacks, the likelier.
 func (r Round) Takes(store string, slab uint64, length int64) bool {
-	lack := -r.tilt(store).GetSurplusBytes()
+	lack := -r.imbalance(store).GetSurplusBytes()
 	return length < 2*lack && r.lot(store, slab) < float64(lack)/float64(r.neediest)
 }
 
-func (r Round) tilt(store string) *roster.Tilt {
-	tilts := r.plan.GetTilts()
-	if i, found := slices.BinarySearchFunc(tilts, store, func(t *roster.Tilt, name string) int { return cmp.Compare(t.Store, name) }); found {
-		return tilts[i]
+func (r Round) imbalance(store string) *roster.Imbalance {
+	imbalances := r.plan.GetImbalances()
+	if i, found := slices.BinarySearchFunc(imbalances, store, func(t *roster.Imbalance, name string) int { return cmp.Compare(t.Store, name) }); found {
+		return imbalances[i]
 	}
 	return nil
 }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // usages are of disks of 1,000 GB, in the racks of these letters.
@@ -33,7 +33,7 @@ func TestWhenStoresAreEvenedOut(t *testing.T) {
 		{"a little apart, and coming no nearer", nearly, usages("abcde", 415, 415, 415, 415, 340), false},
 		{"each of three racks must have a copy", nil, usages("aabc", 200, 200, 400, 400), false},
 	} {
-		if round := placement.PlanRebalance(test.last, test.stores); len(round.Tilts) > 0 != test.want {
+		if round := placement.PlanRebalance(test.last, test.stores); len(round.Imbalances) > 0 != test.want {
 			t.Errorf("%s: %v", test.why, round)
 		}
 	}

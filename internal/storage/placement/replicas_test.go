@@ -8,8 +8,8 @@ import (
 	"pgregory.net/rapid"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 func metaNode(id, racks int) *roster.Node {

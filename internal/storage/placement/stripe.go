@@ -13,7 +13,7 @@ import (
 func perRack(code entry.Code, stores []*roster.Node) int {
 	first := slices.IndexFunc(stores, (*roster.Node).InService)
 	if slices.ContainsFunc(stores, func(n *roster.Node) bool { return n.InService() && n.Rack != stores[first].Rack }) {
-		return code.Spare()
+		return code.FailuresTolerated()
 	}
 	return code.Width()
 }

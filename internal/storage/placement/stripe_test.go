@@ -30,7 +30,7 @@ func TestStripesAreAsWideAsOutlivesARack(t *testing.T) {
 						inRack[slices.Index(rackNames(nodes), nodes.Node(name).Rack)]++
 					}
 					distinct := len(slices.Compact(slices.Sorted(slices.Values(stores))))
-					if distinct != code.Width() || len(racks) > 1 && slices.Max(inRack) > code.Spare() {
+					if distinct != code.Width() || len(racks) > 1 && slices.Max(inRack) > code.FailuresTolerated() {
 						t.Errorf("racks of %v: %s on %v", racks, want, stores)
 					}
 				}

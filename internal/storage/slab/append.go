@@ -16,9 +16,9 @@ const (
 	Synced Durability = iota
 	// Deferred leaves that to a later append.
 	Deferred
-	// Shelved is Synced for a copy that is not expected to be read, and so leaves
+	// SyncedUncached is Synced for a copy that is not expected to be read, and so leaves
 	// the page cache to those that are.
-	Shelved
+	SyncedUncached
 )
 
 // Addition is whole frames for the end of a copy.
@@ -26,7 +26,7 @@ type Addition struct {
 	Offset     int64
 	Frames     []byte
 	Durability Durability
-	Room       Room
+	SpaceClass SpaceClass
 	// ExpectedBytes guesses how long a new staging copy will get, to choose a file to reuse.
 	ExpectedBytes int64
 }
@@ -44,8 +44,8 @@ func (e *Engine) Append(ctx context.Context, id ID, add Addition) error {
 		if err := e.write(h, add.Offset, add.Frames); err != nil {
 			return err
 		}
-		if add.Room == Twice {
-			e.ledger.book(id, int64(len(add.Frames)))
+		if add.SpaceClass == SpaceStaged {
+			e.index.reserve(id, int64(len(add.Frames)))
 		}
 		return e.persist(h, add.Offset, add.Frames, add.Durability)
 	})
@@ -58,22 +58,22 @@ func (e *Engine) persist(h *handle, offset int64, frames []byte, durability Dura
 		return nil
 	}
 	err := e.flush(h)
-	if cached, ok := h.file.(disk.Cached); ok && err == nil && durability == Shelved {
+	if cached, ok := h.file.(disk.Cached); ok && err == nil && durability == SyncedUncached {
 		cached.Evict(offset + int64(len(frames)))
 	}
 	return err
 }
 
 func (e *Engine) openForAppend(h *handle, add Addition) (err error) {
-	if err := e.hasRoom(add.Room); err != nil {
+	if err := e.hasRoom(add.SpaceClass); err != nil {
 		return err
 	}
-	switch accepted, fresh := e.ledger.appendable(h.id, add.Offset); {
+	switch accepted, fresh := e.index.appendable(h.id, add.Offset); {
 	case !accepted, fresh && h.file != nil:
 		return ErrClosed
 	case !fresh:
 		return h.open(e.dir.Open)
-	case add.Room == Twice:
+	case add.SpaceClass == SpaceStaged:
 		err = e.createPadded(h, add.ExpectedBytes)
 	default:
 		err = h.open(e.dir.Create)
@@ -84,7 +84,7 @@ func (e *Engine) openForAppend(h *handle, add Addition) (err error) {
 	if err != nil {
 		return writeError(err)
 	}
-	e.ledger.grow(h.id, 0)
+	e.index.grow(h.id, 0)
 	return nil
 }
 
@@ -94,13 +94,13 @@ func (e *Engine) write(h *handle, offset int64, frames []byte) error {
 	h.dirty = true
 	if _, err := h.file.WriteAt(frames, offset); err != nil {
 		if h.file.Truncate(offset) != nil {
-			e.ledger.close(h.id)
+			e.index.close(h.id)
 		}
 		return writeError(err)
 	}
 	end := offset + int64(len(frames))
 	h.pad(offset, end)
-	e.ledger.grow(h.id, end)
+	e.index.grow(h.id, end)
 	return nil
 }
 

@@ -14,7 +14,7 @@ type Supply func(block Span) ([]byte, error)
 // Assemble makes a sealed copy out of what supply returns. The copy appears
 // whole and durable or not at all, in place of any other by that id.
 func (e *Engine) Assemble(ctx context.Context, id ID, shape Shape, supply Supply) error {
-	if err := e.hasRoom(Once); err != nil {
+	if err := e.hasRoom(SpaceNormal); err != nil {
 		return err
 	}
 	draft := fmt.Sprintf("%s.%d%s", id.FileName(), e.drafts.Add(1), draftSuffix)
@@ -35,7 +35,7 @@ func (e *Engine) Assemble(ctx context.Context, id ID, shape Shape, supply Supply
 
 func (e *Engine) fill(file disk.File, id ID, shape Shape, supply Supply) error {
 	err := shape.walk(id.Slab, func(block Span) (int, error) {
-		if err := e.hasRoom(Once); err != nil {
+		if err := e.hasRoom(SpaceNormal); err != nil {
 			return 0, err
 		}
 		frames, err := supply(block)
@@ -58,7 +58,7 @@ func (e *Engine) fill(file disk.File, id ID, shape Shape, supply Supply) error {
 }
 
 func (e *Engine) install(h *handle, draft string) error {
-	e.ledger.close(h.id)
+	e.index.close(h.id)
 	if err := e.unpad(h); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ func (e *Engine) Delete(ctx context.Context, ids []ID) error {
 }
 
 func (e *Engine) remove(h *handle) error {
-	e.ledger.close(h.id)
+	e.index.close(h.id)
 	h.deleted.Store(true)
 	if !e.spare(h.id) {
 		if err := e.freer.remove(h.id.FileName()); unlessMissing(err) != nil {
@@ -25,7 +25,7 @@ func (e *Engine) remove(h *handle) error {
 			return err
 		}
 	}
-	e.ledger.forget(h.id)
+	e.index.forget(h.id)
 	defer e.handles.retire(h)
 	return unlessMissing(e.dir.Remove(h.id.markerName()))
 }
@@ -33,7 +33,7 @@ func (e *Engine) remove(h *handle) error {
 // spare keeps a staging copy's file for reuse if the disk has plenty of room, and
 // reports whether it did.
 func (e *Engine) spare(id ID) bool {
-	if !e.ledger.staged(id) || e.Usage().RoomBytes < 2*mostSpareBytes {
+	if !e.index.staged(id) || e.Usage().RoomBytes < 2*mostSpareBytes {
 		return false
 	}
 	info, err := e.dir.Stat(id.FileName())

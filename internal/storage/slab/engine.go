@@ -21,7 +21,7 @@ type Engine struct {
 	dir     disk.Dir
 	logger  *slog.Logger
 	handles *handleCache
-	ledger  *ledger
+	index   *index
 	freer   *freer
 	spares  *spares
 
@@ -35,7 +35,7 @@ type Engine struct {
 
 // Open takes stock of the directory, and removes what a crash left half made.
 func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
-	e := &Engine{dir: dir, logger: logger, ledger: newLedger(), directoryTurn: flow.NewSemaphore(rt, 1)}
+	e := &Engine{dir: dir, logger: logger, index: newIndex(), directoryTurn: flow.NewSemaphore(rt, 1)}
 	e.freer = newFreer(rt, dir, e.hasRoom)
 	e.spares = &spares{rt: rt, dir: dir, freer: e.freer}
 	e.handles = newHandleCache(rt, e.closeHandle)
@@ -46,7 +46,7 @@ func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	// A disk that has just started finds a million inodes much sooner if it is asked for many at once.
 	shares := slices.Collect(slices.Chunk(names, 4096))
 	errs := make([]error, len(shares))
-	task.Each(rt, len(shares), 16, func(i int) { errs[i] = e.takeStock(shares[i]) })
+	task.Each(rt, len(shares), 16, func(i int) { errs[i] = e.loadIndex(shares[i]) })
 	for _, name := range names {
 		if id, ok := parseMarkerName(name); ok {
 			errs = append(errs, e.measure(id))
@@ -58,7 +58,7 @@ func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	return e, nil
 }
 
-func (e *Engine) takeStock(names []string) (err error) {
+func (e *Engine) loadIndex(names []string) (err error) {
 	for _, name := range names {
 		if id, ok := parseFileName(name); ok {
 			err = e.weigh(id)

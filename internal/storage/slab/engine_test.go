@@ -161,7 +161,7 @@ func TestReaderOfADeletedCopyGetsNoBytesOfTheNextInItsFile(t *testing.T) {
 	engine, dir := openWatched(t)
 	stage := func(slabID uint64) error {
 		frames := AppendChunk(nil, slabID, 0, noise(100))
-		return engine.Append(t.Context(), ID{Slab: slabID}, Addition{Frames: frames, Room: Twice, ExpectedBytes: int64(len(frames))})
+		return engine.Append(t.Context(), ID{Slab: slabID}, Addition{Frames: frames, SpaceClass: SpaceStaged, ExpectedBytes: int64(len(frames))})
 	}
 	err := stage(7)
 	dir.beforeRead = func() { err = errors.Join(err, engine.Delete(t.Context(), []ID{{Slab: 7}}), stage(8)) }

@@ -12,9 +12,9 @@ import (
 const (
 	freedAtOnceBytes = 256 << 10
 	freeStepBytes    = 4 << 20
-	// After each step the disk is left alone for up to freeRest times as long as the
+	// After each step the disk is left alone for up to freeIdleFactor times as long as the
 	// step took. The rest shrinks to nothing as the queue fills, so freeing keeps up.
-	freeRest = 10
+	freeIdleFactor = 10
 	// The queue counts steps, which bounds its bytes and its open files alike.
 	mostQueuedSteps = 1024
 )
@@ -30,12 +30,12 @@ type unlinkedFile struct {
 type freer struct {
 	rt      task.Runtime
 	dir     disk.Dir
-	hasRoom func(Room) error
+	hasRoom func(SpaceClass) error
 	queue   *task.Batcher[unlinkedFile]
 	steps   atomic.Int64
 }
 
-func newFreer(rt task.Runtime, dir disk.Dir, hasRoom func(Room) error) *freer {
+func newFreer(rt task.Runtime, dir disk.Dir, hasRoom func(SpaceClass) error) *freer {
 	f := &freer{rt: rt, dir: dir, hasRoom: hasRoom}
 	limits := task.BatchLimits{Workers: 1, BatchWeight: 1, QueueWeight: mostQueuedSteps}
 	f.queue = task.NewBatcher(rt, limits, func(_ int, files []unlinkedFile) { f.free(files[0]) })
@@ -89,8 +89,8 @@ func (f *freer) free(file unlinkedFile) {
 		began := f.rt.Elapsed()
 		_ = file.Truncate(step * freeStepBytes) // Closing frees what this leaves.
 		took, slack := f.rt.Elapsed()-began, mostQueuedSteps-f.steps.Add(-1)
-		if slack > 0 && f.hasRoom(Once) == nil {
-			task.Sleep(context.Background(), f.rt, took*freeRest*time.Duration(slack)/mostQueuedSteps)
+		if slack > 0 && f.hasRoom(SpaceNormal) == nil {
+			task.Sleep(context.Background(), f.rt, took*freeIdleFactor*time.Duration(slack)/mostQueuedSteps)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (e *Engine) createPadded(h *handle, expectedBytes int64) (err error) {
 			_ = e.remove(h) // Whatever this leaves is empty, and goes with the slab.
 		}
 	}()
-	e.ledger.grow(h.id, 0)
+	e.index.grow(h.id, 0)
 	marker, err := e.dir.Create(h.id.markerName())
 	if err != nil {
 		return err
@@ -96,7 +96,7 @@ func (e *Engine) unpad(h *handle) error {
 		return unlessMissing(err)
 	}
 	if info, err := e.dir.Stat(h.id.FileName()); err == nil {
-		held, _ := e.ledger.find(h.id)
+		held, _ := e.index.find(h.id)
 		if err := h.open(e.dir.Open); err != nil {
 			return err
 		}
@@ -132,7 +132,7 @@ func (e *Engine) measure(id ID) error {
 		e.logger.Warn("a copy cannot be read to its end, and is kept whole", "file", id.FileName(), "error", err)
 		end = info.SizeBytes
 	}
-	e.ledger.record(holding{id, entry.Interrupted, end})
+	e.index.record(indexedCopy{id, entry.Interrupted, end})
 	return file.Close()
 }
 

@@ -13,7 +13,7 @@ import (
 // It verifies nothing, and does not wait for an append in progress.
 func (e *Engine) Read(ctx context.Context, id ID, spans []Span, dst []byte) error {
 	return e.withFile(ctx, id, func(file disk.File) error {
-		held, _ := e.ledger.find(id)
+		held, _ := e.index.find(id)
 		for len(spans) > 0 {
 			run := spans[0]
 			for spans = spans[1:]; len(spans) > 0 && spans[0].Offset == run.End(); spans = spans[1:] {

@@ -11,7 +11,7 @@ import (
 // Sealing again, with the same gaps or more, is harmless.
 func (e *Engine) Seal(ctx context.Context, id ID, shape Shape) error {
 	return e.handles.inTurn(ctx, id, func(h *handle) error {
-		e.ledger.close(id)
+		e.index.close(id)
 		if err := e.covers(id, shape); err != nil {
 			return err
 		}

@@ -31,17 +31,17 @@ func salt(slabID uint64, fragment int) uint64 {
 	return slabID ^ uint64(fragment+1)<<unusedFrom
 }
 
-// Coder makes and mends fragments. It is safe for concurrent use.
-type Coder struct {
+// ErasureCoder makes and mends fragments. It is safe for concurrent use.
+type ErasureCoder struct {
 	encoders [entry.WidestCode + 1]reedsolomon.Encoder
 }
 
-// NewCoder returns a Coder for all codes. It starts no goroutines.
-func NewCoder() *Coder {
-	c := &Coder{}
+// NewErasureCoder returns a ErasureCoder for all codes. It starts no goroutines.
+func NewErasureCoder() *ErasureCoder {
+	c := &ErasureCoder{}
 	for code := entry.Code_CODE_4_2; code <= entry.WidestCode; code++ {
 		// This fails only for counts that no code has.
-		c.encoders[code], _ = reedsolomon.New(code.Needed(), code.Spare(), reedsolomon.WithMaxGoroutines(1))
+		c.encoders[code], _ = reedsolomon.New(code.Needed(), code.FailuresTolerated(), reedsolomon.WithMaxGoroutines(1))
 	}
 	return c
 }
@@ -54,7 +54,7 @@ type Stripe struct {
 }
 
 // Stripe returns the coding of a slab whose code is a striped one.
-func (c *Coder) Stripe(code entry.Code, slabID uint64) Stripe {
+func (c *ErasureCoder) Stripe(code entry.Code, slabID uint64) Stripe {
 	return Stripe{code, slabID, c.encoders[code]}
 }
 
@@ -97,7 +97,7 @@ func (s Stripe) cell(payload []byte, fragment int, from int64) []byte {
 // check reads a chunk's frames as a reader would: first with every copy at hand,
 // then without as many as may be lost, which takes all of the parity.
 func (s Stripe) check(copies [][]byte, offset int64, payload []byte) error {
-	cells, rebuilt := make([][]byte, len(copies)), make([][]byte, s.code.Spare())
+	cells, rebuilt := make([][]byte, len(copies)), make([][]byte, s.code.FailuresTolerated())
 	for from := int64(0); from < s.code.Share(int64(len(payload))); from += FramePayloadBytes {
 		at := StoredLength(from)
 		agrees := func() bool {

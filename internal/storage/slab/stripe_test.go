@@ -19,7 +19,7 @@ const stripedSlab = 7
 // made in dirty memory, as a pooled buffer is.
 func striped(t testing.TB, code entry.Code, length int) (stripe Stripe, payload []byte, copies [][]byte) {
 	t.Helper()
-	stripe, payload, copies = NewCoder().Stripe(code, stripedSlab), make([]byte, length), make([][]byte, code.Width())
+	stripe, payload, copies = NewErasureCoder().Stripe(code, stripedSlab), make([]byte, length), make([][]byte, code.Width())
 	_, _ = rand.NewChaCha8([32]byte{byte(length)}).Read(payload)
 	for i := range copies {
 		copies[i] = bytes.Repeat([]byte{0xaa}, length)[:0]
@@ -58,7 +58,7 @@ func TestEverySetOfLossesIsSurvivedOrNoticed(t *testing.T) {
 						left[i] = nil
 					}
 				}
-				survivable := bits.OnesCount(lost) <= code.Spare()
+				survivable := bits.OnesCount(lost) <= code.FailuresTolerated()
 				if got, _ := readRange(stripe, left, length, 0, length); (got != nil || survivable) && !bytes.Equal(got, payload) {
 					t.Fatalf("%v, %d bytes, without %b: not the payload", code, length, lost)
 				}

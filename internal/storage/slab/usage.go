@@ -15,11 +15,11 @@ type Usage struct {
 // counts as full.
 func (e *Engine) Usage() Usage {
 	space, err := e.dir.Space()
-	room := e.roomBytes(Once, space)
+	room := e.roomBytes(SpaceNormal, space)
 	usage := Usage{
 		FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes, RoomBytes: max(room, 0),
 		Full: err != nil || room < 0, Failed: e.failed.Load(), Suspended: e.suspended.Load(),
 	}
-	usage.StoredBytes, usage.Copies = e.ledger.totals()
+	usage.StoredBytes, usage.Copies = e.index.totals()
 	return usage
 }

@@ -32,40 +32,40 @@ func (c Client) Append(ctx context.Context, address string, request *AppendReque
 
 // Read returns the requested ranges one after another. The caller verifies them.
 func (c Client) Read(ctx context.Context, address string, request *ReadRequest) ([]byte, error) {
-	loan, err := c.Borrow(ctx, address, request)
-	return loan.GetFrames(), err
+	pooled, err := c.ReadPooled(ctx, address, request)
+	return pooled.GetFrames(), err
 }
 
-// Loan is what a store has read, in memory that can serve another read.
-type Loan struct {
+// PooledBuffer is what a store has read, in memory that can serve another read.
+type PooledBuffer struct {
 	ReadResponse
-	giveBack func()
+	release func()
 }
 
-// Borrow implements rpc.Borrower.
-func (l *Loan) Borrow(giveBack func()) { l.giveBack = giveBack }
+// SetRelease implements rpc.PooledResponse.
+func (b *PooledBuffer) SetRelease(release func()) { b.release = release }
 
-// Return ends the use of the frames.
-func (l *Loan) Return() {
-	if l.giveBack != nil {
-		l.giveBack()
+// Release ends the use of the frames.
+func (b *PooledBuffer) Release() {
+	if b.release != nil {
+		b.release()
 	}
-	l.Frames, l.giveBack = nil, nil
+	b.Frames, b.release = nil, nil
 }
 
-// Borrow is Read for a caller that is soon done with the bytes. After an error
+// ReadPooled is Read for a caller that is soon done with the bytes. After an error
 // the loan is empty.
-func (c Client) Borrow(ctx context.Context, address string, request *ReadRequest) (*Loan, error) {
+func (c Client) ReadPooled(ctx context.Context, address string, request *ReadRequest) (*PooledBuffer, error) {
 	total, err := request.totalBytes()
 	if err != nil {
-		return &Loan{}, err
+		return &PooledBuffer{}, err
 	}
-	response := &Loan{}
+	response := &PooledBuffer{}
 	if err := c.call(ctx, address, routeForSize(readRoute, total), request, response); err != nil {
-		return &Loan{}, err
+		return &PooledBuffer{}, err
 	}
 	if int64(len(response.Frames)) != total {
-		return &Loan{}, fmt.Errorf("store %s sent %d bytes for %d: %w", address, len(response.Frames), total, ErrDamaged)
+		return &PooledBuffer{}, fmt.Errorf("store %s sent %d bytes for %d: %w", address, len(response.Frames), total, ErrDamaged)
 	}
 	return response, nil
 }
@@ -119,10 +119,10 @@ func (c Client) List(ctx context.Context, address string, request *ListRequest) 
 	return response.Copies, nil
 }
 
-// Tally sums up the copies that a store has of one shard's slabs.
-func (c Client) Tally(ctx context.Context, address string, shard uint32) (*TallyResponse, error) {
-	response := &TallyResponse{}
-	return response, c.call(ctx, address, tallyRoute, &TallyRequest{Shard: shard}, response)
+// InventoryDigest sums up the copies that a store has of one shard's slabs.
+func (c Client) InventoryDigest(ctx context.Context, address string, shard uint32) (*InventoryDigestResponse, error) {
+	response := &InventoryDigestResponse{}
+	return response, c.call(ctx, address, inventoryDigestRoute, &InventoryDigestRequest{Shard: shard}, response)
 }
 
 // Witness tells a store how far some groups have come, and returns all the points that it has then.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/storage/slab"
 )
 
 const frameBytes = slab.FrameHeaderBytes + slab.FramePayloadBytes

@@ -12,13 +12,13 @@ import (
 func (s *Server) append(ctx context.Context, request *AppendRequest) error {
 	id, idErr := request.Id.parse()
 	durability, durabilityErr := request.Durability.parse()
-	room, roomErr := request.Room.parse()
+	room, roomErr := request.SpaceClass.parse()
 	span := slab.Span{Offset: request.Offset, Length: int64(len(request.Frames))}
 	if err := errors.Join(idErr, durabilityErr, roomErr, span.Validate()); err != nil {
 		return err
 	}
 	return s.engine.Append(ctx, id, slab.Addition{
-		Offset: request.Offset, Frames: request.Frames, Durability: durability, Room: room, ExpectedBytes: request.ExpectedBytes,
+		Offset: request.Offset, Frames: request.Frames, Durability: durability, SpaceClass: room, ExpectedBytes: request.ExpectedBytes,
 	})
 }
 
@@ -82,7 +82,7 @@ func (s *Server) delete(ctx context.Context, request *CopyList) error {
 	if err != nil {
 		return err
 	}
-	return s.Stock().Delete(ctx, request.Timeline, ids)
+	return s.Inventory().Delete(ctx, request.Timeline, ids)
 }
 
 func (s *Server) stat(request *CopyList) ([]slab.Info, error) {

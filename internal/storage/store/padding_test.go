@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/storage/slab"
 )
 
 const stagedBytes = 1000
@@ -22,7 +22,7 @@ func staged(slabID uint64, count int) []byte {
 func (n *node) stage(slabID uint64, frames []byte, expectedBytes int) (acknowledged int) {
 	for frame := range slices.Chunk(frames, stagedBytes) {
 		if n.client.Append(n.ctx, n.address, &AppendRequest{
-			Id: copyOf(slabID), Offset: int64(acknowledged), Frames: frame, Room: Room_ROOM_TWICE, ExpectedBytes: int64(expectedBytes),
+			Id: copyOf(slabID), Offset: int64(acknowledged), Frames: frame, SpaceClass: SpaceClass_SPACE_CLASS_STAGED, ExpectedBytes: int64(expectedBytes),
 		}) != nil {
 			break
 		}
@@ -77,12 +77,12 @@ func TestRestartClosesPaddedCopies(t *testing.T) {
 }
 
 // The disk may be an old one. Then an open slab's copy is short, and a sealed slab's needs its seal again.
-func TestTallyOfARestartedPaddedCopyMatchesNoRecord(t *testing.T) {
+func TestInventoryDigestOfARestartedPaddedCopyMatchesNoRecord(t *testing.T) {
 	eachPadding(t, func(n *node, frames []byte) {
 		n.cutPower()
-		tally := must(n.server.Stock().Tally(entry.ShardOf(7)))
+		inventoryDigest := must(n.server.Inventory().InventoryDigest(entry.ShardOf(7)))
 		for _, recorded := range []int64{entry.Growing, entry.Reserved, int64(len(frames))} {
-			check(tally[entry.BinOf(7)] != entry.Mark(7, 1, recorded), "it passes for a copy of length %d", recorded)
+			check(inventoryDigest[entry.BinOf(7)] != entry.CopyHash(7, 1, recorded), "it passes for a copy of length %d", recorded)
 		}
 	})
 }

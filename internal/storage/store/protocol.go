@@ -17,8 +17,8 @@ const (
 	// MaxCopies bounds the copies that one Delete, Stat or List deals with.
 	MaxCopies = 1 << 16
 
-	maxSources      = 16
-	maxExpressBytes = 256 << 10
+	maxSources    = 16
+	maxSmallBytes = 256 << 10
 )
 
 // A store's refusals.
@@ -45,24 +45,24 @@ var refusalErrors = [...]error{
 // Fetch and verify travel in bulk because that lane tells the server when the
 // caller has given up.
 var (
-	appendRoute = rpc.Route{Name: "store.Append"}
-	readRoute   = rpc.Route{Name: "store.Read"}
-	sealRoute   = rpc.Route{Name: "store.Seal"}
-	deleteRoute = rpc.Route{Name: "store.Delete"}
-	statRoute   = rpc.Route{Name: "store.Stat"}
-	tallyRoute  = rpc.Route{Name: "store.Tally"}
-	grantRoute  = rpc.Route{Name: "store.Grant"}
-	listRoute   = rpc.Route{Name: "store.List", Lane: rpc.Bulk}
-	verifyRoute = rpc.Route{Name: "store.Verify", Lane: rpc.Bulk}
-	fetchRoute  = rpc.Route{Name: "store.Fetch", Lane: rpc.Bulk}
+	appendRoute          = rpc.Route{Name: "store.Append"}
+	readRoute            = rpc.Route{Name: "store.Read"}
+	sealRoute            = rpc.Route{Name: "store.Seal"}
+	deleteRoute          = rpc.Route{Name: "store.Delete"}
+	statRoute            = rpc.Route{Name: "store.Stat"}
+	inventoryDigestRoute = rpc.Route{Name: "store.Tally"}
+	grantRoute           = rpc.Route{Name: "store.Grant"}
+	listRoute            = rpc.Route{Name: "store.List", Class: rpc.Bulk}
+	verifyRoute          = rpc.Route{Name: "store.Verify", Class: rpc.Bulk}
+	fetchRoute           = rpc.Route{Name: "store.Fetch", Class: rpc.Bulk}
 
 	seenRoute    = rpc.Route{Name: "store.Seen"}
 	witnessRoute = rpc.Route{Name: "store.Witness"}
 )
 
 func routeForSize(route rpc.Route, bytes int64) rpc.Route {
-	if bytes > maxExpressBytes {
-		route.Lane = rpc.Bulk
+	if bytes > maxSmallBytes {
+		route.Class = rpc.Bulk
 	}
 	return route
 }

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/storage/slab"
 )
 
 // rebuilder makes one copy of a striped slab out of the others, frame by frame,

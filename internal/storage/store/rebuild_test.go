@@ -25,7 +25,7 @@ const testCode = entry.Code_CODE_4_2
 // newStripe writes chunks of which each store holds a share of the given length.
 func (s *scene) newStripe(shares ...int) *stripeScene {
 	st := &stripeScene{scene: s, target: s.newNode("target"), copies: make([][]byte, testCode.Width())}
-	stripe, noise := slab.NewCoder().Stripe(testCode, 7), rand.NewChaCha8([32]byte{})
+	stripe, noise := slab.NewErasureCoder().Stripe(testCode, 7), rand.NewChaCha8([32]byte{})
 	for _, share := range shares {
 		payload := make([]byte, share*testCode.Needed())
 		must(noise.Read(payload))

@@ -10,8 +10,8 @@ import (
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
-	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/storage/slab"
 )
 
 // Usage is the state of a store's disk.
@@ -26,12 +26,12 @@ type Server struct {
 	logger  *slog.Logger
 	buffers rpc.BufferPool
 	pacer   *pacer
-	coder   *slab.Coder
+	coder   *slab.ErasureCoder
 	grants  grants
 
 	// Each kind of work has a limit of its own, so that none can crowd out another. Each call
 	// that waits for the disk takes a thread, so a stalled disk must not be handed every request.
-	appends, reads, seals, deletes, surveys, fetches, verifies *flow.Limit
+	appends, reads, seals, deletes, inventoryReads, fetches, verifies *flow.Limit
 }
 
 // Open starts a store on a directory. It uses the network to fetch from other stores.
@@ -46,22 +46,22 @@ func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logge
 	}
 	const (
 		// A caller that has waited this long has usually gone elsewhere.
-		patience = 10 * time.Second
+		timeout = 10 * time.Second
 		// Waiting fetches and verifies take up bulk calls, which users need too.
 		backgroundQueue = 32
 		queue           = 4096
 	)
 	return &Server{
 		rt: rt, engine: engine, witness: witness, peers: Client{Network: network}, logger: logger,
-		pacer:    &pacer{rt: rt},
-		coder:    slab.NewCoder(),
-		appends:  flow.NewLimit(rt, flow.Config{Capacity: 256, Queue: queue, Wait: patience}),
-		reads:    flow.NewLimit(rt, flow.Config{Capacity: 128, Queue: queue, Wait: patience}),
-		seals:    flow.NewLimit(rt, flow.Config{Capacity: 16, Queue: queue, Wait: patience}),
-		deletes:  flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: queue, Wait: patience}),
-		surveys:  flow.NewLimit(rt, flow.Config{Capacity: 4, Queue: queue, Wait: patience}),
-		fetches:  flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: backgroundQueue, Wait: task.Forever}),
-		verifies: flow.NewLimit(rt, flow.Config{Capacity: 1, Queue: backgroundQueue, Wait: task.Forever}),
+		pacer:          &pacer{rt: rt},
+		coder:          slab.NewErasureCoder(),
+		appends:        flow.NewLimit(rt, flow.Config{Capacity: 256, Queue: queue, Wait: timeout}),
+		reads:          flow.NewLimit(rt, flow.Config{Capacity: 128, Queue: queue, Wait: timeout}),
+		seals:          flow.NewLimit(rt, flow.Config{Capacity: 16, Queue: queue, Wait: timeout}),
+		deletes:        flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: queue, Wait: timeout}),
+		inventoryReads: flow.NewLimit(rt, flow.Config{Capacity: 4, Queue: queue, Wait: timeout}),
+		fetches:        flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: backgroundQueue, Wait: task.Forever}),
+		verifies:       flow.NewLimit(rt, flow.Config{Capacity: 1, Queue: backgroundQueue, Wait: task.Forever}),
 	}, nil
 }
 
@@ -72,11 +72,11 @@ func (s *Server) Register(mux rpc.Mux) {
 	rpc.Handle(mux, deleteRoute, acknowledged(s.deletes, s.delete))
 	rpc.Handle(mux, fetchRoute, acknowledged(s.fetches, s.fetch))
 	rpc.Handle(mux, verifyRoute, acknowledged(s.verifies, s.verify))
-	rpc.Handle(mux, statRoute, surveyed(s.surveys, s.stat))
-	rpc.Handle(mux, listRoute, surveyed(s.surveys, s.list))
-	rpc.Handle(mux, tallyRoute, s.tally)
+	rpc.Handle(mux, statRoute, inventoryHandler(s.inventoryReads, s.stat))
+	rpc.Handle(mux, listRoute, inventoryHandler(s.inventoryReads, s.list))
+	rpc.Handle(mux, inventoryDigestRoute, s.inventoryDigest)
 	rpc.Handle(mux, witnessRoute, s.witness.record)
-	rpc.Handle(mux, seenRoute, s.witness.testify)
+	rpc.Handle(mux, seenRoute, s.witness.report)
 	rpc.Handle(mux, readRoute, s.read)
 	rpc.Handle(mux, grantRoute, s.grant)
 }
@@ -107,7 +107,7 @@ func acknowledged[Request any](limit *flow.Limit, work func(context.Context, Req
 // finalAck acknowledges a request whose bytes are no longer needed.
 type finalAck struct{ *Ack }
 
-func (finalAck) ReturnsRequest() {}
+func (finalAck) ReleasesRequest() {}
 
 func keepingNothing[Request any](serve func(context.Context, Request) (*Ack, error)) func(context.Context, Request) (finalAck, error) {
 	return func(ctx context.Context, request Request) (finalAck, error) {
@@ -116,8 +116,8 @@ func keepingNothing[Request any](serve func(context.Context, Request) (*Ack, err
 	}
 }
 
-// surveyed makes a handler of work that describes copies.
-func surveyed[Request any](limit *flow.Limit, work func(Request) ([]slab.Info, error)) func(context.Context, Request) (*CopyInfoList, error) {
+// inventoryHandler makes a handler of work that describes copies.
+func inventoryHandler[Request any](limit *flow.Limit, work func(Request) ([]slab.Info, error)) func(context.Context, Request) (*CopyInfoList, error) {
 	return func(ctx context.Context, request Request) (*CopyInfoList, error) {
 		var found []slab.Info
 		refusal, err := asRefusal(within(ctx, limit, func() (err error) {

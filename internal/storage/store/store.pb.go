@@ -96,7 +96,7 @@ const (
 	// A later append will sync.
 	Durability_DURABILITY_DEFERRED Durability = 1
 	// Synced, and then dropped from the store's memory: readers go to another copy.
-	Durability_DURABILITY_SHELVED Durability = 2
+	Durability_DURABILITY_SYNCED_UNCACHED Durability = 2
 )
 
 // Enum value maps for Durability.
@@ -104,12 +104,12 @@ var (
 	Durability_name = map[int32]string{
 		0: "DURABILITY_SYNCED",
 		1: "DURABILITY_DEFERRED",
-		2: "DURABILITY_SHELVED",
+		2: "DURABILITY_SYNCED_UNCACHED",
 	}
 	Durability_value = map[string]int32{
-		"DURABILITY_SYNCED":   0,
-		"DURABILITY_DEFERRED": 1,
-		"DURABILITY_SHELVED":  2,
+		"DURABILITY_SYNCED":          0,
+		"DURABILITY_DEFERRED":        1,
+		"DURABILITY_SYNCED_UNCACHED": 2,
 	}
 )
 
@@ -140,54 +140,54 @@ func (Durability) EnumDescriptor() ([]byte, []int) {
 	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{1}
 }
 
-type Room int32
+type SpaceClass int32
 
 const (
-	Room_ROOM_ONCE Room = 0
+	SpaceClass_SPACE_CLASS_NORMAL SpaceClass = 0
 	// Staged bytes also book the room for their repack.
-	Room_ROOM_TWICE Room = 1
+	SpaceClass_SPACE_CLASS_STAGED SpaceClass = 1
 	// A full disk takes them all the same, while its reserve lasts.
-	Room_ROOM_RESERVE Room = 2
+	SpaceClass_SPACE_CLASS_EMERGENCY SpaceClass = 2
 )
 
-// Enum value maps for Room.
+// Enum value maps for SpaceClass.
 var (
-	Room_name = map[int32]string{
-		0: "ROOM_ONCE",
-		1: "ROOM_TWICE",
-		2: "ROOM_RESERVE",
+	SpaceClass_name = map[int32]string{
+		0: "SPACE_CLASS_NORMAL",
+		1: "SPACE_CLASS_STAGED",
+		2: "SPACE_CLASS_EMERGENCY",
 	}
-	Room_value = map[string]int32{
-		"ROOM_ONCE":    0,
-		"ROOM_TWICE":   1,
-		"ROOM_RESERVE": 2,
+	SpaceClass_value = map[string]int32{
+		"SPACE_CLASS_NORMAL":    0,
+		"SPACE_CLASS_STAGED":    1,
+		"SPACE_CLASS_EMERGENCY": 2,
 	}
 )
 
-func (x Room) Enum() *Room {
-	p := new(Room)
+func (x SpaceClass) Enum() *SpaceClass {
+	p := new(SpaceClass)
 	*p = x
 	return p
 }
 
-func (x Room) String() string {
+func (x SpaceClass) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Room) Descriptor() protoreflect.EnumDescriptor {
+func (SpaceClass) Descriptor() protoreflect.EnumDescriptor {
 	return file_internal_storage_store_store_proto_enumTypes[2].Descriptor()
 }
 
-func (Room) Type() protoreflect.EnumType {
+func (SpaceClass) Type() protoreflect.EnumType {
 	return &file_internal_storage_store_store_proto_enumTypes[2]
 }
 
-func (x Room) Number() protoreflect.EnumNumber {
+func (x SpaceClass) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Room.Descriptor instead.
-func (Room) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use SpaceClass.Descriptor instead.
+func (SpaceClass) EnumDescriptor() ([]byte, []int) {
 	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{2}
 }
 
@@ -401,7 +401,7 @@ type AppendRequest struct {
 	Offset     int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Durability Durability             `protobuf:"varint,3,opt,name=durability,proto3,enum=quarry.store.Durability" json:"durability,omitempty"`
 	Frames     []byte                 `protobuf:"bytes,4,opt,name=frames,proto3" json:"frames,omitempty"`
-	Room       Room                   `protobuf:"varint,5,opt,name=room,proto3,enum=quarry.store.Room" json:"room,omitempty"`
+	SpaceClass SpaceClass             `protobuf:"varint,5,opt,name=space_class,json=spaceClass,proto3,enum=quarry.store.SpaceClass" json:"space_class,omitempty"`
 	// The first append to a staging copy may guess how long the copy will get.
 	// That helps the store to choose a file to reuse, and promises nothing.
 	ExpectedBytes int64 `protobuf:"varint,6,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
@@ -467,11 +467,11 @@ func (x *AppendRequest) GetFrames() []byte {
 	return nil
 }
 
-func (x *AppendRequest) GetRoom() Room {
+func (x *AppendRequest) GetSpaceClass() SpaceClass {
 	if x != nil {
-		return x.Room
+		return x.SpaceClass
 	}
-	return Room_ROOM_ONCE
+	return SpaceClass_SPACE_CLASS_NORMAL
 }
 
 func (x *AppendRequest) GetExpectedBytes() int64 {
@@ -1023,28 +1023,28 @@ func (x *ListRequest) GetLimit() int32 {
 	return 0
 }
 
-// TallyRequest asks what a store has of one shard's slabs.
-type TallyRequest struct {
+// InventoryDigestRequest asks what a store has of one shard's slabs.
+type InventoryDigestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TallyRequest) Reset() {
-	*x = TallyRequest{}
+func (x *InventoryDigestRequest) Reset() {
+	*x = InventoryDigestRequest{}
 	mi := &file_internal_storage_store_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TallyRequest) String() string {
+func (x *InventoryDigestRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TallyRequest) ProtoMessage() {}
+func (*InventoryDigestRequest) ProtoMessage() {}
 
-func (x *TallyRequest) ProtoReflect() protoreflect.Message {
+func (x *InventoryDigestRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_storage_store_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1056,22 +1056,22 @@ func (x *TallyRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TallyRequest.ProtoReflect.Descriptor instead.
-func (*TallyRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use InventoryDigestRequest.ProtoReflect.Descriptor instead.
+func (*InventoryDigestRequest) Descriptor() ([]byte, []int) {
 	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *TallyRequest) GetShard() uint32 {
+func (x *InventoryDigestRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-type TallyResponse struct {
+type InventoryDigestResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal Refusal                `protobuf:"varint,1,opt,name=refusal,proto3,enum=quarry.store.Refusal" json:"refusal,omitempty"`
-	// Those of an entry.Tally.
+	// Those of an entry.InventoryDigest.
 	Sums []uint64 `protobuf:"fixed64,2,rep,packed,name=sums,proto3" json:"sums,omitempty"`
 	// The room on the whole disk.
 	FreeBytes     int64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
@@ -1080,20 +1080,20 @@ type TallyResponse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TallyResponse) Reset() {
-	*x = TallyResponse{}
+func (x *InventoryDigestResponse) Reset() {
+	*x = InventoryDigestResponse{}
 	mi := &file_internal_storage_store_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TallyResponse) String() string {
+func (x *InventoryDigestResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TallyResponse) ProtoMessage() {}
+func (*InventoryDigestResponse) ProtoMessage() {}
 
-func (x *TallyResponse) ProtoReflect() protoreflect.Message {
+func (x *InventoryDigestResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_storage_store_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1105,33 +1105,33 @@ func (x *TallyResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TallyResponse.ProtoReflect.Descriptor instead.
-func (*TallyResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use InventoryDigestResponse.ProtoReflect.Descriptor instead.
+func (*InventoryDigestResponse) Descriptor() ([]byte, []int) {
 	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *TallyResponse) GetRefusal() Refusal {
+func (x *InventoryDigestResponse) GetRefusal() Refusal {
 	if x != nil {
 		return x.Refusal
 	}
 	return Refusal_REFUSAL_NONE
 }
 
-func (x *TallyResponse) GetSums() []uint64 {
+func (x *InventoryDigestResponse) GetSums() []uint64 {
 	if x != nil {
 		return x.Sums
 	}
 	return nil
 }
 
-func (x *TallyResponse) GetFreeBytes() int64 {
+func (x *InventoryDigestResponse) GetFreeBytes() int64 {
 	if x != nil {
 		return x.FreeBytes
 	}
 	return 0
 }
 
-func (x *TallyResponse) GetTotalBytes() int64 {
+func (x *InventoryDigestResponse) GetTotalBytes() int64 {
 	if x != nil {
 		return x.TotalBytes
 	}
@@ -1244,15 +1244,16 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x06length\x18\x01 \x01(\x03R\x06length\x12&\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x12.quarry.store.SpanR\x04gaps\"6\n" +
 	"\x03Ack\x12/\n" +
-	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\xee\x01\n" +
+	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\x81\x02\n" +
 	"\rAppendRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x128\n" +
 	"\n" +
 	"durability\x18\x03 \x01(\x0e2\x18.quarry.store.DurabilityR\n" +
 	"durability\x12\x16\n" +
-	"\x06frames\x18\x04 \x01(\fR\x06frames\x12&\n" +
-	"\x04room\x18\x05 \x01(\x0e2\x12.quarry.store.RoomR\x04room\x12%\n" +
+	"\x06frames\x18\x04 \x01(\fR\x06frames\x129\n" +
+	"\vspace_class\x18\x05 \x01(\x0e2\x18.quarry.store.SpaceClassR\n" +
+	"spaceClass\x12%\n" +
 	"\x0eexpected_bytes\x18\x06 \x01(\x03R\rexpectedBytes\"g\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
@@ -1289,10 +1290,10 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x06copies\x18\x02 \x03(\v2\x16.quarry.store.CopyInfoR\x06copies\"O\n" +
 	"\vListRequest\x12*\n" +
 	"\x05after\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x05R\x05limit\"$\n" +
-	"\fTallyRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x94\x01\n" +
-	"\rTallyResponse\x12/\n" +
+	"\x05limit\x18\x02 \x01(\x05R\x05limit\".\n" +
+	"\x16InventoryDigestRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x9e\x01\n" +
+	"\x17InventoryDigestResponse\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12\x12\n" +
 	"\x04sums\x18\x02 \x03(\x06R\x04sums\x12\x1d\n" +
 	"\n" +
@@ -1310,17 +1311,17 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x0fREFUSAL_DAMAGED\x10\x03\x12\x10\n" +
 	"\fREFUSAL_FULL\x10\x04\x12\x12\n" +
 	"\x0eREFUSAL_FAILED\x10\x05\x12\x1a\n" +
-	"\x16REFUSAL_OTHER_TIMELINE\x10\x06*T\n" +
+	"\x16REFUSAL_OTHER_TIMELINE\x10\x06*\\\n" +
 	"\n" +
 	"Durability\x12\x15\n" +
 	"\x11DURABILITY_SYNCED\x10\x00\x12\x17\n" +
-	"\x13DURABILITY_DEFERRED\x10\x01\x12\x16\n" +
-	"\x12DURABILITY_SHELVED\x10\x02*7\n" +
-	"\x04Room\x12\r\n" +
-	"\tROOM_ONCE\x10\x00\x12\x0e\n" +
+	"\x13DURABILITY_DEFERRED\x10\x01\x12\x1e\n" +
+	"\x1aDURABILITY_SYNCED_UNCACHED\x10\x02*W\n" +
 	"\n" +
-	"ROOM_TWICE\x10\x01\x12\x10\n" +
-	"\fROOM_RESERVE\x10\x02B0Z.fernhill.example/quarry/internal/storage/storeb\x06proto3"
+	"SpaceClass\x12\x16\n" +
+	"\x12SPACE_CLASS_NORMAL\x10\x00\x12\x16\n" +
+	"\x12SPACE_CLASS_STAGED\x10\x01\x12\x19\n" +
+	"\x15SPACE_CLASS_EMERGENCY\x10\x02B0Z.fernhill.example/quarry/internal/storage/storeb\x06proto3"
 
 var (
 	file_internal_storage_store_store_proto_rawDescOnce sync.Once
@@ -1337,35 +1338,35 @@ func file_internal_storage_store_store_proto_rawDescGZIP() []byte {
 var file_internal_storage_store_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_storage_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_storage_store_store_proto_goTypes = []any{
-	(Refusal)(0),          // 0: quarry.store.Refusal
-	(Durability)(0),       // 1: quarry.store.Durability
-	(Room)(0),             // 2: quarry.store.Room
-	(*CopyID)(nil),        // 3: quarry.store.CopyID
-	(*Span)(nil),          // 4: quarry.store.Span
-	(*Shape)(nil),         // 5: quarry.store.Shape
-	(*Ack)(nil),           // 6: quarry.store.Ack
-	(*AppendRequest)(nil), // 7: quarry.store.AppendRequest
-	(*ReadRequest)(nil),   // 8: quarry.store.ReadRequest
-	(*ReadResponse)(nil),  // 9: quarry.store.ReadResponse
-	(*ShapeRequest)(nil),  // 10: quarry.store.ShapeRequest
-	(*Source)(nil),        // 11: quarry.store.Source
-	(*FetchRequest)(nil),  // 12: quarry.store.FetchRequest
-	(*CopyList)(nil),      // 13: quarry.store.CopyList
-	(*CopyInfo)(nil),      // 14: quarry.store.CopyInfo
-	(*CopyInfoList)(nil),  // 15: quarry.store.CopyInfoList
-	(*ListRequest)(nil),   // 16: quarry.store.ListRequest
-	(*TallyRequest)(nil),  // 17: quarry.store.TallyRequest
-	(*TallyResponse)(nil), // 18: quarry.store.TallyResponse
-	(*GrantRequest)(nil),  // 19: quarry.store.GrantRequest
-	(*SeenRequest)(nil),   // 20: quarry.store.SeenRequest
-	(entry.Code)(0),       // 21: quarry.entry.Code
+	(Refusal)(0),                    // 0: quarry.store.Refusal
+	(Durability)(0),                 // 1: quarry.store.Durability
+	(SpaceClass)(0),                 // 2: quarry.store.SpaceClass
+	(*CopyID)(nil),                  // 3: quarry.store.CopyID
+	(*Span)(nil),                    // 4: quarry.store.Span
+	(*Shape)(nil),                   // 5: quarry.store.Shape
+	(*Ack)(nil),                     // 6: quarry.store.Ack
+	(*AppendRequest)(nil),           // 7: quarry.store.AppendRequest
+	(*ReadRequest)(nil),             // 8: quarry.store.ReadRequest
+	(*ReadResponse)(nil),            // 9: quarry.store.ReadResponse
+	(*ShapeRequest)(nil),            // 10: quarry.store.ShapeRequest
+	(*Source)(nil),                  // 11: quarry.store.Source
+	(*FetchRequest)(nil),            // 12: quarry.store.FetchRequest
+	(*CopyList)(nil),                // 13: quarry.store.CopyList
+	(*CopyInfo)(nil),                // 14: quarry.store.CopyInfo
+	(*CopyInfoList)(nil),            // 15: quarry.store.CopyInfoList
+	(*ListRequest)(nil),             // 16: quarry.store.ListRequest
+	(*InventoryDigestRequest)(nil),  // 17: quarry.store.InventoryDigestRequest
+	(*InventoryDigestResponse)(nil), // 18: quarry.store.InventoryDigestResponse
+	(*GrantRequest)(nil),            // 19: quarry.store.GrantRequest
+	(*SeenRequest)(nil),             // 20: quarry.store.SeenRequest
+	(entry.Code)(0),                 // 21: quarry.entry.Code
 }
 var file_internal_storage_store_store_proto_depIdxs = []int32{
 	4,  // 0: quarry.store.Shape.gaps:type_name -> quarry.store.Span
 	0,  // 1: quarry.store.Ack.refusal:type_name -> quarry.store.Refusal
 	3,  // 2: quarry.store.AppendRequest.id:type_name -> quarry.store.CopyID
 	1,  // 3: quarry.store.AppendRequest.durability:type_name -> quarry.store.Durability
-	2,  // 4: quarry.store.AppendRequest.room:type_name -> quarry.store.Room
+	2,  // 4: quarry.store.AppendRequest.space_class:type_name -> quarry.store.SpaceClass
 	3,  // 5: quarry.store.ReadRequest.id:type_name -> quarry.store.CopyID
 	0,  // 6: quarry.store.ReadResponse.refusal:type_name -> quarry.store.Refusal
 	3,  // 7: quarry.store.ShapeRequest.id:type_name -> quarry.store.CopyID
@@ -1379,7 +1380,7 @@ var file_internal_storage_store_store_proto_depIdxs = []int32{
 	0,  // 15: quarry.store.CopyInfoList.refusal:type_name -> quarry.store.Refusal
 	14, // 16: quarry.store.CopyInfoList.copies:type_name -> quarry.store.CopyInfo
 	3,  // 17: quarry.store.ListRequest.after:type_name -> quarry.store.CopyID
-	0,  // 18: quarry.store.TallyResponse.refusal:type_name -> quarry.store.Refusal
+	0,  // 18: quarry.store.InventoryDigestResponse.refusal:type_name -> quarry.store.Refusal
 	3,  // 19: quarry.store.GrantRequest.id:type_name -> quarry.store.CopyID
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type

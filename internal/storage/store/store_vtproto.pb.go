@@ -107,7 +107,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.Id = m.Id.CloneVT()
 	r.Offset = m.Offset
 	r.Durability = m.Durability
-	r.Room = m.Room
+	r.SpaceClass = m.SpaceClass
 	r.ExpectedBytes = m.ExpectedBytes
 	if rhs := m.Frames; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -325,11 +325,11 @@ func (m *ListRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *TallyRequest) CloneVT() *TallyRequest {
+func (m *InventoryDigestRequest) CloneVT() *InventoryDigestRequest {
 	if m == nil {
-		return (*TallyRequest)(nil)
+		return (*InventoryDigestRequest)(nil)
 	}
-	r := new(TallyRequest)
+	r := new(InventoryDigestRequest)
 	r.Shard = m.Shard
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -338,15 +338,15 @@ func (m *TallyRequest) CloneVT() *TallyRequest {
 	return r
 }
 
-func (m *TallyRequest) CloneMessageVT() proto.Message {
+func (m *InventoryDigestRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *TallyResponse) CloneVT() *TallyResponse {
+func (m *InventoryDigestResponse) CloneVT() *InventoryDigestResponse {
 	if m == nil {
-		return (*TallyResponse)(nil)
+		return (*InventoryDigestResponse)(nil)
 	}
-	r := new(TallyResponse)
+	r := new(InventoryDigestResponse)
 	r.Refusal = m.Refusal
 	r.FreeBytes = m.FreeBytes
 	r.TotalBytes = m.TotalBytes
@@ -362,7 +362,7 @@ func (m *TallyResponse) CloneVT() *TallyResponse {
 	return r
 }
 
-func (m *TallyResponse) CloneMessageVT() proto.Message {
+func (m *InventoryDigestResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -517,7 +517,7 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 	if string(this.Frames) != string(that.Frames) {
 		return false
 	}
-	if this.Room != that.Room {
+	if this.SpaceClass != that.SpaceClass {
 		return false
 	}
 	if this.ExpectedBytes != that.ExpectedBytes {
@@ -809,7 +809,7 @@ func (this *ListRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *TallyRequest) EqualVT(that *TallyRequest) bool {
+func (this *InventoryDigestRequest) EqualVT(that *InventoryDigestRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -821,14 +821,14 @@ func (this *TallyRequest) EqualVT(that *TallyRequest) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *TallyRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*TallyRequest)
+func (this *InventoryDigestRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*InventoryDigestRequest)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *TallyResponse) EqualVT(that *TallyResponse) bool {
+func (this *InventoryDigestResponse) EqualVT(that *InventoryDigestResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -855,8 +855,8 @@ func (this *TallyResponse) EqualVT(that *TallyResponse) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *TallyResponse) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*TallyResponse)
+func (this *InventoryDigestResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*InventoryDigestResponse)
 	if !ok {
 		return false
 	}
@@ -1109,8 +1109,8 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Room != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Room))
+	if m.SpaceClass != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpaceClass))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1676,7 +1676,7 @@ func (m *ListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *TallyRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *InventoryDigestRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1689,12 +1689,12 @@ func (m *TallyRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *TallyRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *InventoryDigestRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *TallyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *InventoryDigestRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1714,7 +1714,7 @@ func (m *TallyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *TallyResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *InventoryDigestResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1727,12 +1727,12 @@ func (m *TallyResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *TallyResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *InventoryDigestResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *TallyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *InventoryDigestResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1938,8 +1938,8 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Room != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Room))
+	if m.SpaceClass != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpaceClass))
 	}
 	if m.ExpectedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedBytes))
@@ -2142,7 +2142,7 @@ func (m *ListRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *TallyRequest) SizeVT() (n int) {
+func (m *InventoryDigestRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2155,7 +2155,7 @@ func (m *TallyRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *TallyResponse) SizeVT() (n int) {
+func (m *InventoryDigestResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2696,9 +2696,9 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SpaceClass", wireType)
 			}
-			m.Room = 0
+			m.SpaceClass = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2708,7 +2708,7 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Room |= Room(b&0x7F) << shift
+				m.SpaceClass |= SpaceClass(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3988,7 +3988,7 @@ func (m *ListRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *TallyRequest) UnmarshalVT(dAtA []byte) error {
+func (m *InventoryDigestRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4011,10 +4011,10 @@ func (m *TallyRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: TallyRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: InventoryDigestRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TallyRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InventoryDigestRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4058,7 +4058,7 @@ func (m *TallyRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *TallyResponse) UnmarshalVT(dAtA []byte) error {
+func (m *InventoryDigestResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4081,10 +4081,10 @@ func (m *TallyResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: TallyResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: InventoryDigestResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TallyResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InventoryDigestResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4876,9 +4876,9 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SpaceClass", wireType)
 			}
-			m.Room = 0
+			m.SpaceClass = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4888,7 +4888,7 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Room |= Room(b&0x7F) << shift
+				m.SpaceClass |= SpaceClass(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6169,7 +6169,7 @@ func (m *ListRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *TallyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *InventoryDigestRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6192,10 +6192,10 @@ func (m *TallyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: TallyRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: InventoryDigestRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TallyRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InventoryDigestRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6239,7 +6239,7 @@ func (m *TallyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *TallyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *InventoryDigestResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6262,10 +6262,10 @@ func (m *TallyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: TallyResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: InventoryDigestResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TallyResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InventoryDigestResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

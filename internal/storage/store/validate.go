@@ -49,23 +49,23 @@ func (d Durability) parse() (slab.Durability, error) {
 		return slab.Synced, nil
 	case Durability_DURABILITY_DEFERRED:
 		return slab.Deferred, nil
-	case Durability_DURABILITY_SHELVED:
-		return slab.Shelved, nil
+	case Durability_DURABILITY_SYNCED_UNCACHED:
+		return slab.SyncedUncached, nil
 	default:
 		return 0, fmt.Errorf("unknown durability %d", d)
 	}
 }
 
-func (r Room) parse() (slab.Room, error) {
-	switch r {
-	case Room_ROOM_ONCE:
-		return slab.Once, nil
-	case Room_ROOM_TWICE:
-		return slab.Twice, nil
-	case Room_ROOM_RESERVE:
-		return slab.Reserve, nil
+func (c SpaceClass) parse() (slab.SpaceClass, error) {
+	switch c {
+	case SpaceClass_SPACE_CLASS_NORMAL:
+		return slab.SpaceNormal, nil
+	case SpaceClass_SPACE_CLASS_STAGED:
+		return slab.SpaceStaged, nil
+	case SpaceClass_SPACE_CLASS_EMERGENCY:
+		return slab.SpaceEmergency, nil
 	default:
-		return 0, fmt.Errorf("unknown room %d", r)
+		return 0, fmt.Errorf("unknown room %d", c)
 	}
 }
 

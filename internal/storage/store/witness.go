@@ -13,9 +13,9 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
-	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/storage/slab"
 )
 
 // WitnessFile lies beside the slabs, and says which metadata they belong to.
@@ -53,7 +53,7 @@ func openWitness(rt task.Runtime, engine *slab.Engine, logger *slog.Logger) (*wi
 	return w, nil
 }
 
-func (w *witness) testify(context.Context, *SeenRequest) (*timeline.Points, error) {
+func (w *witness) report(context.Context, *SeenRequest) (*timeline.Points, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.seen.CloneVT(), nil

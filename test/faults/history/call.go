@@ -18,7 +18,7 @@ const (
 type Call struct {
 	Subject string
 	Verb    Verb
-	Door    Door   `json:",omitzero"`
+	API     API    `json:"Door,omitzero"`
 	Change  uint64 `json:",omitzero"` // the attempts at a change share this, and an idempotency key
 
 	// State is what a change asks for, or what a look found. A key's is its id, which

@@ -14,7 +14,7 @@ type Key struct {
 // Use is one request with a key.
 type Use struct {
 	Gateway string
-	Door    Door `json:",omitzero"`
+	API     API `json:"Door,omitzero"`
 	Kind    Kind
 	Abroad  bool `json:",omitzero"` // in a bucket that is not the key's
 

@@ -46,19 +46,19 @@ func (k Kind) WritesContent() bool {
 // leave a family, so each family can be checked alone.
 const Names = "abc"
 
-// Door is the protocol of a request.
-type Door string
+// API is the protocol of a request.
+type API string
 
 // An answer of the S3 door tells of a version only its size and its ETag.
 const (
-	Native Door = ""
-	S3     Door = "s3"
+	Native API = ""
+	S3     API = "s3"
 )
 
 // Request is what a client asked for.
 type Request struct {
 	Kind   Kind
-	Door   Door `json:",omitzero"`
+	API    API `json:"Door,omitzero"`
 	Family string
 	Name   string `json:",omitzero"` // of a list: the name to start after
 	Target string `json:",omitzero"` // the new name, or the tier

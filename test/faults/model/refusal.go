@@ -28,7 +28,7 @@ func (s state) groundsToRefuse(op *history.Op) grounds {
 	var g grounds
 	f, now := s[slot(op.Name)], during(op)
 	creates := op.Kind == history.Put || op.Kind == history.Append
-	if op.Door == history.S3 {
+	if op.API == history.S3 {
 		g.asS3Has(op, f)
 	} else {
 		g.must(!f.exists() && !creates, http.StatusNotFound)

@@ -76,7 +76,7 @@ func (s state) reveal(name string, op *history.Op) []state {
 	agrees := f.exists() && seen.Size == f.content.Size() &&
 		(f.etag == seen.ETag || f.etag == "" && f.formerETag != seen.ETag)
 	f.etag, f.formerETag = seen.ETag, ""
-	if op.Door == history.S3 {
+	if op.API == history.S3 {
 		return s.replace(f.birth, f).only(agrees && seen.ETag != "")
 	}
 	agrees = agrees && seen.FileID != "" && (f.id == "" || f.id == seen.FileID) &&

@@ -20,7 +20,7 @@ func (s state) write(op *history.Op) []state {
 		return nil
 	case op.Kind == history.Append && op.Answer.Offset != s[slot(op.Name)].content.Size():
 		return nil
-	case op.Kind == history.Delete, op.Kind == history.Rename && op.Door == history.S3:
+	case op.Kind == history.Delete, op.Kind == history.Rename && op.API == history.S3:
 		return []state{s.apply(op)}
 	case op.Kind == history.Rename:
 		return s.apply(op).reveal(op.Target, op)

@@ -51,7 +51,7 @@ func listing(r *record, v *Verdict) {
 // documentedErrors: each refusal has a documented code that fits its status.
 // It counts the refusals.
 func documentedErrors(r *record, v *Verdict) {
-	codes := map[history.Door]map[int][]string{history.Native: {
+	codes := map[history.API]map[int][]string{history.Native: {
 		http.StatusBadRequest:                   {"expiry_in_past"},
 		http.StatusNotFound:                     {"not_found"},
 		http.StatusConflict:                     {"exists", "idempotency_conflict", inputsChanged},
@@ -66,7 +66,7 @@ func documentedErrors(r *record, v *Verdict) {
 	for _, op := range r.Ops {
 		if op.Answer.Status != 0 && !op.Succeeded() && op.Kind != history.Head {
 			v.count(true)
-			v.require(slices.Contains(codes[op.Door][op.Answer.Status], op.Answer.Code), "a well-formed request got this refusal", op)
+			v.require(slices.Contains(codes[op.API][op.Answer.Status], op.Answer.Code), "a well-formed request got this refusal", op)
 		}
 	}
 }

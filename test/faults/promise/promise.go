@@ -47,7 +47,7 @@ var promises = []promise{
 // widePromises are put to the test only by the wide workload, on a cluster
 // that has racks and stripes, and loses nodes for good.
 var widePromises = []promise{
-	{"both doors", bothDoors},
+	{"both doors", bothAPIs},
 	{"uploads", uploads},
 	{"batch order", batchOrder},
 	{"compressed reads", compressedReads},

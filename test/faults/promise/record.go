@@ -32,7 +32,7 @@ func index(h *history.History) *record {
 	doubted := map[string]bool{}
 	for _, op := range h.Ops {
 		r.families[op.Family] = append(r.families[op.Family], op)
-		doubted[op.Family] = doubted[op.Family] || op.InDoubt() || op.Door == history.S3 && op.Acknowledged()
+		doubted[op.Family] = doubted[op.Family] || op.InDoubt() || op.API == history.S3 && op.Acknowledged()
 	}
 	for _, op := range h.Ops {
 		id := op.Answer.Version.FileID

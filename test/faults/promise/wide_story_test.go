@@ -18,7 +18,7 @@ func tellWidely() *story {
 	s.tellOfTheBasics()
 	s.family, s.version, s.content = "cold", version, content
 	s.readBack("a") // after the last fault
-	s.tellOfDoors()
+	s.tellOfAPIs()
 	s.tellOfABatch()
 	s.tellOfARule()
 	s.tellOfAKey()
@@ -29,12 +29,12 @@ func tellWidely() *story {
 
 // inS3 adds a request at the S3 door, whose answer tells less.
 func (s *story) inS3(label string, request history.Request) {
-	request.Door = history.S3
+	request.API = history.S3
 	answer := &s.do(label, request).Answer
 	answer.Version = history.Version{Size: answer.Version.Size, ETag: answer.Version.ETag}
 }
 
-func (s *story) tellOfDoors() {
+func (s *story) tellOfAPIs() {
 	s.begin("doors")
 	s.inS3("delete of nothing", history.Request{Kind: history.Delete})
 	s.do("native put", history.Request{Kind: history.Put, Length: 2 * cell})
@@ -42,7 +42,7 @@ func (s *story) tellOfDoors() {
 	s.inS3("upload", history.Request{Kind: history.Put, Length: 2 * cell, Upload: "id"})
 	s.do("read of the upload", history.Request{Kind: history.Get})
 	s.inS3("S3 append", history.Request{Kind: history.Append, Offset: 2 * cell, Length: cell})
-	s.refuse("misplaced append", history.Request{Kind: history.Append, Door: history.S3, Offset: cell, Length: cell}, http.StatusBadRequest, "InvalidWriteOffset")
+	s.refuse("misplaced append", history.Request{Kind: history.Append, API: history.S3, Offset: cell, Length: cell}, http.StatusBadRequest, "InvalidWriteOffset")
 	s.inS3("last S3 read", history.Request{Kind: history.Get})
 	s.readBack("a")
 }

@@ -38,13 +38,13 @@ func (w *Workload) admin(ctx context.Context, method, url string, body []byte, a
 
 // command repeats a request of the administrator until it has a definite answer.
 func (c *client) command(ctx context.Context, method, path, body string, answer any) error {
-	return c.insist(ctx, func(ctx context.Context, gateway string) error {
+	return c.retry(ctx, func(ctx context.Context, gateway string) error {
 		return c.admin(ctx, method, gateway+path, []byte(body), answer)
 	})
 }
 
-// insist tries one gateway after another until one gives a definite answer, or ctx is done.
-func (c *client) insist(ctx context.Context, try func(ctx context.Context, gateway string) error) error {
+// retry tries one gateway after another until one gives a definite answer, or ctx is done.
+func (c *client) retry(ctx context.Context, try func(ctx context.Context, gateway string) error) error {
 	for timeout := firstTimeout; ; timeout = min(timeout+time.Second, lastTimeout) {
 		gateway := c.gateways.pick(c.random)
 		attempt, cancel := context.WithTimeout(ctx, timeout)
@@ -53,7 +53,7 @@ func (c *client) insist(ctx context.Context, try func(ctx context.Context, gatew
 		if status, answered := errors.AsType[statusError](err); err == nil || answered && doubt(int(status), "") == nil {
 			return err
 		}
-		gateway.shun()
+		gateway.avoid()
 		if !sleep(ctx, retryPause) {
 			return err
 		}

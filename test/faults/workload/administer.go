@@ -58,18 +58,18 @@ func (a *administrator) nextForBucket(state string, days int) change {
 	ttl, native, s3 := time.Duration(days)*day, "/v1/buckets/"+a.subject, "/"+a.subject
 	choices := []change{
 		{history.Call{Verb: history.SetRule, State: lifeOf(ttl)}, http.MethodPut, native, fmt.Sprintf(`{"rules": [{"prefix": "", "ttl_seconds": %.0f}]}`, ttl.Seconds())},
-		{history.Call{Verb: history.SetRule, State: lifeOf(ttl), Door: history.S3}, http.MethodPut, s3 + "?lifecycle", fmt.Sprintf(lifecycle, days)},
+		{history.Call{Verb: history.SetRule, State: lifeOf(ttl), API: history.S3}, http.MethodPut, s3 + "?lifecycle", fmt.Sprintf(lifecycle, days)},
 		a.deleteBucket(),
 	}
 	if state == "" {
-		choices[1] = change{history.Call{Verb: history.CreateBucket, State: lifeOf(0), Door: history.S3}, http.MethodPut, s3, ""}
+		choices[1] = change{history.Call{Verb: history.CreateBucket, State: lifeOf(0), API: history.S3}, http.MethodPut, s3, ""}
 		choices[2] = change{history.Call{Verb: history.CreateBucket, State: lifeOf(0)}, http.MethodPut, native, ""}
 	}
 	return choices[a.random.IntN(len(choices))]
 }
 
 func (a *administrator) deleteBucket() change {
-	return change{history.Call{Verb: history.DeleteBucket, Door: history.S3}, http.MethodDelete, "/" + a.subject, ""}
+	return change{history.Call{Verb: history.DeleteBucket, API: history.S3}, http.MethodDelete, "/" + a.subject, ""}
 }
 
 // keepKey creates a key, and revokes it.
@@ -92,10 +92,10 @@ func (a *administrator) keepKey(ctx context.Context) {
 type finder func(ctx context.Context, gateway string) (string, error)
 
 func (a *administrator) look(ctx context.Context, find finder) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeLimit)
 	defer cancel()
 	look := history.Call{Subject: a.subject, Verb: history.Look, Call: a.recorder.Now(), Status: http.StatusOK}
-	err := a.insist(ctx, func(ctx context.Context, gateway string) (err error) {
+	err := a.retry(ctx, func(ctx context.Context, gateway string) (err error) {
 		look.Gateway = gateway
 		look.State, err = find(ctx, gateway)
 		return err

@@ -54,7 +54,7 @@ func readRefusal(op *history.Op, body io.Reader) error {
 	text, err := io.ReadAll(body)
 	var refusal struct{ Code, Message string }
 	unmarshal := json.Unmarshal
-	if op.Door == history.S3 {
+	if op.API == history.S3 {
 		unmarshal = xml.Unmarshal
 	}
 	_ = unmarshal(text, &refusal) // the checkers miss the code

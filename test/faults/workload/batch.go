@@ -79,7 +79,7 @@ func (c *client) doBatch(ctx context.Context, ops []*history.Op) {
 	defer hangUp()
 	results, err := c.sendBatch(exchange, gateway.url, ops)
 	if err != nil && timeout == firstTimeout {
-		gateway.shun()
+		gateway.avoid()
 	}
 	now := c.recorder.Now()
 	for i, op := range ops {

@@ -36,7 +36,7 @@ type administrator struct {
 func (a *administrator) carryOut(ctx context.Context, c change) history.Call {
 	c.Subject, c.Change = a.subject, a.lastID.Add(1)
 	a.made = append(a.made, c)
-	for began := a.recorder.Now(); a.recorder.Now()-began < patience; time.Sleep(10 * retryPause) {
+	for began := a.recorder.Now(); a.recorder.Now()-began < timeLimit; time.Sleep(10 * retryPause) {
 		answers := make(chan history.Call, len(a.gateways))
 		for _, gateway := range a.gateways {
 			a.launch(ctx, c, gateway.url, answers)
@@ -62,7 +62,7 @@ func firstDefinite(answers chan history.Call) (answer history.Call) {
 
 // repeatOne sends any earlier change again, and does not wait for it.
 func (a *administrator) repeatOne(ctx context.Context) {
-	if c := a.made[a.random.IntN(len(a.made))]; a.recorder.Now()-a.began < patience {
+	if c := a.made[a.random.IntN(len(a.made))]; a.recorder.Now()-a.began < timeLimit {
 		a.launch(ctx, c, a.gateways[a.random.IntN(len(a.gateways))].url, make(chan history.Call, 1))
 	}
 }
@@ -129,7 +129,7 @@ func (w *Workload) send(ctx context.Context, c change, gateway string) reply {
 
 func (w *Workload) newCallRequest(ctx context.Context, c change, gateway string) (*http.Request, error) {
 	key := w.idempotencyKey(&history.Op{ID: c.Change})
-	if c.Door == history.S3 {
+	if c.API == history.S3 {
 		return w.cluster.S3.signed(ctx, gateway, c.method, c.path, http.Header{"Amz-Sdk-Invocation-Id": {key}}, []byte(c.body))
 	}
 	request, err := http.NewRequestWithContext(ctx, c.method, gateway+c.path, strings.NewReader(c.body))

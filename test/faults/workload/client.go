@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// patience is how long a write is retried. It is well inside the ten
+	// timeLimit is how long a write is retried. It is well inside the ten
 	// minutes for which an idempotency key lasts.
-	patience = 5 * time.Minute
+	timeLimit = 5 * time.Minute
 
 	firstTimeout = 5 * time.Second
 	lastTimeout  = 40 * time.Second
@@ -52,8 +52,8 @@ func (c *client) persist(ctx context.Context, op *history.Op) *history.Op {
 		gateway = c.gateways.pick(c.random)
 	}
 	for timeout := firstTimeout; !c.attempt(ctx, op, gateway.url, timeout); {
-		gateway.shun()
-		if !op.Kind.Writes() || op.End-op.Call > patience {
+		gateway.avoid()
+		if !op.Kind.Writes() || op.End-op.Call > timeLimit {
 			break
 		}
 		if op.End-op.LastCall >= timeout {
@@ -75,7 +75,7 @@ func (c *client) attempt(ctx context.Context, op *history.Op, gateway string, ti
 	op.LastCall, op.Answer = c.recorder.Now(), history.Answer{Gateway: gateway}
 	err := func() error {
 		newRequest, readAnswer := c.newRequest, c.readAnswer
-		if op.Door == history.S3 {
+		if op.API == history.S3 {
 			newRequest, readAnswer = c.newS3Request, c.readS3Answer
 		}
 		request, err := newRequest(exchange, gateway, op)
@@ -93,7 +93,7 @@ func (c *client) attempt(ctx context.Context, op *history.Op, gateway string, ti
 		}
 		switch op.Kind {
 		case history.Get:
-			timer.Reset(op.Linger + patience)
+			timer.Reset(op.Linger + timeLimit)
 		case history.Follow:
 			timer.Reset(op.Linger)
 		default:
@@ -116,6 +116,6 @@ func (c *client) repeat(ctx context.Context, first *history.Op) {
 	}
 	request := first.Request
 	request.Repeats, request.Batch, request.Position = first.ID, 0, 0
-	request.OtherBody = request.Door == history.Native && request.Length > 0 && c.random.IntN(4) == 0
+	request.OtherBody = request.API == history.Native && request.Length > 0 && c.random.IntN(4) == 0
 	c.do(ctx, request)
 }

@@ -47,7 +47,7 @@ func (c *client) inspect(ctx context.Context) {
 	c.ask(ctx, history.Get)
 	part := history.Request{Kind: history.Get, Name: "a", Offset: c.bytesUpTo(size), Length: content.CellBytes + c.bytesUpTo(size)}
 	c.do(ctx, part)
-	part.Door = history.S3
+	part.API = history.S3
 	c.do(ctx, part)
 }
 

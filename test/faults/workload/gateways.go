@@ -6,16 +6,16 @@ import (
 	"time"
 )
 
-// shunning is how long clients avoid a gateway that failed one of them. It is
+// avoidFor is how long clients avoid a gateway that failed one of them. It is
 // short, because a gateway that is cut off or just woke up must be asked too.
-const shunning = 3 * time.Second
+const avoidFor = 3 * time.Second
 
 type gateway struct {
 	url      string
 	failedAt atomic.Pointer[time.Time]
 }
 
-func (g *gateway) shun() {
+func (g *gateway) avoid() {
 	now := time.Now()
 	g.failedAt.Store(&now)
 }
@@ -26,7 +26,7 @@ type gateways []*gateway
 func (all gateways) pick(random *rand.Rand) *gateway {
 	order := random.Perm(len(all))
 	for _, i := range order {
-		if failedAt := all[i].failedAt.Load(); failedAt == nil || time.Since(*failedAt) > shunning {
+		if failedAt := all[i].failedAt.Load(); failedAt == nil || time.Since(*failedAt) > avoidFor {
 			return all[i]
 		}
 	}

@@ -65,7 +65,7 @@ func (c *client) revoke(ctx context.Context, key *history.Key) {
 // useKey tries something on a file outside all families.
 func (c *client) useKey(ctx context.Context, gateway string, s secret, abroad string) history.Use {
 	use := history.Use{
-		Gateway: gateway, Door: []history.Door{history.Native, history.S3}[c.random.IntN(2)],
+		Gateway: gateway, API: []history.API{history.Native, history.S3}[c.random.IntN(2)],
 		Kind: []history.Kind{history.Get, history.Put, history.Append}[c.random.IntN(3)], Abroad: c.random.IntN(5) == 0,
 	}
 	bucket := "default"
@@ -98,12 +98,12 @@ func (c *client) newKeyRequest(ctx context.Context, use history.Use, s secret, f
 	switch {
 	case use.Kind == history.Get:
 		method, body = http.MethodGet, ""
-	case use.Kind == history.Append && use.Door == history.S3:
+	case use.Kind == history.Append && use.API == history.S3:
 		header.Set("X-Amz-Write-Offset-Bytes", "0")
 	case use.Kind == history.Append:
 		method, query = http.MethodPost, "?append"
 	}
-	if use.Door == history.S3 {
+	if use.API == history.S3 {
 		return Credentials{AccessKey: s.ID, SecretKey: s.Secret}.signed(ctx, use.Gateway, method, file, header, []byte(body))
 	}
 	request, err := http.NewRequestWithContext(ctx, method, use.Gateway+"/v1/files"+file+query, strings.NewReader(body))

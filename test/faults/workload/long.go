@@ -77,7 +77,7 @@ func (c *client) assemble(ctx context.Context, op *history.Op) error {
 				c.workbench(op.Family), len(cell), offset, expires.UTC().Format(time.RFC3339Nano), cell)
 			offset += len(cell)
 		}
-		err := c.insist(ctx, func(ctx context.Context, gateway string) error {
+		err := c.retry(ctx, func(ctx context.Context, gateway string) error {
 			results, err := c.postBatch(ctx, gateway, bytes.NewReader(body), batchLimit)
 			if failed := slices.IndexFunc(results, func(r result) bool { return r.Status != http.StatusOK }); err == nil && failed >= 0 {
 				return statusError(results[failed].Status)

@@ -24,7 +24,7 @@ func upload(ctx context.Context, c *client) {
 	c.texture = content.Noise * c.random.Uint64N(2)
 	c.append(ctx, history.Expiry{})
 	c.do(ctx, history.Request{Kind: history.Link, Name: "a", Target: "b"})
-	op := c.newOp(history.Request{Kind: history.Put, Door: history.S3, Name: "a", Length: (partBytes/content.CellBytes + 1) * content.CellBytes})
+	op := c.newOp(history.Request{Kind: history.Put, API: history.S3, Name: "a", Length: (partBytes/content.CellBytes + 1) * content.CellBytes})
 	op.Length += c.length()
 	if c.sendParts(ctx, op) != nil {
 		return
@@ -34,7 +34,7 @@ func upload(ctx context.Context, c *client) {
 	c.ask(ctx, history.Get)
 	c.do(ctx, history.Request{Kind: history.SetTier, Name: "a", Target: "cold"})
 	c.ask(ctx, history.Repack)
-	c.do(ctx, history.Request{Kind: history.Get, Door: history.S3, Name: "a"})
+	c.do(ctx, history.Request{Kind: history.Get, API: history.S3, Name: "a"})
 	if c.random.IntN(2) == 0 {
 		c.ask(ctx, history.Delete)
 	}
@@ -48,18 +48,18 @@ func (c *client) sendParts(ctx context.Context, op *history.Op) error {
 	var begun struct {
 		ID string `xml:"UploadId"`
 	}
-	if err := c.insistInS3(ctx, http.MethodPost, object+"?uploads", nil, &begun); err != nil {
+	if err := c.retryInS3(ctx, http.MethodPost, object+"?uploads", nil, &begun); err != nil {
 		return err
 	}
 	op.Upload = begun.ID
 	for index, part := range slices.Collect(slices.Chunk(payload(op), partBytes)) {
-		_ = c.insistInS3(ctx, http.MethodPut, fmt.Sprintf("%s?partNumber=%d&uploadId=%s", object, index+1, url.QueryEscape(begun.ID)), part, nil)
+		_ = c.retryInS3(ctx, http.MethodPut, fmt.Sprintf("%s?partNumber=%d&uploadId=%s", object, index+1, url.QueryEscape(begun.ID)), part, nil)
 	}
 	return ctx.Err()
 }
 
-func (c *client) insistInS3(ctx context.Context, method, path string, body []byte, answer any) error {
-	return c.insist(ctx, func(ctx context.Context, gateway string) error {
+func (c *client) retryInS3(ctx context.Context, method, path string, body []byte, answer any) error {
+	return c.retry(ctx, func(ctx context.Context, gateway string) error {
 		request, err := c.cluster.S3.signed(ctx, gateway, method, path, http.Header{}, body)
 		if err != nil {
 			return err

@@ -100,7 +100,7 @@ func (w *Workload) RunWide(ctx context.Context) {
 	w.play(ctx, []scenario{
 		{"scramble", scramble}, {"scramble", noisy(scramble)}, {"log", noisy(busyLog)}, {"contest", contestedRepack},
 		{"lapse", lapse}, {"rescue", rescue}, {"slow", slowRead},
-		{"doors", bothDoors}, {"doors", bothDoors}, {"doors", noisy(bothDoors)}, {"upload", upload},
+		{"doors", bothAPIs}, {"doors", bothAPIs}, {"doors", noisy(bothAPIs)}, {"upload", upload},
 		{"batch", batches}, {"batch", noisy(batches)},
 		{coldScenario, chill}, {coldScenario, noisy(chill)}, {ruledScenario, underRules},
 		{"long", longFile}, {spareScenario, spare},

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+)
+
+const (
+	firstPause = 10 * time.Millisecond
+	maxPause   = time.Second
+	// maxConcurrentRetries is how many of a client's requests are repeated at a time after a 429. A refusal
+	// costs a gateway CPU too, and if all came back each second, they would soon outnumber the new requests.
+	maxConcurrentRetries = 256
+)
+
+// backoff spaces out the repeats that follow a run of failures, and ends them.
+type backoff struct {
+	limit        time.Duration
+	firstFailure time.Time
+	pause        time.Duration
+	// retrySlots has an element for each request of the client that has its turn, as this one has if
+	// hasSlot is set. If it is nil, no turn is needed.
+	retrySlots chan struct{}
+	hasSlot    bool
+}
+
+// newBackoff must be ended, if it may have waited after a 429.
+func (c *Client) newBackoff() backoff {
+	return backoff{limit: c.options.RetryFor, retrySlots: c.retrySlots}
+}
+
+// wait returns nil once it is time for the next attempt, and otherwise the
+// error to give up with.
+func (b *backoff) wait(ctx context.Context, failure error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if b.firstFailure.IsZero() {
+		b.firstFailure = time.Now()
+	}
+	refusal, refused := errors.AsType[*Error](failure)
+	overloaded := refused && refusal.Status == http.StatusTooManyRequests
+	if b.pause = min(max(2*b.pause, firstPause), maxPause); overloaded {
+		b.pause = max(b.pause, min(refusal.retryAfter, maxPause)) // Those refused together must not come back together.
+	}
+	pause, left := rand.N(b.pause), b.limit-time.Since(b.firstFailure)
+	if refused {
+		pause += refusal.retryAfter
+	}
+	if pause > left {
+		if refused {
+			return failure
+		}
+		return fmt.Errorf("cluster %w: %w", ErrUnavailable, failure)
+	}
+	select {
+	case <-time.After(pause):
+	case <-ctx.Done():
+		return fmt.Errorf("%w, after: %w", ctx.Err(), failure)
+	}
+	if overloaded && b.retrySlots != nil && !b.hasSlot {
+		return b.awaitSlot(ctx, failure, left-pause)
+	}
+	return nil
+}
+
+func (b *backoff) awaitSlot(ctx context.Context, failure error, timeout time.Duration) error {
+	select {
+	case b.retrySlots <- struct{}{}:
+		b.hasSlot = true
+		return nil
+	case <-time.After(timeout):
+		return failure
+	case <-ctx.Done():
+		return fmt.Errorf("%w, after: %w", ctx.Err(), failure)
+	}
+}
+
+// end gives the request's turn to another.
+func (b *backoff) end() {
+	if b.hasSlot {
+		b.hasSlot = false
+		<-b.retrySlots
+	}
+}

@@ -1,0 +1,70 @@
+package entry
+
+import "strings"
+
+const (
+	// MaxFieldBytes bounds the names and values of a label's fields, which each write to its file rewrites.
+	MaxFieldBytes = 8 << 10
+	// EncodingField says how the stored bytes are encoded, such as with gzip.
+	EncodingField = "content-encoding"
+)
+
+// Field returns the value of a field, or "" if the label has none of that name.
+func (a *Attributes) Field(name string) string {
+	for _, field := range a.GetFields() {
+		if field.Name == name {
+			return field.Value
+		}
+	}
+	return ""
+}
+
+// IsEncoded reports whether the file's writer said that its bytes are encoded.
+func (a *Attributes) IsEncoded() bool {
+	encoding := a.Field(EncodingField)
+	return encoding != "" && !strings.EqualFold(encoding, "identity")
+}
+
+// Amended returns the label with the fields of another, and with its checksums if it has any.
+// A nil one changes nothing.
+func (a *Attributes) Amended(by *Attributes) *Attributes {
+	if by == nil {
+		return a
+	}
+	amended := &Attributes{Fields: by.Fields, Tag: a.GetTag(), Sums: a.GetSums(), Parts: a.GetParts()}
+	if len(by.Sums) > 0 {
+		amended.Sums = by.Sums
+	}
+	return amended
+}
+
+// AfterChange returns what stays true of a label once the content has changed.
+func (a *Attributes) AfterChange() *Attributes {
+	switch {
+	case len(a.GetFields()) == 0:
+		return nil
+	case a.Tag == "" && len(a.Sums) == 0 && len(a.Parts) == 0:
+		return a
+	}
+	return &Attributes{Fields: a.Fields}
+}
+
+// AddPart notes one more part in a label that is still being made.
+func (a *Attributes) AddPart(length int64) {
+	if len(a.Parts) == 0 || a.Parts[len(a.Parts)-1].Length != length {
+		a.Parts = append(a.Parts, &PartRun{Length: length})
+	}
+	a.Parts[len(a.Parts)-1].Count++
+}
+
+// FindPart returns where a part lies, counting from 1, and how many there are.
+func (a *Attributes) FindPart(number int64) (from, to, count int64) {
+	var offset int64
+	for _, run := range a.GetParts() {
+		if before := number - 1 - count; before >= 0 && before < run.Count {
+			from, to = offset+before*run.Length, offset+(before+1)*run.Length
+		}
+		offset, count = offset+run.Count*run.Length, count+run.Count
+	}
+	return from, to, count
+}

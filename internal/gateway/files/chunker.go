@@ -1,0 +1,113 @@
+package files
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"fernhill.example/quarry/internal/storage/chunks"
+)
+
+const (
+	// slowClient is how long a chunk or a window may take a client that gets memory for the next.
+	slowClient = 2 * time.Second
+	// spillBufferBytes is all the memory that a body has while it goes by way of the disk.
+	spillBufferBytes = 64 << 10
+)
+
+// errBodyEnded is not io.EOF, which a damaged temporary file would give too.
+var errBodyEnded = errors.New("the body has ended")
+
+// chunker cuts a long body into chunks. A chunk gathers in memory if there is some
+// and the client is quick, and otherwise in a temporary file. So slow clients, however
+// many, cost the others a detour and never a refusal.
+type chunker struct {
+	*Service
+	from        *bufio.Reader
+	chunkLength int64
+	slow        bool
+	onDisk      scratchFile
+}
+
+// bufferedChunk is a chunk in memory, until it is released.
+type bufferedChunk struct {
+	data    []byte
+	release func()
+}
+
+func (s *Service) newChunker(ctx context.Context, from io.Reader, chunkLength int64) (*chunker, error) {
+	onDisk, err := s.newScratchFile(ctx)
+	return &chunker{Service: s, from: bufio.NewReaderSize(from, 1), chunkLength: chunkLength, onDisk: onDisk}, err
+}
+
+// next returns errBodyEnded at the end of the body.
+func (in *chunker) next(ctx context.Context) (bufferedChunk, error) {
+	if _, err := in.from.Peek(1); err == io.EOF {
+		return bufferedChunk{}, errBodyEnded
+	} else if err != nil {
+		return bufferedChunk{}, brokenBody(err)
+	}
+	began := in.rt.Elapsed()
+	memory := in.streamMemory.Claim(flowKeyOf(ctx))
+	if in.slow || !memory.TryGrow(2*in.chunkLength) { // The chunk, and its frames.
+		length, err := in.gatherOnDisk()
+		if in.slow = in.rt.Elapsed()-began > slowClient; err != nil {
+			return bufferedChunk{}, err
+		}
+		return in.drain(ctx, length)
+	}
+	a := in.newBufferedChunk(memory.Release)
+	var err error
+	if a.data, err = fill(a.data, in.from); err != nil {
+		a.release()
+		return bufferedChunk{}, brokenBody(err)
+	}
+	in.slow = in.rt.Elapsed()-began > slowClient
+	return a, nil
+}
+
+func (in *chunker) newBufferedChunk(giveBack func()) bufferedChunk {
+	if in.chunkLength < chunks.MaxLength {
+		return bufferedChunk{make([]byte, in.chunkLength), giveBack} // The pool's would be up to twice what was reserved.
+	}
+	buffer := in.buffers.Get(chunks.MaxLength)
+	return bufferedChunk{*buffer, func() {
+		in.buffers.Put(buffer)
+		giveBack()
+	}}
+}
+
+func (in *chunker) gatherOnDisk() (length int64, err error) {
+	for buffer := make([]byte, spillBufferBytes); length < in.chunkLength; {
+		data, err := fill(buffer[:min(spillBufferBytes, in.chunkLength-length)], in.from)
+		if err != nil {
+			return 0, brokenBody(err)
+		}
+		if len(data) == 0 {
+			break
+		}
+		if err := in.onDisk.writeAt(data, length); err != nil {
+			return 0, fmt.Errorf("%w: neither memory nor disk for a long body: %s", ErrOverloaded, err.Error())
+		}
+		length += int64(len(data))
+	}
+	return length, nil
+}
+
+// drain waits only for chunks that the stores are taking, never for a client.
+func (in *chunker) drain(ctx context.Context, length int64) (bufferedChunk, error) {
+	turn, err := in.draining.Acquire(ctx, flowKeyOf(ctx), 1)
+	if err != nil {
+		return bufferedChunk{}, err
+	}
+	a := in.newBufferedChunk(turn.Release)
+	a.data = a.data[:length]
+	if _, err := in.onDisk.file.ReadAt(a.data, 0); err != nil {
+		a.release()
+		return bufferedChunk{}, fmt.Errorf("read a chunk of a long body back: %w", err)
+	}
+	return a, nil
+}

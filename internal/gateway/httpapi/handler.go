@@ -1,0 +1,115 @@
+// Package httpapi is the HTTP door, as docs/api.md describes it. It translates
+// and authenticates, and has no rules of its own.
+package httpapi
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/maintenance/members"
+	"fernhill.example/quarry/internal/maintenance/repack"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+// Config is what the door leads to.
+type Config struct {
+	Files     *files.Service
+	Repacker  *repack.Repacker
+	Inspector inspect.Inspector
+	Members   members.Operator
+	Keys      *keyring.Ring
+	Metrics   metrics.API
+	Logger    *slog.Logger
+}
+
+type handler struct{ Config }
+
+// New returns the handler of everything under /v1/.
+func New(c Config) http.Handler {
+	return &handler{Config: c}
+}
+
+// exchange is one request and its answer.
+type exchange struct {
+	*handler
+	fields
+	ctx    context.Context
+	w      http.ResponseWriter
+	r      *http.Request
+	query  url.Values
+	caller *keyring.Key
+	// name is "bucket/key", or a bucket.
+	name string
+	// answering is set once the status line is out, and an error can only break the connection.
+	answering bool
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	began, x := time.Now(), &exchange{handler: h, fields: fields(r.Header), ctx: r.Context(), w: w, r: r}
+	operation, err := x.serve()
+	status := http.StatusOK
+	if err != nil {
+		status = x.fail(err)
+	}
+	if err != nil && x.answering {
+		h.Metrics.Served(httpserver.Connection(r), operation, status, time.Since(began))
+		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
+	}
+	h.Metrics.Served(x.ctx, operation, status, time.Since(began))
+}
+
+// appendQuery is nearly every request's, and is parsed once. Nothing changes a query.
+var appendQuery = url.Values{"append": {""}}
+
+// serve does what the request asks for, if its key allows that.
+func (x *exchange) serve() (operation string, err error) {
+	if err := x.authenticate(); err != nil {
+		return "", err
+	}
+	if x.r.URL.RawQuery == "append" {
+		x.query = appendQuery
+	} else if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
+		return "", invalid("the query cannot be read: %v", err)
+	}
+	route, err := x.findRoute()
+	if err != nil {
+		return "", err
+	}
+	if err := route.allow(x.caller, x.name); err != nil {
+		return route.name, err
+	}
+	if err := x.admit(); err != nil {
+		return route.name, err
+	}
+	return route.name, route.serve(x)
+}
+
+// operatorPaths begin the requests by which an operator finds out what is wrong, and mends it.
+var operatorPaths = []string{"/v1/status", "/v1/keys", "/v1/nodes", "/v1/replicas", "/v1/repack/"}
+
+// admit counts an allowed request against its key's share. The operator has room beyond that.
+func (x *exchange) admit() error {
+	err := httpserver.Admit(x.r, x.caller.FlowKey(), x.caller)
+	if err != nil && slices.ContainsFunc(operatorPaths, func(path string) bool { return strings.HasPrefix(x.r.URL.Path, path) }) {
+		return httpserver.Admit(x.r, flow.Operator, x.caller)
+	}
+	return err
+}
+
+// number returns a parameter that is a whole number, or otherwise if it is absent.
+func (x *exchange) number(parameter string, otherwise int64) (int64, error) {
+	if !x.query.Has(parameter) {
+		return otherwise, nil
+	}
+	return files.ParseNumber(parameter, x.query.Get(parameter))
+}

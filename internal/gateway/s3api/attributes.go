@@ -1,0 +1,91 @@
+package s3api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+const (
+	userPrefix = "x-amz-meta-"
+	// maxUserBytes is S3's bound on the user's metadata.
+	maxUserBytes = 2 << 10
+
+	defaultContentType = "application/octet-stream"
+)
+
+// keptHeaders come back with an object, as do those that begin with userPrefix.
+var keptHeaders = []string{"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
+
+// storageClasses is indexed by tier.
+var storageClasses = []string{entry.Tier_TIER_HOT: "STANDARD", entry.Tier_TIER_COLD: "STANDARD_IA"}
+
+func tierOf(storageClass string) (entry.Tier, error) {
+	tier := slices.Index(storageClasses, storageClass)
+	if tier < 0 {
+		return 0, notImplemented("the storage class %q, only %s", storageClass, strings.Join(storageClasses, " and "))
+	}
+	return entry.Tier(tier), nil
+}
+
+// requestedAttributes returns what the request says about the object that it makes.
+func (x *exchange) requestedAttributes() (fields []*entry.Field, tier entry.Tier, err error) {
+	var userBytes, fieldBytes int
+	for name := range x.r.Header {
+		name, value := strings.ToLower(name), x.header(name)
+		if name == "content-encoding" { // aws-chunked is only how the body travels.
+			value = strings.Join(slices.DeleteFunc(strings.Split(value, ","), func(coding string) bool { return strings.TrimSpace(coding) == "aws-chunked" }), ",")
+		}
+		switch own, isUsers := strings.CutPrefix(name, userPrefix); {
+		case isUsers:
+			userBytes += len(own) + len(value)
+		case !slices.Contains(keptHeaders, name) || value == "" || name == "content-type" && value == defaultContentType:
+			continue
+		}
+		if !utf8.ValidString(name + value) {
+			return nil, 0, invalidArgument("%q is not UTF-8", name)
+		}
+		fields, fieldBytes = append(fields, &entry.Field{Name: name, Value: strings.TrimSpace(value)}), fieldBytes+len(name)+len(value)
+	}
+	if userBytes > maxUserBytes || fieldBytes > entry.MaxFieldBytes {
+		return nil, 0, badRequest("MetadataTooLarge", "an object has at most %d bytes of user metadata, and %d of headers in all", maxUserBytes, entry.MaxFieldBytes)
+	}
+	slices.SortFunc(fields, func(a, b *entry.Field) int { return cmp.Compare(a.Name, b.Name) })
+	tier, err = tierOf(cmp.Or(x.header("X-Amz-Storage-Class"), storageClasses[entry.Tier_TIER_HOT]))
+	return fields, tier, err
+}
+
+// showVersion sets the headers that every answer about an object has.
+func (x *exchange) showVersion(info *catalog.Info) {
+	x.w.Header()["ETag"] = []string{info.ETag()}
+	if info.ExpiresAt != 0 {
+		x.w.Header().Set("X-Amz-Expiration", fmt.Sprintf(`expiry-date="%s", rule-id=""`, modified(info.ExpiresAt).Format(http.TimeFormat)))
+	}
+}
+
+// showAttributes is the reverse of attributes, but for what the query overrides.
+func (x *exchange) showAttributes(info *catalog.Info) {
+	header := x.w.Header()
+	header.Set("Content-Type", defaultContentType)
+	for _, field := range info.Attributes.GetFields() {
+		if strings.HasPrefix(field.Name, userPrefix) {
+			header[field.Name] = []string{field.Value} // Some clients keep the case that they are sent.
+		} else {
+			header.Set(field.Name, field.Value)
+		}
+	}
+	for _, name := range keptHeaders {
+		if value := x.query.Get("response-" + name); value != "" {
+			header.Set(name, value)
+		}
+	}
+	if info.Tier != entry.Tier_TIER_HOT {
+		header.Set("X-Amz-Storage-Class", storageClasses[info.Tier])
+	}
+}

@@ -1,0 +1,143 @@
+// Package s3api is the S3 door, as docs/s3.md describes it. It translates and
+// authenticates, and has no rules of its own.
+package s3api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+const (
+	// documentMemory bounds the XML bodies that are in memory at once, and what they are decoded into.
+	documentMemory = 128 << 20
+	decodedAtOnce  = 4
+)
+
+// Config is what the door leads to.
+type Config struct {
+	Files   *files.Service
+	Keys    *keyring.Ring
+	Hosts   Hosts
+	Metrics metrics.API
+	Logger  *slog.Logger
+}
+
+type handler struct {
+	Config
+	// documents bounds the memory of XML bodies, and decoding the cores that they keep busy.
+	documents, decoding *flow.Limit
+}
+
+// New returns the handler of a port that serves nothing but S3.
+func New(c Config) http.Handler {
+	rt := task.System()
+	return &handler{
+		Config:    c,
+		documents: flow.NewLimit(rt, flow.Config{Capacity: documentMemory}),
+		decoding:  flow.NewSemaphore(rt, decodedAtOnce),
+	}
+}
+
+// exchange is one request and its answer.
+type exchange struct {
+	*handler
+	ctx   context.Context
+	w     http.ResponseWriter
+	r     *http.Request
+	query url.Values
+	// bucket and key are empty where the request names none.
+	bucket, key string
+
+	caller    *keyring.Key
+	signature *signature
+	// document is its share of the documents' memory.
+	document flow.Claim
+	// status is set once the status line is out, and an error can only break the connection.
+	status int
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	began, x := time.Now(), &exchange{handler: h, ctx: r.Context(), w: w, r: r}
+	if r.ContentLength == 0 && strings.EqualFold(x.header("Expect"), "100-continue") {
+		// net/http would leave this out, and botocore then misreads the connection's next answer.
+		w.WriteHeader(http.StatusContinue)
+	}
+	operation, err := x.serve()
+	brokenOff := err != nil && x.status != 0
+	switch {
+	case brokenOff:
+		if x.status = http.StatusServiceUnavailable; httpserver.Connection(r).Err() == nil {
+			h.Logger.Warn("an S3 answer was broken off", "name", x.name(), "cause", err)
+		}
+	case err != nil:
+		x.fail(problemOf(err))
+	case x.status == 0:
+		x.answer(http.StatusOK)
+	}
+	if errors.Is(err, files.ErrOverloaded) {
+		x.status = http.StatusTooManyRequests // What it is counted as, though S3 spells it 503.
+	}
+	if brokenOff {
+		h.Metrics.Served(httpserver.Connection(r), operation, x.status, time.Since(began))
+		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
+	}
+	h.Metrics.Served(r.Context(), operation, x.status, time.Since(began))
+}
+
+func (x *exchange) serve() (operation string, err error) {
+	if x.bucket, x.key, err = x.Hosts.locate(x.r.Host, x.r.URL.Path); err != nil {
+		return "", err
+	}
+	if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
+		return "", invalidArgument("the query cannot be read: %v", err)
+	}
+	if err := x.authenticate(); err != nil {
+		return "", err
+	}
+	route, err := x.route()
+	if err != nil {
+		return "", err
+	}
+	if err := route.allow(x.caller, x.bucket); err != nil {
+		return route.name, err
+	}
+	if err := x.understand(route); err != nil {
+		return route.name, err
+	}
+	if err := httpserver.Admit(x.r, x.caller.FlowKey(), x.caller); err != nil {
+		return route.name, err
+	}
+	defer x.document.Release()
+	return route.name, route.serve(x)
+}
+
+func (x *exchange) name() string { return x.bucket + "/" + x.key }
+
+func (x *exchange) answer(status int) {
+	x.status = status
+	x.w.WriteHeader(status)
+}
+
+// header returns all values of a header as one, and has whether it is there at all.
+func (x *exchange) header(name string) string { return strings.Join(x.r.Header.Values(name), ",") }
+func (x *exchange) has(name string) bool      { return len(x.r.Header.Values(name)) > 0 }
+
+// number returns a parameter that is a whole number, or otherwise if it is absent.
+func (x *exchange) number(parameter string, otherwise int64) (int64, error) {
+	if x.query.Get(parameter) == "" {
+		return otherwise, nil
+	}
+	return files.ParseNumber(parameter, x.query.Get(parameter))
+}

@@ -1,0 +1,130 @@
+package members
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
+)
+
+const (
+	planPause = 500 * time.Millisecond
+	// graceChecks is how many checks, about a minute's worth, a meta node may be down
+	// before its replicas go elsewhere. Counting checks forgives the steward's own pauses.
+	graceChecks = 140
+
+	weighPause = 5 * time.Second
+	// unevenLooks in a row begin a rebalancing. A few large writes tilt a young cluster for a moment.
+	unevenLooks = 3
+	// Rounds of rebalancing that achieve nothing come ever more rarely.
+	shortestRoundPause = 10 * time.Second
+	longestRoundPause  = 10 * time.Minute
+)
+
+// Balancer plans, on the meta node that leads the root group, where replicas and
+// slabs should be. Its plans are values in the roster, and it carries none out.
+type Balancer struct {
+	Operator
+	Logger  *slog.Logger
+	Leading func(group uint32) (term uint64, ok bool)
+}
+
+// Run works until ctx ends.
+func (b Balancer) Run(ctx context.Context) {
+	task.All(b.Runtime, func() { b.planGroups(ctx) }, func() { b.planRounds(ctx) })
+}
+
+func (b Balancer) leads() bool {
+	_, leading := b.Leading(roster.RootGroup)
+	return leading
+}
+
+func (b Balancer) planGroups(ctx context.Context) {
+	var downFor map[uint64]int
+	var fine *roster.Roster // It needs no moves, and has no node whose grace could end.
+	task.Every(ctx, b.Runtime, planPause, func() {
+		if !b.leads() {
+			downFor = nil
+			return
+		}
+		current, before := b.Meta.Roster(), downFor
+		if current == fine {
+			return
+		}
+		downFor = map[uint64]int{}
+		for _, n := range current.Nodes {
+			if n.Down {
+				downFor[n.Id] = before[n.Id] + 1
+			}
+		}
+		moves := placement.PlanGroups(current, func(n *roster.Node) bool { return downFor[n.Id] > graceChecks })
+		if len(moves) == 0 {
+			if len(downFor) == 0 {
+				fine = current
+			}
+			return
+		}
+		if _, err := b.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Moves{Moves: &roster.Moves{Moves: moves}}}); err == nil {
+			b.Logger.Info("planned moves of groups", "count", len(moves))
+		}
+	})
+}
+
+func (b Balancer) planRounds(ctx context.Context) {
+	var nextRound time.Duration
+	var weighed uint64
+	var uneven int
+	pause := shortestRoundPause
+	task.Every(ctx, b.Runtime, weighPause, func() {
+		if !b.leads() {
+			return
+		}
+		current := b.Meta.Roster()
+		if epoch := current.StoresEpoch(); epoch != weighed {
+			weighed, nextRound, pause = epoch, 0, shortestRoundPause
+		}
+		if b.Runtime.Elapsed() < nextRound || !b.roundIsOver(ctx, current) {
+			return
+		}
+		last, next := current.Rebalance, placement.PlanRebalance(current.Rebalance, b.weigh(ctx, current))
+		if pause = min(2*pause, longestRoundPause); placement.Progressed(last, next) || len(last.GetImbalances()) == 0 {
+			pause = shortestRoundPause
+		}
+		if uneven++; len(next.Imbalances) == 0 {
+			uneven = 0
+		}
+		if nextRound = b.Runtime.Elapsed() + pause; len(last.GetImbalances()) == 0 && uneven < unevenLooks {
+			return
+		}
+		if _, err := b.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Rebalance{Rebalance: next}}); err == nil {
+			b.Logger.Info("planned a round of rebalancing", "round", next.Round, "bytes", placement.Surplus(next))
+		}
+	})
+}
+
+func (b Balancer) roundIsOver(ctx context.Context, current *roster.Roster) bool {
+	if len(current.Rebalance.GetImbalances()) == 0 {
+		return true
+	}
+	leaders := b.leaders(ctx, current)
+	for shard := uint32(1); int(shard) <= current.Shards(); shard++ {
+		if leaders[shard].GetRebalancedRound() != current.Rebalance.Round {
+			return false
+		}
+	}
+	return true
+}
+
+func (b Balancer) weigh(ctx context.Context, current *roster.Roster) (usages []placement.Usage) {
+	stores := current.Able(config.Store)
+	for i, report := range b.Reports(ctx, stores) {
+		if report != nil {
+			usages = append(usages, placement.Usage{Store: stores[i].Name, Rack: stores[i].Rack, StoredBytes: report.StoredBytes, FreeBytes: report.FreeBytes})
+		}
+	}
+	return usages
+}

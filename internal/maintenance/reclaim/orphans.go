@@ -1,0 +1,133 @@
+package reclaim
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/storage/store"
+)
+
+const (
+	// A store's round asks every shard. So the more stores there are, the longer each rests.
+	shortestOrphanPause = 20 * time.Second
+	orphanPausePerStore = 200 * time.Millisecond
+	longestOrphanPause  = 80 * time.Second
+	// orphanSweepTimeout bounds the comparing of tallies, and each question about a page of copies.
+	orphanSweepTimeout = 20 * time.Second
+
+	// longestOrphanCopyLife holds for any number of copies: a round that a fault spoils, a
+	// pause, and one that finds the stray. Only the strays themselves take longer.
+	longestOrphanCopyLife = 2*orphanSweepTimeout + longestOrphanPause + time.Second + 2*orphanSweepTimeout
+
+	_ = uint64(10*time.Minute/3 - longestOrphanCopyLife) // Asserts that the promised ten minutes have slack.
+)
+
+// StoreSweeper finds a store's strays: copies whose deletion it missed, that an
+// old disk brought back, or that a paused writer made too late. Each shows in a
+// bin in which the store's tally is not the shard's, and only those are asked about.
+type StoreSweeper struct {
+	Runtime task.Runtime
+	Meta    *meta.Client
+	Logger  *slog.Logger
+	// Name and Inventory are the store's.
+	Name      string
+	Inventory store.Inventory
+}
+
+// Run sweeps until ctx ends.
+func (s StoreSweeper) Run(ctx context.Context) {
+	for task.Sleep(ctx, s.Runtime, time.Second) {
+		// After a power cut, all stores would otherwise keep calling all shards until those are back.
+		if !s.Meta.InTouch() {
+			continue
+		}
+		if err := s.round(ctx); err != nil {
+			s.Logger.Debug("the sweep for strays is incomplete", "cause", err)
+		}
+		stores := s.Meta.Roster().Count(config.Store)
+		pause := min(max(time.Duration(stores)*orphanPausePerStore, shortestOrphanPause), longestOrphanPause)
+		task.Sleep(ctx, s.Runtime, pause-task.Jitter(s.Runtime, pause/4))
+	}
+}
+
+// round ends at a page that fails. The next leaves out a shard that is down.
+func (s StoreSweeper) round(ctx context.Context) error {
+	doubtful, silence := s.compare(ctx)
+	if len(doubtful) == 0 {
+		return silence
+	}
+	var page []slab.ID
+	for id := range s.Inventory.Copies() {
+		if bins := doubtful[entry.ShardOf(id.Slab)]; bins == nil || !bins.Has(id.Slab) {
+			continue
+		}
+		if page = append(page, id); len(page) == catalog.MaxPage {
+			if err := s.sweep(ctx, page); err != nil {
+				return err
+			}
+			page = nil
+		}
+	}
+	return errors.Join(silence, s.sweep(ctx, page))
+}
+
+// compare returns the bins that differ, by shard, for the shards that answer.
+func (s StoreSweeper) compare(ctx context.Context) (map[uint32]*entry.BinSet, error) {
+	ctx, cancel := s.Runtime.WithTimeout(ctx, orphanSweepTimeout)
+	defer cancel()
+	homes := slices.DeleteFunc(s.Inventory.Homes(), func(home uint32) bool { return home < 1 || int(home) > s.Meta.Shards() })
+	differences, errs := make([]entry.BinSet, len(homes)), make([]error, len(homes))
+	task.Each(s.Runtime, len(homes), len(homes), func(i int) {
+		answer, askErr := s.Meta.Ask(ctx, homes[i], catalog.InventoryDigestQuery(s.Name))
+		held, diskErr := s.Inventory.InventoryDigest(homes[i])
+		if errs[i] = errors.Join(askErr, diskErr); errs[i] == nil {
+			differences[i] = held.Differences(new(entry.InventoryDigestOf(answer.InventoryDigest.GetSums())))
+		}
+	})
+	doubtful := map[uint32]*entry.BinSet{}
+	for i, home := range homes {
+		if !differences[i].Empty() {
+			doubtful[home] = &differences[i]
+		}
+	}
+	return doubtful, errors.Join(errs...)
+}
+
+// sweep deletes a copy only on its home shard's word. Silence deletes nothing, and
+// neither does a tally.
+func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
+	asking, cancel := s.Runtime.WithTimeout(ctx, orphanSweepTimeout)
+	defer cancel()
+	records, err := s.Meta.Slabs(asking, slabsOf(copies))
+	orphans := slices.DeleteFunc(copies, func(held slab.ID) bool { return !records.Disowns(held.Slab, held.Copy) })
+	if len(orphans) == 0 {
+		return err
+	}
+	s.Logger.Info("deleting stray copies", "count", len(orphans))
+	byHome := map[uint32][]slab.ID{}
+	for _, held := range orphans {
+		byHome[entry.ShardOf(held.Slab)] = append(byHome[entry.ShardOf(held.Slab)], held)
+	}
+	for _, home := range slices.Sorted(maps.Keys(byHome)) {
+		err = errors.Join(err, s.Inventory.Delete(ctx, records.Timelines[home], byHome[home]))
+	}
+	return err
+}
+
+func slabsOf(copies []slab.ID) []uint64 {
+	ids := make([]uint64, len(copies))
+	for i, held := range copies {
+		ids[i] = held.Slab
+	}
+	return ids
+}

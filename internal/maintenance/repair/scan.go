@@ -1,0 +1,112 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+// scan is one comparison of a shard with the stores. Its work grows with the copies
+// that are in doubt or have to move, and not with the others.
+type scan struct {
+	*Repairer
+	shard uint32
+	// examined holds, by store, the bins whose slabs were examined. All other slabs are whole.
+	examined  map[string]*entry.BinSet
+	restripes restripePlan
+	// shardSilent says that open slabs cannot be examined. Each further try would wait for the shard again.
+	shardSilent bool
+
+	underReplicated, unreadable int64
+	waiting                     waitingList
+	plan                        *movePlan
+}
+
+func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64) (*scan, error) {
+	plan, err := r.beginPlan(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	stores := plan.roster.WithRole(config.Store)
+	comparisons, err := r.Compare(ctx, shard, stores)
+	if err != nil {
+		return nil, err
+	}
+	s := &scan{Repairer: r, shard: shard, examined: map[string]*entry.BinSet{}, plan: plan, restripes: r.planRestripes(plan.roster, comparisons)}
+	for i, node := range stores {
+		if err := s.examineBins(ctx, node.Name, comparisons[i].DifferingBins); err != nil {
+			return nil, err
+		}
+	}
+	for _, node := range stores {
+		if err := cmp.Or(s.planDrain(ctx, node), s.planGiving(ctx, node.Name)); err != nil {
+			return nil, err
+		}
+	}
+	err = s.rackScan(ctx, rackScannedTo)
+	s.waiting.order()
+	plan.order()
+	return s, err
+}
+
+func (s *scan) examineBins(ctx context.Context, store string, bins entry.BinSet) error {
+	if bins.Empty() {
+		return nil
+	}
+	err := s.EachPageOn(ctx, s.shard, store, bins, func(slabs []*catalog.Slab) error {
+		s.visit(ctx, slices.DeleteFunc(slabs, s.wasExamined))
+		return nil
+	})
+	s.examined[store] = &bins
+	return err
+}
+
+func (s *scan) wasExamined(slab *catalog.Slab) bool {
+	return slices.ContainsFunc(slab.Stores(), func(store string) bool { return s.examined[store] != nil && s.examined[store].Has(slab.Id) })
+}
+
+func (s *scan) visit(ctx context.Context, slabs []*catalog.Slab) {
+	s.abandonUnfinished(ctx, s.shard, slabs)
+	if s.shardSilent {
+		slabs = slices.DeleteFunc(slabs, func(slab *catalog.Slab) bool { return !slab.Final() })
+	}
+	checked, err := s.examine(ctx, slabs)
+	if err != nil {
+		s.shardSilent = true
+		s.underReplicated++ // Nobody can vouch for them, but the others need not wait for a shard that is down.
+	}
+	_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byLoss(checked)) // The next survey tries again.
+	for _, p := range checked {
+		if p.good < len(p.slab.Copies) {
+			s.underReplicated++
+		} else if p.slab.Final() {
+			s.plan.consider(p.slab)
+		}
+		if p.failuresTolerated() < 0 {
+			s.unreadable++
+		}
+		// Those that have nowhere to go must not fill the list.
+		if p.repairable() && slices.ContainsFunc(p.bad, func(bad *catalog.Copy) bool { return s.target(p.slab, bad) != "" }) {
+			s.waiting.add(p)
+		}
+	}
+}
+
+// abandonUnfinished gives up the copies that earlier repairs reserved and never
+// put in place. A store keeps such a copy for as long as it is reserved, and if the
+// slab has become whole in another way, no later repair would end that. This
+// leader mends nothing while it surveys.
+func (r *Repairer) abandonUnfinished(ctx context.Context, shard uint32, slabs []*catalog.Slab) {
+	var commands []*catalog.Command
+	for _, slab := range slabs {
+		if slab.Pending != nil {
+			abandon := &catalog.AbandonCopy{Slab: slab.Id, Copy: slab.Pending.Id}
+			commands = append(commands, &catalog.Command{Kind: &catalog.Command_AbandonCopy{AbandonCopy: abandon}})
+		}
+	}
+	_, _ = r.Meta.DoAll(ctx, shard, commands) // The next survey tries again.
+}

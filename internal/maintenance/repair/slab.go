@@ -1,0 +1,134 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/store"
+)
+
+const (
+	sealTimeout = 10 * time.Second
+	// copyTimeout bounds the copying or the verifying of one slab. Stores pace both.
+	copyTimeout = 90 * time.Second
+
+	_ = uint64(store.GrantLength - copyTimeout) // Asserts that no grant ends before the copying does.
+)
+
+// atOnce is how many copies a shard makes at a time: over all shards, about one for each store.
+func (r *Repairer) atOnce() int { return 1 + len(r.Meta.Roster().Nodes)/r.Meta.Shards() }
+
+// repairAll examines slabs afresh, and returns how many it mended. The next survey
+// finds those again that it could not.
+func (r *Repairer) repairAll(ctx context.Context, ids []uint64) int64 {
+	records, _ := r.Meta.Slabs(ctx, ids)
+	var slabs []*catalog.Slab
+	for _, id := range ids {
+		if records.Found[id].Final() {
+			slabs = append(slabs, records.Found[id])
+		}
+	}
+	checked, _ := r.examine(ctx, slabs) // Only open slabs make it fail.
+	checked = slices.DeleteFunc(checked, func(p checkedSlab) bool { return !p.repairable() })
+	var repaired atomic.Int64
+	task.Each(r.Runtime, len(checked), r.atOnce(), func(i int) {
+		if r.repair(ctx, checked[i]) {
+			repaired.Add(1)
+			r.repaired.Add(1)
+		}
+	})
+	return repaired.Load()
+}
+
+func (r *Repairer) repair(ctx context.Context, p checkedSlab) bool {
+	if _, leading := r.local.Leading(entry.ShardOf(p.slab.Id)); !leading {
+		return false
+	}
+	slab, whole := p.slab, true
+	for _, bad := range p.bad {
+		target := r.target(slab, bad)
+		if target == "" {
+			whole = false // Another may yet be replaced where it is.
+			continue
+		}
+		var err error
+		if slab, err = r.replace(ctx, slab, bad, target); err != nil {
+			r.logger.Warn("a copy could not be replaced", "slab", p.slab.Id, "store", bad.Store, "cause", err)
+			return false
+		} else if slab == nil {
+			break // It has been condemned meanwhile.
+		}
+		r.logger.Info("replaced a copy", "slab", slab.Id, "store", bad.Store)
+	}
+	return whole
+}
+
+// replace makes a new copy under a new id, puts it in the old one's place once it
+// is fsynced and verified, and only then deletes the old one.
+func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog.Copy, target string) (*catalog.Slab, error) {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	reserve := &catalog.ReserveCopy{Slab: slab.Id, Store: target, Old: old.Id}
+	slab, err := r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReserveCopy{ReserveCopy: reserve}})
+	if slab == nil {
+		return nil, err
+	}
+	shape := inventory.Shape(slab, slab.Pending)
+	fetch := &store.FetchRequest{Id: shape.Id, Shape: shape.Shape, Code: slab.Code}
+	for _, held := range slab.Copies {
+		if !r.Meta.Roster().Node(held.Store).Serving() {
+			continue
+		}
+		// Even a damaged or a short copy may have the frames that the others lack.
+		if err := r.seal(ctx, slab, held); (err == nil || errors.Is(err, store.ErrMissing)) && r.grant(ctx, slab, held) == nil {
+			fetch.Sources = append(fetch.Sources, &store.Source{Address: r.address(held), Copy: held.Id})
+		}
+	}
+	if err := r.Stores.Fetch(ctx, r.address(slab.Pending), fetch); err != nil {
+		if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrMissing) {
+			r.picker.Avoid(target)
+		}
+		return nil, err
+	}
+	swap := &catalog.ReplaceCopy{Slab: slab.Id, Old: old.Id, New: slab.Pending.Id}
+	slab, err = r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReplaceCopy{ReplaceCopy: swap}})
+	if slab != nil && r.Meta.Roster().Node(old.Store).Serving() {
+		_ = r.Stores.Delete(ctx, r.address(old), []*store.CopyID{inventory.CopyID(slab, old)}) // Or the store's sweep does.
+	}
+	return slab, err
+}
+
+// grant lets the store of a slab's pending copy read one of the others.
+func (r *Repairer) grant(ctx context.Context, slab *catalog.Slab, held *catalog.Copy) error {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	return r.Stores.Grant(ctx, r.address(held), inventory.CopyID(slab, held), slab.Pending.Store)
+}
+
+// target prefers the old copy's own store, which keeps the copy set as it was.
+func (r *Repairer) target(slab *catalog.Slab, old *catalog.Copy) string {
+	if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).TakesCopies() {
+		return old.Store
+	}
+	if stores := r.picker.Pick(slab.Code, 1, keptBeside(slab, old)...); stores != nil {
+		return stores[0]
+	}
+	return ""
+}
+
+// change returns a slab's record after a command, or nil if the slab is gone.
+func (r *Repairer) change(ctx context.Context, slab uint64, command *catalog.Command) (*catalog.Slab, error) {
+	result, err := r.Meta.Do(ctx, entry.ShardOf(slab), command)
+	if err == nil && result.Slab == nil && result.Outcome != catalog.Outcome_OUTCOME_NOT_FOUND {
+		err = fmt.Errorf("the slab's record changed meanwhile: %v", result.Outcome)
+	}
+	return result.GetSlab(), err
+}

@@ -1,0 +1,76 @@
+package catalog
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+func (v *View) queryFile(q *FileQuery) *Answer {
+	a, _ := v.queryFileWithin(q, maxLayoutBytes)
+	return a
+}
+
+// queryFileWithin ends the page once its extents take so many bytes, and is whole unless it had to.
+func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) {
+	a, e := v.find(q)
+	if e == nil {
+		return a, true
+	}
+	limit := min(int(q.Limit), MaxPage)
+	if limit > 0 {
+		v.scanExtents(e, a.From, a.To, func(x *entry.Extent) bool {
+			if a.More = len(a.Extents) == limit || bytes <= 0; !a.More {
+				a.Extents, bytes = append(a.Extents, x), bytes-x.SizeVT()
+			}
+			return !a.More
+		})
+	}
+	if q.Detail {
+		a.Entry, a.Now = e, v.now
+		for _, slab := range entry.Slabs(a.Extents) {
+			a.Holds = append(a.Holds, v.holds.load(v.r, slab)) // The table would grow with each page of a scan.
+		}
+	}
+	return a, !a.More || len(a.Extents) == limit
+}
+
+// find begins the answer to a look. It returns no entry if that is the whole answer.
+func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
+	e, link, redirect := v.locate(q.GetTarget())
+	if origin := q.GetTarget().GetOrigin(); origin != 0 && e != nil &&
+		!slices.ContainsFunc(e.Links, func(l *entry.Link) bool { return l.Origin == origin }) {
+		e = nil
+	}
+	switch {
+	case redirect != nil:
+		return &Answer{Result: redirect}, nil
+	case e == nil:
+		return answered(Outcome_OUTCOME_NOT_FOUND), nil
+	case e.ExpiresAt() <= v.now:
+		// Saying "gone" now would let a leader with a slower clock bring it back.
+		return answered(Outcome_OUTCOME_TIME_UNCOMMITTED), nil
+	case e.ExpiresAt() <= v.latest:
+		return answered(Outcome_OUTCOME_TIME_UNKNOWN), nil
+	case q.ConfinedTo != "" && q.ConfinedTo != e.Bucket():
+		return answered(Outcome_OUTCOME_OTHER_BUCKET), nil
+	case e.EditPending():
+		return &Answer{Result: ended(Outcome_OUTCOME_EDIT_PENDING).about(e)}, nil
+	case q.Limit > 0 && v.leases.get(v.r, q.Reader) == nil:
+		return answered(Outcome_OUTCOME_NO_LEASE), nil
+	}
+	a := &Answer{Result: &Result{Info: describe(e)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
+	a.Result.Info.Attributes = e.Attributes
+	switch {
+	case q.Resume && e.Progress.Cursor != 0:
+		a.From = e.Progress.Cursor
+	case q.Resume:
+		a.From = e.Progress.DirtyFrom
+	case q.From < 0:
+		a.From = max(e.Size+q.From, 0)
+	}
+	return a, e
+}
+
+// Query wraps a look.
+func (q *FileQuery) Query() *Query { return &Query{Kind: &Query_FileQuery{q}} }

@@ -1,0 +1,69 @@
+package meta
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+const (
+	heartbeatPause = time.Second
+	// silentChecks is how many of the leader's checks, a second apart, a node may
+	// miss before it is down. Counting checks forgives a leader's own pauses.
+	silentChecks = 5
+)
+
+// failureDetector is for how many checks the root group's leader has not heard each node.
+// Only changes of a node's state are committed.
+type failureDetector struct {
+	mu     sync.Mutex
+	checks map[uint64]int
+}
+
+func (d *failureDetector) heard(nodes ...uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, node := range nodes {
+		delete(d.checks, node)
+	}
+}
+
+// check returns the nodes that have just been silent for too long.
+func (d *failureDetector) check(nodes []*roster.Node) (silent []*roster.Node) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	checks := map[uint64]int{}
+	for _, node := range nodes {
+		if checks[node.Id] = d.checks[node.Id] + 1; checks[node.Id] > silentChecks && !node.Down {
+			silent = append(silent, node)
+		}
+	}
+	d.checks = checks
+	return silent
+}
+
+func (s *Server) markSilentNodes(ctx context.Context) {
+	var nodes []*roster.Node
+	if _, leading := s.host.Leading(roster.RootGroup); leading {
+		nodes = s.applied.Load().Nodes
+	}
+	ctx, cancel := s.rt.WithTimeout(ctx, heartbeatPause)
+	defer cancel()
+	silent := s.detector.check(nodes)
+	task.Each(s.rt, len(silent), 64, func(i int) {
+		node := silent[i].CloneVT()
+		node.Down = true
+		if s.record(ctx, node) == nil {
+			s.logger.Warn("a node is down", "which", node.Name)
+		}
+	})
+}
+
+func (s *Server) record(ctx context.Context, node *roster.Node) error {
+	_, err := s.host.Propose(ctx, roster.RootGroup, rpc.Marshal(&roster.Command{Kind: &roster.Command_Node{Node: node}}))
+	return err
+}

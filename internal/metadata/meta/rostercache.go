@@ -1,0 +1,67 @@
+package meta
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+const rosterCacheFile = "roster"
+
+// RosterCache keeps a node's roster with its identity, which outlives its data. The
+// node then finds the root group after the founders have gone, and an old or empty
+// data disk cannot make it believe that it is still in a group that it has left.
+type RosterCache struct {
+	Client *Client
+	Dir    disk.Dir
+}
+
+// Load gives the client the roster that was kept, if there is one. It comes before any Keep.
+func (c *RosterCache) Load() error {
+	defer func() { c.Client.kept.Store(c.Client.Roster()) }()
+	content, err := disk.ReadFile(c.Dir, rosterCacheFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	kept := &roster.Roster{}
+	if encoded, intact := disk.CutChecksum(content); !intact || kept.UnmarshalVT(encoded) != nil {
+		return fmt.Errorf("the file %q in the node's identity is damaged", rosterCacheFile)
+	}
+	c.Client.adopt(kept)
+	return nil
+}
+
+// Save writes the client's roster if a key of cluster.json has been rotated,
+// a group has moved, or a node has joined, left or been revived, since the last time.
+func (c *RosterCache) Save() error {
+	current, kept := c.Client.Roster(), c.Client.kept.Load()
+	if current.Rotations == kept.Rotations && len(current.Nodes) == len(kept.Nodes) &&
+		len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) &&
+		slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
+		return nil
+	}
+	encoded := rpc.Marshal(current)
+	err := disk.Replace(c.Dir, rosterCacheFile, disk.WithChecksum(encoded))
+	if err == nil {
+		c.Client.kept.Store(current)
+	}
+	return err
+}
+
+// revivals changes whenever a node is revived.
+func revivals(r *roster.Roster) (sum int64) {
+	for _, n := range r.Nodes {
+		sum += n.RevivedAt
+	}
+	return sum
+}
+
+// CachedRoster is the roster that the node would have after a restart.
+func (c *Client) CachedRoster() *roster.Roster { return c.kept.Load() }

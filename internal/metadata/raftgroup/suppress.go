@@ -1,0 +1,71 @@
+package raftgroup
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The library sends much that changes nothing. Leaving a message out is always
+// safe, as the network may lose any: these rules decide only what is worth its cost.
+
+// worthSending reports whether a leader's message should leave now.
+func (g *group) worthSending(to uint64, m *Message) (worth bool) {
+	f := g.lead.followers[to]
+	switch {
+	case f == nil || m.kind() != raftpb.MsgApp && m.kind() != raftpb.MsgHeartbeat:
+		return true
+	case m.kind() == raftpb.MsgApp:
+		worth = f.needsAppend(m, g.ticks)
+	case m.Reads > f.read:
+		worth = !g.lead.reads.holdsBack(to, f, m)
+	default:
+		worth = g.needsHeartbeat(f, m.Commit)
+	}
+	if worth {
+		f.commitSent = max(f.commitSent, m.Commit)
+	}
+	return worth
+}
+
+// needsAppend is false of most appends without entries. The library sends one to
+// announce each commit, which would double the messages, though the next append
+// or heartbeat says the same. One a tick is enough to find a lost append, and
+// only the answer to a heartbeat can show that one may be lost. A follower that
+// waits to be confirmed is told of commits all the same.
+func (f *follower) needsAppend(m *Message, tick int) bool {
+	if len(m.Entries) > 0 {
+		f.beatSinceAppend = false
+		return true
+	}
+	if f.recoveryState == Confirmed && !f.beatSinceAppend {
+		return false
+	}
+	last := f.emptyAppendTick
+	f.emptyAppendTick = tick
+	return last != tick
+}
+
+// needsHeartbeat spares a follower that lacks nothing all but one heartbeat in idleHeartbeatTicks.
+// The host's ticks choose which, so that its groups still share their envelopes. A
+// heartbeat that gets no answer is repeated at every tick.
+func (g *group) needsHeartbeat(f *follower, commit uint64) bool {
+	lacks := f.recoveryState != Confirmed || f.appended < g.known.lastIndex || f.commitSent < commit
+	return lacks || g.ticks-f.heardTick > idleHeartbeatTicks || g.host.ticks.Load()%idleHeartbeatTicks == 0
+}
+
+// mayQuiesce reports whether a leader can leave out a tick altogether, because it waits for
+// nothing and none of its heartbeats would be sent.
+func (g *group) mayQuiesce() bool {
+	if g.recoveryState != Confirmed || g.writes.pending > 0 || g.lead.reads.asking != nil || g.lead.timeUnknown {
+		return false
+	}
+	for _, nodes := range [][]uint64{g.known.members.voters, g.known.members.learners} {
+		for _, node := range nodes {
+			if node != g.self && g.needsHeartbeat(g.lead.followers[node], g.known.commit) {
+				return false
+			}
+		}
+	}
+	// The library counts ticks to give up a transfer. A group of one has no heartbeats to wake it.
+	return g.host.ticks.Load()%idleHeartbeatTicks != 0 && g.node.BasicStatus().LeadTransferee == raft.None
+}

@@ -1,0 +1,38 @@
+package roster
+
+import "slices"
+
+// The root group decides whether a bucket is deleted; files/bucket_delete.go has the whole protocol.
+
+// DeleteIntentOf returns nil unless someone is trying to delete a bucket.
+func (r *Roster) DeleteIntentOf(bucket string) *DeleteIntent {
+	if i := slices.IndexFunc(r.DeleteIntents, func(d *DeleteIntent) bool { return d.Bucket == bucket }); i >= 0 {
+		return r.DeleteIntents[i]
+	}
+	return nil
+}
+
+func (r *Roster) beginDelete(bucket string) bool {
+	if bucket == DefaultBucket || !r.HasBucket(bucket) || r.DeleteIntentOf(bucket) != nil {
+		return false
+	}
+	r.DeleteIntents = append(slices.Clone(r.DeleteIntents), &DeleteIntent{Bucket: bucket, Version: r.Version})
+	return true
+}
+
+func (r *Roster) cancelDelete(bucket string) bool {
+	deleteIntent := r.DeleteIntentOf(bucket)
+	r.DeleteIntents = slices.DeleteFunc(slices.Clone(r.DeleteIntents), func(d *DeleteIntent) bool { return d == deleteIntent })
+	return deleteIntent != nil
+}
+
+func (r *Roster) deleteBucket(deleteIntent *DeleteIntent) bool {
+	if deleteIntent == nil || !deleteIntent.EqualVT(r.DeleteIntentOf(deleteIntent.Bucket)) {
+		return false
+	}
+	r.Buckets = slices.DeleteFunc(slices.Clone(r.Buckets), func(name string) bool { return name == deleteIntent.Bucket })
+	if len(r.RuleSet.In(deleteIntent.Bucket)) > 0 {
+		r.RuleSet = r.RuleSet.With(deleteIntent.Bucket, nil)
+	}
+	return r.cancelDelete(deleteIntent.Bucket)
+}

@@ -1,0 +1,70 @@
+package chunks
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+// attempt is one attempt to append some chunks to all copies of one slab.
+type attempt struct {
+	slab   *openSlab
+	chunks []*catalog.NewChunk
+
+	mu      sync.Mutex
+	waiting []string
+	err     error
+}
+
+// launch starts the appends. It calls over once: when all have succeeded, or with the first failure.
+func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pace Pace, over func(error)) *attempt {
+	offset := to.length
+	f := &attempt{slab: to, chunks: layOut(to.record, offset, payloads)}
+	buffer, frames, err := c.frame(to.record, f.chunks, payloads)
+	if f.err = err; err != nil {
+		c.logger.Error("a chunk could not be encoded; check this machine's memory", "cause", err)
+		over(err)
+		return f
+	}
+	for _, held := range to.record.Copies {
+		f.waiting = append(f.waiting, held.Store)
+	}
+	var sent atomic.Int32
+	for i, held := range to.record.Copies {
+		c.rt.Go(func() {
+			err := c.append(ctx, to, i, offset, frames[i], pace)
+			if int(sent.Add(1)) == len(to.record.Copies) {
+				c.buffers.Put(buffer)
+			}
+			if err != nil && ctx.Err() == nil {
+				c.picker.Avoid(held.Store)
+			}
+			if f.answered(held.Store, err) {
+				over(err)
+			}
+		})
+	}
+	return f
+}
+
+// answered reports whether this is the answer that ends the flight.
+func (a *attempt) answered(name string, err error) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.waiting = slices.DeleteFunc(a.waiting, func(waiting string) bool { return waiting == name })
+	if a.err != nil {
+		return false
+	}
+	a.err = err
+	return err != nil || len(a.waiting) == 0
+}
+
+// state returns the stores that have not answered, and the first failure.
+func (a *attempt) state() ([]string, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Clone(a.waiting), a.err
+}

@@ -1,0 +1,183 @@
+package chunks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/storage/store"
+)
+
+const (
+	usualAttempts = 3
+	// After this many stores have had no room for a batch, none will. A store does
+	// not call itself full while smaller batches still fit.
+	mostFullRefusals = 16
+)
+
+// hedgedWrite is one write of a lane. It starts with a flight to the current slab, and
+// adds one to a new slab whenever a flight fails or a store is slow.
+type hedgedWrite struct {
+	*SlabWriter
+	payloads [][]byte
+	pace     Pace
+
+	attempts []*attempt
+	// failure is the last, of a flight or of opening a slab for one.
+	failure                        error
+	backoff                        task.Backoff
+	fullRefusals, timeouts, hedges int
+}
+
+// run returns the first flight to land, and gives up the others' new slabs.
+func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
+	c, failed := w.client, task.NewSignal()
+	// A landing ends the context, and so the wait for a slab that is no longer needed.
+	ctx, end := c.rt.WithTimeout(ctx, retryTimeout)
+	defer func() {
+		end()
+		for _, f := range w.attempts {
+			w.discard(f)
+		}
+	}()
+	over := func(err error) {
+		if err == nil {
+			end()
+		} else {
+			failed.Notify()
+		}
+	}
+	if w.current != nil {
+		w.attempts = append(w.attempts, c.launch(ctx, w.current, w.payloads, w.pace, over))
+	}
+	w.backoff = task.Backoff{First: time.Millisecond, Longest: time.Second}
+	for slow := slowAfter(storedLength(w.payloads)); ; {
+		if len(w.attempts) > 0 && !c.rt.Wait(ctx, failed, slow) && ctx.Err() == nil {
+			w.avoidStragglers(w.attempts[len(w.attempts)-1])
+			slow, w.timeouts = 2*slow, w.timeouts+1
+		}
+		ended := ctx.Err() // This comes first, or a landing in between would pass for the end of patience.
+		if finished := w.takeFinished(); finished != nil {
+			return finished, nil
+		}
+		if ended != nil && errors.Is(w.failure, store.ErrFull) {
+			return nil, ErrNoSpace
+		} else if ended != nil {
+			return nil, fmt.Errorf("%w to a write: %w", ErrUnavailable, errors.Join(w.failure, ended))
+		}
+		w.dropFailed()
+		stores, err := w.pickStores(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if stores == nil || !w.mayAdd(stores) {
+			continue
+		}
+		if to, err := w.open(ctx, stores); err == nil {
+			to.expectedBytes = w.lastBytes
+			w.attempts = append(w.attempts, c.launch(ctx, to, w.payloads, w.pace, over))
+		} else {
+			w.failure = err
+			w.backoff.Sleep(ctx, c.rt)
+		}
+	}
+}
+
+func (w *hedgedWrite) takeFinished() *attempt {
+	for i, f := range w.attempts {
+		if waiting, failure := f.state(); failure == nil && len(waiting) == 0 {
+			w.attempts = slices.Delete(w.attempts, i, i+1)
+			return f
+		}
+	}
+	return nil
+}
+
+func (w *hedgedWrite) dropFailed() {
+	w.attempts = slices.DeleteFunc(w.attempts, func(f *attempt) bool {
+		_, failure := f.state()
+		if failure != nil {
+			w.discard(f)
+			w.failure = failure
+		}
+		if errors.Is(failure, store.ErrFull) {
+			w.fullRefusals++
+		}
+		return failure != nil
+	})
+}
+
+func (w *hedgedWrite) discard(f *attempt) {
+	if f.slab != w.current {
+		f.slab.release()
+	}
+}
+
+// pickStores returns where the next flight could go, or nil if those under way are the only hope.
+func (w *hedgedWrite) pickStores(ctx context.Context) ([]string, error) {
+	c := w.client
+	if w.fullRefusals >= mostFullRefusals && len(w.attempts) == 0 {
+		return nil, ErrNoSpace
+	}
+	stores := c.picker.Pick(w.code, w.code.Width())
+	if silent := w.stragglers(); w.timeouts > 1 && silent != nil {
+		// A detour may lead to a store that refuses at once, so only waiting earns another.
+		if stores = nil; w.hedges < w.timeouts {
+			stores, w.hedges = c.picker.PickAround(w.code, silent), w.hedges+1
+		}
+	}
+	if stores == nil && w.code.Striped() && w.code > placement.ColdCode(c.meta.Roster()) {
+		return nil, fmt.Errorf("%w for %s", ErrUnavailable, w.code.Label()) // A narrower code need not wait.
+	}
+	if stores != nil || len(w.attempts) > 0 {
+		return stores, nil
+	}
+	if stores = c.picker.PickAny(w.code); stores == nil && w.pace == Freeing {
+		stores = c.picker.PickReserves(w.code)
+	}
+	if stores == nil {
+		return nil, ErrNoSpace
+	}
+	if w.failure != nil {
+		w.backoff.Sleep(ctx, c.rt)
+	}
+	return stores, nil
+}
+
+// mayAdd bounds a write's flights. Where all stores are busy, more than a few would only
+// add to that. But a few may each have met a silent store: then every timeout, twice as
+// long as the last, earns one more, to stores that have given no trouble.
+func (w *hedgedWrite) mayAdd(stores []string) bool {
+	troubled := func(name string) bool { return !w.client.picker.Responsive(name) }
+	return len(w.attempts) < usualAttempts || len(w.attempts) <= w.timeouts && !slices.ContainsFunc(stores, troubled)
+}
+
+// stragglers returns the stores that a flight waits for although another has answered it.
+func (w *hedgedWrite) stragglers() (silent []string) {
+	for _, f := range w.attempts {
+		if waiting, _ := f.state(); len(waiting) < len(f.slab.record.Copies) {
+			silent = append(silent, waiting...)
+		}
+	}
+	return silent
+}
+
+// avoidStragglers has the stores avoided that a flight is still waiting for.
+func (w *hedgedWrite) avoidStragglers(f *attempt) {
+	waiting, _ := f.state()
+	for _, name := range waiting {
+		w.client.picker.Avoid(name)
+	}
+}
+
+func storedLength(payloads [][]byte) (length int) {
+	for _, payload := range payloads {
+		length += int(slab.StoredLength(int64(len(payload))))
+	}
+	return length
+}

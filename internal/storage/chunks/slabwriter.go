@@ -1,0 +1,163 @@
+package chunks
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+const (
+	// LongestSlabAge bounds how long a lane keeps writing one slab. Until the
+	// slab is fenced it can be neither repaired nor rid of aborted repacks.
+	LongestSlabAge = 30 * time.Second
+	stagingSlabAge = 10 * time.Second
+
+	fullSlabBytes = 128 << 20
+	// fullSlabChunks bounds the work of closing or releasing a slab whose chunks are indexed.
+	fullSlabChunks = 4096
+)
+
+// SlabWriter writes one slab after another, one batch of chunks at a time. So the
+// copies of a slab are equal up to its last acknowledged chunk, and a lane that
+// meets trouble just leaves the slab: nobody has to agree on what follows there.
+type SlabWriter struct {
+	client *Client
+	kind   catalog.SlabKind
+	code   entry.Code
+	home   uint32
+	// destination is the shard that an upload is expected to be committed in.
+	destination uint32
+
+	turn    *flow.Limit
+	current *openSlab
+	// lastBytes is the length of the slab before.
+	lastBytes int64
+	// left is closed when the lane leaves the current slab.
+	left chan struct{}
+}
+
+// NewSlabWriter returns a lane for slabs of one kind, recorded in the given shard, or
+// with zero in any.
+func (c *Client) NewSlabWriter(kind catalog.SlabKind, home uint32) *SlabWriter {
+	return &SlabWriter{client: c, kind: kind, home: home, turn: flow.NewSemaphore(c.rt, 1)}
+}
+
+// NewPackWriter returns a lane for a repacker's output in a shard.
+func (c *Client) NewPackWriter(code entry.Code, home uint32) *SlabWriter {
+	slabWriter := c.NewSlabWriter(catalog.SlabKind_SLAB_KIND_PACK, home)
+	slabWriter.code = code
+	return slabWriter
+}
+
+// NewUploadWriter returns a lane for a long body that will probably be committed in the given shard.
+func (c *Client) NewUploadWriter(destination uint32) *SlabWriter {
+	slabWriter := c.NewSlabWriter(catalog.SlabKind_SLAB_KIND_UPLOAD, 0)
+	slabWriter.destination = destination
+	return slabWriter
+}
+
+// excludedShards returns the shards that may not name a new slab: those that are down. A slab
+// is repaired and deleted only once all others have fenced it, and should not wait for these.
+// An upload cannot be written again, so it keeps its destination, which may be back in time.
+func (w *SlabWriter) excludedShards() (shards []uint32) {
+	if w.kind == catalog.SlabKind_SLAB_KIND_PACK {
+		return nil // Only its home shard may name it anyway.
+	}
+	for shard := uint32(1); int(shard) <= w.client.meta.Shards(); shard++ {
+		if shard != w.destination && w.client.meta.IsDown(shard) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// Written is a chunk that is durable on all of its slab's stores.
+type Written struct {
+	*catalog.NewChunk
+	slab *openSlab
+}
+
+// Release says that no further commit will name the chunk. It must be called
+// once, whatever became of the commit. It deletes nothing: the slab is fenced,
+// and then the shards' holds tell what is garbage.
+func (w Written) Release() { w.slab.release() }
+
+// Write makes each payload a chunk. It is done with the payloads when it returns.
+func (w *SlabWriter) Write(ctx context.Context, payloads [][]byte) ([]Written, error) {
+	return w.WriteAtPace(ctx, payloads, Full)
+}
+
+// WriteAtPace is Write for background work.
+func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pace) ([]Written, error) {
+	c := w.client
+	ctx, cancel := c.rt.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	turn, err := w.turn.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return nil, ErrUnavailable
+	}
+	defer turn.Release()
+	if w.current != nil && w.shouldRotate(w.current) {
+		w.leave()
+	}
+	finished, err := (&hedgedWrite{SlabWriter: w, payloads: payloads, pace: pace}).run(ctx)
+	if err != nil || finished.slab != w.current {
+		w.leave()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if w.current == nil {
+		w.enter(finished.slab)
+	}
+	written := make([]Written, len(payloads))
+	for i, chunk := range finished.chunks {
+		written[i] = Written{chunk, w.current}
+		w.current.length = chunk.End
+	}
+	w.current.chunks += len(written)
+	w.current.users.Add(int64(len(written)))
+	return written, nil
+}
+
+// Close leaves the current slab. The lane may be used again.
+func (w *SlabWriter) Close() {
+	turn, _ := w.turn.Acquire(context.Background(), flow.NoKey, 1) // Only its context could end the wait.
+	defer turn.Release()
+	w.leave()
+}
+
+func (w *SlabWriter) shouldRotate(slab *openSlab) bool {
+	picker := w.client.picker
+	troubled := func(held *catalog.Copy) bool { return !picker.Responsive(held.Store) }
+	isBack := func(shard uint32) bool { return !w.client.meta.IsDown(shard) }
+	return slab.length*int64(w.code.Needed()) >= fullSlabBytes || w.client.session.Outdated(slab.record.Serial) ||
+		slices.ContainsFunc(slab.record.ExcludedShards, isBack) ||
+		w.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= fullSlabChunks ||
+		slices.ContainsFunc(slab.record.Copies, troubled) && picker.Pick(w.code, w.code.Width()) != nil
+}
+
+func (w *SlabWriter) enter(slab *openSlab) {
+	left, age := make(chan struct{}), LongestSlabAge
+	if w.kind == catalog.SlabKind_SLAB_KIND_STAGING {
+		age = stagingSlabAge
+	}
+	w.current, w.left = slab, left
+	w.client.rt.Go(func() {
+		if !w.client.rt.Wait(context.Background(), left, age) {
+			w.Close()
+		}
+	})
+}
+
+func (w *SlabWriter) leave() {
+	if w.current != nil {
+		w.current.release()
+		w.current, w.lastBytes = nil, w.current.length
+		close(w.left)
+	}
+}

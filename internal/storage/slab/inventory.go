@@ -1,0 +1,121 @@
+package slab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// Info describes a copy as the directory has it. The size leaves out any padding.
+type Info struct {
+	ID      ID
+	Present bool
+	// Growing is set from its first append until it is sealed. A restart clears it,
+	// unless the copy's file is padded.
+	Growing bool
+	disk.Info
+}
+
+// Stat asks the directory about a copy.
+func (e *Engine) Stat(id ID) (Info, error) {
+	if err := e.inService(); err != nil {
+		return Info{}, err
+	}
+	info, err := e.dir.Stat(id.FileName())
+	if errors.Is(err, fs.ErrNotExist) {
+		return Info{ID: id}, nil
+	}
+	held, _ := e.index.find(id)
+	info.SizeBytes = held.framesEnd(info.SizeBytes)
+	return Info{ID: id, Present: err == nil, Growing: held.unsealed(), Info: info}, err
+}
+
+// List describes up to limit copies in order of id, from the first or, given
+// one, from after that id.
+func (e *Engine) List(after *ID, limit int) (copies []Info, err error) {
+	var first ID
+	if after != nil {
+		first = *after
+	}
+	for id := range e.index.from(first) {
+		if len(copies) == limit {
+			break
+		}
+		info, err := e.Stat(id)
+		if err != nil {
+			return nil, err
+		}
+		if info.Present && (after == nil || id != first) {
+			copies = append(copies, info)
+		}
+	}
+	return copies, e.inService()
+}
+
+// Copies yields the ids of all copies, without a call to the disk.
+func (e *Engine) Copies() iter.Seq[ID] { return e.index.from(ID{}) }
+
+// Homes returns the shards that are home to some of the copies.
+func (e *Engine) Homes() []uint32 { return e.index.homes() }
+
+// InventoryDigest sums up one shard's copies, without a call to the disk.
+func (e *Engine) InventoryDigest(home uint32) (entry.InventoryDigest, error) {
+	return e.index.inventoryDigest(home), e.inService()
+}
+
+// Recount brings the ledger into line with the directory, in case files were added,
+// cut or removed behind the engine's back. It calls pace before it looks at each.
+func (e *Engine) Recount(ctx context.Context, pace func() error) error {
+	known := e.Copies()
+	names, err := e.dir.List()
+	if err != nil {
+		return err
+	}
+	for id := range known {
+		if _, listed := slices.BinarySearch(names, id.FileName()); !listed {
+			if err := e.recount(ctx, id); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range names {
+		if id, ok := parseFileName(name); ok {
+			if err := cmp.Or(pace(), e.recount(ctx, id)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *Engine) recount(ctx context.Context, id ID) error {
+	return e.handles.inTurn(ctx, id, func(h *handle) error {
+		info, err := e.Stat(id)
+		held, known := e.index.find(id)
+		if err != nil || known == info.Present && (info.Growing || held.length == info.SizeBytes) {
+			return err
+		}
+		e.index.close(id)
+		defer e.handles.retire(h)
+		if !info.Present {
+			e.index.forget(id)
+			return nil
+		}
+		return e.weigh(id)
+	})
+}
+
+// weigh records a copy that takes no appends, and how much of the disk it takes.
+func (e *Engine) weigh(id ID) error {
+	info, err := e.dir.Stat(id.FileName())
+	if err == nil {
+		e.index.record(indexedCopy{id, info.SizeBytes, min(info.SizeBytes, info.AllocatedBytes)})
+	}
+	return err
+}

@@ -1,0 +1,45 @@
+package slab
+
+import "fernhill.example/quarry/internal/base/disk"
+
+// A repack must write before it can free, so a disk counts as full well before its end:
+//
+//	| copies | free | booked for staged bytes | reserve | for sealing and deleting |
+
+// SpaceClass is what a write asks of the disk.
+type SpaceClass int
+
+const (
+	// SpaceNormal is free room for the bytes.
+	SpaceNormal SpaceClass = iota
+	// SpaceStaged is for staged bytes. It also books the room that their repack will take,
+	// as their slab goes only when all of its files have moved. A restart forgets that,
+	// until it is told by RestoreReservation.
+	SpaceStaged
+	// SpaceEmergency lets the repacks of a full cluster use what is booked, and the reserve.
+	SpaceEmergency
+)
+
+// RestoreReservation books the room for a copy whose bytes were staged before the engine started.
+// Doing so again is harmless.
+func (e *Engine) RestoreReservation(id ID) { e.index.restoreReservation(id) }
+
+// roomBytes is negative once there is no such room.
+func (e *Engine) roomBytes(class SpaceClass, space disk.Space) int64 {
+	if class == SpaceEmergency {
+		return space.FreeBytes - min(space.TotalBytes/50, 1<<30)
+	}
+	return space.FreeBytes - e.index.reserved() - min(space.TotalBytes/8, 4<<30)
+}
+
+// hasRoom checks that the disk takes new bytes.
+func (e *Engine) hasRoom(class SpaceClass) error {
+	if err := e.inService(); err != nil {
+		return err
+	}
+	space, err := e.dir.Space()
+	if err == nil && e.roomBytes(class, space) < 0 {
+		return ErrFull
+	}
+	return err
+}

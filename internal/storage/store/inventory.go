@@ -1,0 +1,68 @@
+package store
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/storage/slab"
+)
+
+const (
+	recountPause = 10 * time.Second
+	// recountsPerSecond goes round a million copies in about half an hour.
+	recountsPerSecond = 512
+)
+
+// Inventory is a store's copies. Only Delete and Usage call on the disk.
+type Inventory interface {
+	// Homes returns the shards that are home to some of the copies.
+	Homes() []uint32
+	InventoryDigest(home uint32) (entry.InventoryDigest, error)
+	Copies() iter.Seq[slab.ID]
+	// Delete carries out a verdict from a timeline of the copies' home shard.
+	Delete(ctx context.Context, timeline uint64, ids []slab.ID) error
+	Usage() Usage
+	RestoreReservation(id slab.ID)
+}
+
+// Inventory serves the jobs that run in the store's own process.
+func (s *Server) Inventory() Inventory { return localInventory{s.engine, s.witness} }
+
+type localInventory struct {
+	*slab.Engine
+	witness *witness
+}
+
+func (i localInventory) Delete(ctx context.Context, timeline uint64, ids []slab.ID) error {
+	if err := i.witness.admit(timeline, ids...); err != nil {
+		return err
+	}
+	return i.Engine.Delete(ctx, ids)
+}
+
+// Recount goes round the directory until ctx ends. It finds only what was done
+// behind the back of the running store, so no promise depends on its pace.
+func (s *Server) Recount(ctx context.Context) {
+	for task.Sleep(ctx, s.rt, recountPause) {
+		var looks int
+		err := s.engine.Recount(ctx, func() error {
+			if looks++; looks%recountsPerSecond == 0 {
+				task.Sleep(ctx, s.rt, time.Second)
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			s.logger.Debug("the recount of the copies is incomplete", "cause", err)
+		}
+	}
+}
+
+func (s *Server) inventoryDigest(_ context.Context, request *InventoryDigestRequest) (*InventoryDigestResponse, error) {
+	inventoryDigest, err := s.engine.InventoryDigest(request.Shard)
+	refusal, err := asRefusal(err)
+	usage := s.Usage()
+	return &InventoryDigestResponse{Refusal: refusal, Sums: inventoryDigest[:], FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes}, err
+}
