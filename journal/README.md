@@ -1,14 +1,90 @@
 # The journal
 
 Why Quarry is built as it is: each problem, the options with their numbers, and the wrong guesses. An entry tells of its
-day, so the files, seeds and figures that it names may have changed since. [docs/](../docs) describes the present.
+day, so the files, seeds and figures that it names may have changed since, and so may [its words](#old-words). [docs/](../docs) describes the present.
 
 | | |
 |---|---|
 | **Writing and repacking** | [two rounds for an append, or one](one-round-appends.md) · [a digest of the range](range-digest.md) · [how eagerly to merge](merging.md) · [order in a batch](order-in-a-batch.md) · [very long files](long-files.md), and [bounded commands](bounded-commands.md) |
-| **Keeping bytes** | [slabs and holds](slabs-and-holds.md) · [reader leases](reader-leases.md) · [a store's restart](restart-closes-growing-copies.md) · [compression](compression.md) · [stripes](stripes.md) · [tallies](tallies.md) · [a full cluster](a-full-cluster.md) |
+| **Keeping bytes** | [slabs and holds](slabs-and-holds.md) · [reader leases](reader-leases.md) · [a store's restart](restart-closes-growing-copies.md) · [compression](compression.md) · [stripes](stripes.md) · [anti-entropy](tallies.md) · [a full cluster](a-full-cluster.md) |
 | **Metadata** | [the engine](metadata-engine.md) · [old and empty disks](coming-back.md) · [changing members](changing-members.md), and [their model](model-of-members.md) · [two stale disks in turn](strangers.md) · [all disks stale at once](witnesses.md) · [silent leaders](silent-leaders.md) · [faster failover](failover.md) · [telling the time](telling-the-time.md) · [heartbeats](heartbeats.md) · [fewer messages](fewer-messages.md) · [listings and long queries](listings.md) · [a slow shard](slow-shards.md) · [slabs during an outage](slabs-during-an-outage.md) |
-| **The doors** | [S3](s3.md) · [keys](keys.md) · [buckets' rules](bucket-rules.md) · [calls that take effect once](calls-that-take-effect-once.md) · [slow clients](slow-clients.md) · [admission](admission.md), and [surges](surges.md) · [clients that do not wait](clients-that-do-not-wait.md) · [requests with two meanings](requests-with-two-meanings.md) · [encoded bodies](encoded-bodies.md) · [reading them against the contract](reading-the-doors.md) · [clients and gateways](clients-and-gateways.md) |
-| **Speed** | [the baseline](baseline.md) · [the benchmark's driver](benchmark-driver.md) · [comparing with others](comparing-with-others.md) · [following the bottleneck](following-the-bottleneck.md) · [cheaper commits](cheaper-commits.md) · [cheaper applying](cheaper-applying.md) · [the stall at each checkpoint](the-stall-at-each-checkpoint.md) · [the stall at 210 seconds](the-stall-at-210-seconds.md) · [reused staging files](reused-staging-files.md) · [large records and the disk](large-records-and-the-disk.md) · [the stores' and the repacker's CPU](stores-and-repacker-cpu.md) · [zeros ahead of the log](raft-log-headroom.md) · [calls between nodes](transport-costs.md), and [without gRPC](plain-tls.md) · [giving way](giving-way.md) · [large data](large-data.md) · [many machines](many-machines.md) · [slow machines](slow-machines.md) · [what a detour costs](detours.md) · [one ordered writer](one-ordered-writer.md) · [what an idle cluster costs](idle-cost.md) · [commits in rounds](commit-rounds.md) · [the gateway's CPU](the-gateways-cpu.md) · [the runtime's polling](the-runtimes-polling.md) · [how many shards](how-many-shards.md) |
+| **The APIs** | [S3](s3.md) · [keys](keys.md) · [buckets' rules](bucket-rules.md) · [calls that take effect once](calls-that-take-effect-once.md) · [slow clients](slow-clients.md) · [admission](admission.md), and [surges](surges.md) · [clients that do not wait](clients-that-do-not-wait.md) · [requests with two meanings](requests-with-two-meanings.md) · [encoded bodies](encoded-bodies.md) · [reading the APIs against the contract](reading-the-doors.md) · [clients and gateways](clients-and-gateways.md) |
+| **Speed** | [the baseline](baseline.md) · [the benchmark's driver](benchmark-driver.md) · [comparing with others](comparing-with-others.md) · [following the bottleneck](following-the-bottleneck.md) · [cheaper commits](cheaper-commits.md) · [cheaper applying](cheaper-applying.md) · [the stall at each checkpoint](the-stall-at-each-checkpoint.md) · [the stall at 210 seconds](the-stall-at-210-seconds.md) · [reused staging files](reused-staging-files.md) · [large records and the disk](large-records-and-the-disk.md) · [the stores' and the repacker's CPU](stores-and-repacker-cpu.md) · [zeros ahead of the log](raft-log-headroom.md) · [calls between nodes](transport-costs.md), and [without gRPC](plain-tls.md) · [giving way](giving-way.md) · [large data](large-data.md) · [many machines](many-machines.md) · [slow machines](slow-machines.md) · [scaling, before and after](scaling-history.md) · [what a hedged write costs](detours.md) · [one ordered writer](one-ordered-writer.md) · [what an idle cluster costs](idle-cost.md) · [commits in rounds](commit-rounds.md) · [the gateway's CPU](the-gateways-cpu.md) · [the runtime's polling](the-runtimes-polling.md) · [how many shards](how-many-shards.md) |
 | **Operating it** | [the console](console.md) · [metrics](metrics.md) · [stopping nodes](finding-nodes-to-stop.md) · [systemd](systemd.md) · [the end of a pipe](the-end-of-a-pipe.md) · [rotating keys](rotating-keys.md) · [an old authority](an-old-authority.md) · [what a node may do](what-a-node-may-do.md) · [halting at the unknown](halting-at-the-unknown.md) |
 | **What went wrong** | [every fault run](fault-runs.md) · [flakes in the packages' tests](unit-flakes.md) · bugs found [by simulation](bugs-found-by-simulation.md), [on clusters](bugs-found-on-clusters.md) and [by review](bugs-found-by-review.md) · [replaced tests](replaced-tests.md) |
+
+## Old words
+
+Most entries were written before the code took up the field's usual words, and they stay as they were written. This table translates. [The glossary](../docs/glossary.md) defines the words that stayed.
+
+| an entry says | the code and the documents now say |
+|---|---|
+| bar, barred (a store) | cordon, cordoned |
+| beat; missed beats | heartbeat; failure detector |
+| blank (a replica) | empty |
+| book, rebook (room) | reserve space, restore a reservation |
+| boot, nonce | incarnation |
+| census, taker | inventory, checker |
+| chores | pending garbage collection |
+| convoy, escort | ordered appends |
+| cooling | transition to the cold tier |
+| course, steer | target configuration, reconcile |
+| cramped | low on disk |
+| crowd, gate, budget (of a gateway or a store) | limit; admission control |
+| decline, reprieve | usage sample, extension |
+| detour | hedged write (around a store); redirect (to another shard) |
+| doom, spare (a bucket) | begin, cancel a two-phase delete |
+| door | API |
+| duty, deputy | a shard's owner and helpers among the repackers |
+| endangered | under-replicated |
+| floor, house | layer, architecture |
+| former | previous shard |
+| forsaken | dead |
+| image (of the Raft log) | checkpoint |
+| inquiry | hedged read |
+| intake, drip | chunker, spill to disk |
+| label | attributes |
+| lane | slab writer; traffic class (between nodes, where "express" is now "small") |
+| lateness, punctuality, complaints | latency outlier detection |
+| ledger (of a store) | index |
+| loan, borrow | pooled buffer |
+| lobby, seat | connection limit, slot |
+| log writer | write-ahead log (WAL), group commit |
+| look | file query |
+| memory, kept roster | roster cache |
+| mend | repair |
+| namers | referring shards |
+| news | roster delta |
+| notice | outbox message |
+| parcel | write group (in a gateway); peer batch (in Raft) |
+| patience | timeout |
+| patient | the package `httpserver`; a checked slab (in repair) |
+| patrol | rack scan |
+| piece | extent |
+| race, flight | hedged write, attempt |
+| reserve (of a full store) | emergency space |
+| resign | step down |
+| rest | pause, cooldown, apply delay or duty cycle |
+| review | repack report |
+| right of way | read throttle |
+| rulebook | rule set |
+| seams | split points |
+| seeker | discovery |
+| shelved | synced and dropped from the page cache |
+| silences, avoidance | circuit breaker |
+| sluggish | slow (a leader) |
+| standing | recovery state |
+| steward | balancer |
+| stock | inventory |
+| strand | restripe (in repair); forced evacuation (in a shard) |
+| stranger | unknown incarnation |
+| stray | orphan copy |
+| survey | repair scan |
+| tally | inventory digest; anti-entropy |
+| tenant | back-reference |
+| testimony | witness report |
+| thrift | message suppression, quiescence |
+| tilt | imbalance |
+| vouch, endorse | stamp with the roster's version |
+
+The packages have moved too. An entry's `internal/catalog` or `catalog/swap.go` is now under `internal/metadata/`; [the architecture](../docs/architecture.md#the-code) lists each package's layer.
