@@ -78,11 +78,11 @@ func assembleGateway(w World, path string, registry prometheus.Registerer) (*Nod
 	requests := g.measureRequests(registry)
 	return g.Node, apiHandlers{
 		native: httpapi.New(httpapi.Config{
-			Files: g.Files, Repacker: g.Repacker, Inspector: g.Inspector, Members: g.Operator(),
+			Files: g.Files, Buckets: g.Buckets, Repacker: g.Repacker, Inspector: g.Inspector, Members: g.Operator(),
 			Keys: g.Keys, Metrics: requests.API("http"), Logger: w.Logger,
 		}),
 		s3: s3api.New(s3api.Config{
-			Files: g.Files, Keys: g.Keys, Hosts: s3api.Hosts{Domain: strings.ToLower(w.Config.S3Domain), Names: w.Config.HostNames()},
+			Files: g.Files, Buckets: g.Buckets, Keys: g.Keys, Hosts: s3api.Hosts{Domain: strings.ToLower(w.Config.S3Domain), Names: w.Config.HostNames()},
 			Metrics: requests.API("s3"), Logger: w.Logger,
 		}),
 	}, nil

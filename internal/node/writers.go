@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/repack"
@@ -35,6 +36,7 @@ type Gateway struct {
 	*Node
 	Keys      *keyring.Ring
 	Files     *files.Service
+	Buckets   *buckets.Service
 	Repacker  *repack.Repacker
 	Inspector inspect.Inspector
 }
@@ -45,5 +47,5 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
 	keys := keyring.New(w.Runtime, n.Meta, w.Config.Secrets)
 	inspector := inspect.Inspector{Checker: n.checker(), NoteGone: data.NoteGone, Unused: &inspect.UnusedSlabs{}}
-	return &Gateway{n, keys, service, repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspector}, err
+	return &Gateway{n, keys, service, buckets.NewService(w.Runtime, n.Meta, service), repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspector}, err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/node"
 )
@@ -22,16 +23,16 @@ func (l *load) repeatBucketCalls() {
 	var done []func(context.Context, *node.Gateway) error
 	for state := absent; l.world.Elapsed() < l.end; l.sleepBetween(0, 10*time.Second) {
 		key := fmt.Sprint("call-", len(done))
-		call, rules := files.Call{Bucket: bucket, IdempotencyKey: key}, []*entry.Rule{{Name: key, AbortAfter: int64(time.Hour)}}
-		work := func(ctx context.Context, g *node.Gateway) error { return g.Files.PutBucket(ctx, call, rules) }
+		call, rules := buckets.Call{Bucket: bucket, IdempotencyKey: key}, []*entry.Rule{{Name: key, AbortAfter: int64(time.Hour)}}
+		work := func(ctx context.Context, g *node.Gateway) error { return g.Buckets.Put(ctx, call, rules) }
 		if state != absent && l.world.Chance(0.5) {
-			state, work = absent, func(ctx context.Context, g *node.Gateway) error { return g.Files.DeleteBucket(ctx, call) }
+			state, work = absent, func(ctx context.Context, g *node.Gateway) error { return g.Buckets.Delete(ctx, call) }
 		} else {
 			state = key
 		}
 		l.sleepIntoBurst()
 		done = append(done, work)
-		refusals := []error{files.ErrNoSuchBucket, files.ErrBucketNotEmpty, files.ErrKeyReused, errWrongBucket}
+		refusals := []error{files.ErrNoSuchBucket, buckets.ErrNotEmpty, files.ErrKeyReused, errWrongBucket}
 		if err := errors.Join(l.persist(work, refusals...), l.persist(oneOf(l.world, done...), refusals...),
 			l.persist(expectRule(bucket, state, absent), refusals...)); err != nil {
 			l.world.Fail(fmt.Errorf("a call on a bucket did not take effect once: after %s: %w", key, err))
@@ -45,7 +46,7 @@ var errWrongBucket = errors.New("the bucket is not as the last call left it")
 // expectRule checks the name of a bucket's one rule. Without the bucket, that counts as otherwise.
 func expectRule(bucket, want, otherwise string) func(context.Context, *node.Gateway) error {
 	return func(ctx context.Context, g *node.Gateway) error {
-		rules, err := g.Files.BucketRules(ctx, bucket)
+		rules, err := g.Buckets.Rules(ctx, bucket)
 		switch {
 		case err != nil && !errors.Is(err, files.ErrNoSuchBucket):
 			return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/node"
@@ -21,7 +22,7 @@ func (l *load) contestBuckets() {
 	for round := 0; l.world.Elapsed() < l.end; round++ {
 		bucket := fmt.Sprint("contested-", round)
 		_ = l.persist(func(ctx context.Context, g *node.Gateway) error {
-			return g.Files.PutBucket(ctx, files.Call{Bucket: bucket}, nil)
+			return g.Buckets.Put(ctx, buckets.Call{Bucket: bucket}, nil)
 		})
 		l.sleepBetween(0, 5*time.Second)
 		if err := l.contestBucket(bucket); err != nil {
@@ -53,7 +54,7 @@ func (l *load) contestBucket(bucket string) error {
 	l.sleepIntoBurst()
 	task.All(l.director, func() {
 		_ = l.tell(func(ctx context.Context, g *node.Gateway) error {
-			return g.Files.DeleteBucket(ctx, files.Call{Bucket: bucket})
+			return g.Buckets.Delete(ctx, buckets.Call{Bucket: bucket})
 		})
 	}, func() {
 		l.sleepBetween(0, 100*time.Millisecond)
@@ -67,7 +68,7 @@ func (l *load) contestBucket(bucket string) error {
 	l.record.exercised["check: write beat a bucket's deletion"]++
 	if err := l.persist(func(ctx context.Context, g *node.Gateway) error {
 		_, err := g.Files.Stat(ctx, name)
-		return errors.Join(err, g.Files.FindBucket(ctx, bucket))
+		return errors.Join(err, g.Buckets.Find(ctx, bucket))
 	}, files.ErrNotFound, files.ErrNoSuchBucket); err != nil {
 		return fmt.Errorf("%s was acknowledged, and lost with its bucket: %w", name, err)
 	}

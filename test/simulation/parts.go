@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/node"
@@ -40,7 +41,7 @@ func (l *load) uploadInParts() {
 		return
 	}
 	_ = l.persist(func(ctx context.Context, g *node.Gateway) error {
-		return errors.Join(g.Files.PutBucket(ctx, files.Call{Bucket: uploadBucket}, nil), g.Files.SetBucketRules(ctx, files.Call{Bucket: uploadBucket}, []*entry.Rule{{AbortAfter: int64(uploadLife)}}))
+		return errors.Join(g.Buckets.Put(ctx, buckets.Call{Bucket: uploadBucket}, nil), g.Buckets.SetRules(ctx, buckets.Call{Bucket: uploadBucket}, []*entry.Rule{{AbortAfter: int64(uploadLife)}}))
 	})
 	l.leftovers = append(l.leftovers, uploadTarget)
 	for l.world.Elapsed() < l.end {

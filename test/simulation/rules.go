@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -27,7 +28,7 @@ func (l *load) setRules() {
 	for !l.ruled {
 		l.sleepIntoBurst()
 		_ = l.tell(func(ctx context.Context, g *node.Gateway) error {
-			err := g.Files.SetBucketRules(ctx, files.Call{Bucket: roster.DefaultBucket}, []*entry.Rule{rule})
+			err := g.Buckets.SetRules(ctx, buckets.Call{Bucket: roster.DefaultBucket}, []*entry.Rule{rule})
 			l.ruled = l.ruled || len(g.Meta.Roster().RuleSet.In(roster.DefaultBucket)) > 0
 			return err
 		})

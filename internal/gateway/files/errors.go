@@ -19,8 +19,6 @@ var (
 	ErrNoSuchBucket        = errors.New("no such bucket")
 	ErrNoSuchUpload        = errors.New("no such upload: it was completed or aborted, or has expired")
 	ErrNoSuchPart          = errors.New("the upload has no such part")
-	ErrBucketExists        = errors.New("the bucket exists")
-	ErrBucketNotEmpty      = errors.New("the bucket is not empty")
 	ErrExists              = errors.New("the name is taken")
 	ErrConditionFailed     = errors.New("a condition of the request does not hold")
 	ErrKeyReused           = meta.ErrKeyReused
@@ -35,11 +33,8 @@ var errOtherBucket = fmt.Errorf("%w: the name is a link to a file of another buc
 
 var errGuessedTag = fmt.Errorf("%w: a key that may not read can name only * or an ETag that an append has answered with", keyring.ErrForbidden)
 
-// Two kinds of ErrInvalid.
-var (
-	ErrLongKey    = fmt.Errorf("%w: a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
-	ErrBucketName = fmt.Errorf("%w", ErrInvalid)
-)
+// ErrLongKey is the ErrInvalid for an object key that is too long.
+var ErrLongKey = fmt.Errorf("%w: a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
 
 // UnmetError is an ErrConditionFailed with the file that the condition was held
 // against, or nil if the name was free. A later look may find another.

@@ -54,6 +54,12 @@ func (s *Service) AbortUpload(ctx context.Context, request Request, id string) e
 	return err
 }
 
+// DiscardUpload is AbortUpload for an upload whose bucket has been deleted.
+func (s *Service) DiscardUpload(ctx context.Context, name, id string) error {
+	_, err := s.change(ctx, &Request{Verb: catalog.Verb_VERB_DELETE, Name: entry.UploadName(name, id)})
+	return err
+}
+
 // CompleteUpload puts the chosen parts under the request's name as one new file, in one
 // commit, if the request's conditions hold for what has that name. Otherwise the upload stays.
 func (s *Service) CompleteUpload(ctx context.Context, request Request, id string, assembly *catalog.Assembly) (*catalog.Info, error) {

@@ -61,7 +61,8 @@ func (s *Service) redirect(ctx context.Context, r *route, result *catalog.Result
 			return err
 		}
 	case catalog.Outcome_OUTCOME_STALE_RULES:
-		_, err := s.meta.Do(ctx, s.shardOf(r.target), adoptRules(s.meta.Roster()))
+		adopt := &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: s.meta.Roster().RuleSet}}
+		_, err := s.meta.Do(ctx, s.shardOf(r.target), adopt)
 		return err
 	case catalog.Outcome_OUTCOME_BUSY:
 		return nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -125,5 +126,18 @@ func TestAReceiptLastsThroughItsWindow(t *testing.T) {
 		c.Sleep(10 * time.Minute)
 		anew, err := appendOnce(c, name, "0", nil)
 		c.Check(err == nil && anew.File != first[0].File, "long after its window the key got %v: %v", anew, err)
+	})
+}
+
+func TestAReceiptThatWasGivenOutWithoutTheTimeLasts(t *testing.T) {
+	rig.Play(t, fiveReplicas, func(c *rig.Cluster) {
+		keyed := buckets.Call{Bucket: "logs", IdempotencyKey: "k"}
+		splitClocks(c, 20*time.Minute)
+		c.Must(c.Buckets.Create(t.Context(), keyed))
+		c.Start("meta-5")
+		for range 2 {
+			c.Sleep(catalog.IdempotencyWindow / 2)
+			c.Must(c.Buckets.Create(t.Context(), keyed))
+		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -61,7 +62,7 @@ func (d *batchDecoder) append() (a files.Append, err error) {
 	if a.Name, err = url.PathUnescape(name); err != nil || !found {
 		return a, invalid("it must begin with a percent-encoded BUCKET/KEY, a space and a length, not %.80q", line)
 	}
-	length, err := files.ParseNumber("its length", digits)
+	length, err := httpheader.ParseNumber("its length", digits)
 	if err != nil {
 		return a, err
 	}

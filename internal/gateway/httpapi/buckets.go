@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/buckets"
 )
 
 // maxBucketBytes has room for the most rules, with the longest prefixes.
@@ -47,11 +47,11 @@ func (x *exchange) putBucket() error {
 		rules = nil
 	}
 	key, _ := x.header(keyHeader)
-	return x.Files.PutBucket(x.ctx, files.Call{Bucket: x.name, IdempotencyKey: key}, rules)
+	return x.Buckets.Put(x.ctx, buckets.Call{Bucket: x.name, IdempotencyKey: key}, rules)
 }
 
 func (x *exchange) getBucket() error {
-	rules, err := x.Files.BucketRules(x.ctx, x.name)
+	rules, err := x.Buckets.Rules(x.ctx, x.name)
 	if err != nil {
 		return err
 	}
@@ -66,4 +66,4 @@ func (x *exchange) getBucket() error {
 	return x.answerJSON(http.StatusOK, settings)
 }
 
-func (x *exchange) headBucket() error { return x.Files.RecallBucket(x.ctx, x.name) }
+func (x *exchange) headBucket() error { return x.Buckets.FindCached(x.ctx, x.name) }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -24,7 +24,7 @@ func (f fields) header(name string) (string, bool) {
 
 // conditions returns nil if the request has none.
 func (f fields) conditions() (*catalog.Conditions, error) {
-	match, noneMatch := files.ParseTags(f["If-Match"]), files.ParseTags(f["If-None-Match"])
+	match, noneMatch := httpheader.ParseTags(f["If-Match"]), httpheader.ParseTags(f["If-None-Match"])
 	sizeText, hasSize := f.header("Quarry-If-Size")
 	fileText, hasFile := f.header("Quarry-If-File-Id")
 	if match == nil && noneMatch == nil && !hasSize && !hasFile {
@@ -32,7 +32,7 @@ func (f fields) conditions() (*catalog.Conditions, error) {
 	}
 	c := &catalog.Conditions{Match: match, NoneMatch: noneMatch}
 	if hasSize {
-		size, err := files.ParseNumber("Quarry-If-Size", sizeText)
+		size, err := httpheader.ParseNumber("Quarry-If-Size", sizeText)
 		if err != nil {
 			return nil, err
 		}

@@ -13,7 +13,9 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
@@ -24,6 +26,7 @@ import (
 // Config is what the door leads to.
 type Config struct {
 	Files     *files.Service
+	Buckets   *buckets.Service
 	Repacker  *repack.Repacker
 	Inspector inspect.Inspector
 	Members   members.Operator
@@ -111,5 +114,5 @@ func (x *exchange) number(parameter string, otherwise int64) (int64, error) {
 	if !x.query.Has(parameter) {
 		return otherwise, nil
 	}
-	return files.ParseNumber(parameter, x.query.Get(parameter))
+	return httpheader.ParseNumber(parameter, x.query.Get(parameter))
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -18,7 +19,7 @@ func (x *exchange) rangeIsStale(info *catalog.Info) bool {
 }
 
 func (x *exchange) get() error {
-	part, partial := files.ParseRange(x.r.Header.Get("Range"))
+	part, partial := httpheader.ParseRange(x.r.Header.Get("Range"))
 	reader, err := x.Files.Open(x.ctx, x.name, part)
 	if err == nil && partial && x.rangeIsStale(reader.Info) {
 		reader.Close()
@@ -46,7 +47,7 @@ func (x *exchange) head() error {
 		return err
 	}
 	var served *files.Range
-	if part, partial := files.ParseRange(x.r.Header.Get("Range")); partial && !x.rangeIsStale(info) {
+	if part, partial := httpheader.ParseRange(x.r.Header.Get("Range")); partial && !x.rangeIsStale(info) {
 		served = new(part.Within(info.Size))
 	}
 	return x.beginRead(info, served)
@@ -91,10 +92,10 @@ func (x *exchange) beginRead(info *catalog.Info, part *files.Range) error {
 	header.Set("Accept-Ranges", "bytes")
 	switch {
 	case part != nil && part.From >= part.To:
-		header.Set("Content-Range", part.ContentRange(info.Size))
+		header.Set("Content-Range", httpheader.ContentRange(*part, info.Size))
 		return problem.New(http.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", "the file has %d bytes", info.Size)
 	case part != nil:
-		header.Set("Content-Range", part.ContentRange(info.Size))
+		header.Set("Content-Range", httpheader.ContentRange(*part, info.Size))
 		status, length = http.StatusPartialContent, part.To-part.From
 	}
 	x.showDescription(info.Attributes)

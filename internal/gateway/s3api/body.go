@@ -14,7 +14,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -91,7 +91,7 @@ func (x *exchange) unwrap(b *body) (err error) {
 	switch {
 	case b.chunked != nil && x.has("X-Amz-Decoded-Content-Length"):
 		b.from = b.chunked
-		b.length, err = files.ParseNumber("x-amz-decoded-content-length", x.header("X-Amz-Decoded-Content-Length"))
+		b.length, err = httpheader.ParseNumber("x-amz-decoded-content-length", x.header("X-Amz-Decoded-Content-Length"))
 		return err
 	case b.chunked != nil || b.length < 0:
 		return problem.New(http.StatusLengthRequired, "MissingContentLength", "the request must say how long its body is")

@@ -4,14 +4,14 @@ import (
 	"net/http"
 	"strings"
 
-	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // call names a change to the path's bucket. Putting and deleting its lifecycle both set
 // its rules, so the method tells their ids apart.
-func (x *exchange) call() files.Call {
-	call := files.Call{Bucket: x.bucket}
+func (x *exchange) call() buckets.Call {
+	call := buckets.Call{Bucket: x.bucket}
 	if id := x.idempotencyKey(); id != "" {
 		call.IdempotencyKey = x.r.Method + " " + id
 	}
@@ -31,11 +31,11 @@ func (x *exchange) createBucket() error {
 		return err
 	}
 	x.w.Header().Set("Location", "/"+x.bucket)
-	return x.Files.CreateBucket(x.ctx, x.call())
+	return x.Buckets.Create(x.ctx, x.call())
 }
 
 func (x *exchange) deleteBucket() error {
-	if err := x.Files.DeleteBucket(x.ctx, x.call()); err != nil {
+	if err := x.Buckets.Delete(x.ctx, x.call()); err != nil {
 		return err
 	}
 	x.answer(http.StatusNoContent)
@@ -45,7 +45,7 @@ func (x *exchange) deleteBucket() error {
 // headBucket has the bucket be in whatever region the client has signed for.
 func (x *exchange) headBucket() error {
 	x.w.Header().Set("X-Amz-Bucket-Region", strings.Split(x.signature.scope, "/")[1])
-	return x.Files.FindBucket(x.ctx, x.bucket)
+	return x.Buckets.Find(x.ctx, x.bucket)
 }
 
 // emptySetting answers for a setting that no bucket has, but that clients ask about unbidden.
@@ -63,7 +63,7 @@ func (x *exchange) listBuckets() error {
 	if err != nil || limit < 1 || limit > roster.MaxBuckets {
 		return invalidArgument("max-buckets is from 1 to %d", roster.MaxBuckets)
 	}
-	names, err := x.Files.Buckets(x.ctx)
+	names, err := x.Buckets.List(x.ctx)
 	if err != nil {
 		return err
 	}

@@ -5,12 +5,13 @@ import (
 	"net/http"
 
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // conditions returns those of the If-Match and If-None-Match that have a prefix.
 func (x *exchange) conditions(prefix string) *catalog.Conditions {
-	tags := func(name string) []string { return files.ParseTags(x.r.Header.Values(prefix + name)) }
+	tags := func(name string) []string { return httpheader.ParseTags(x.r.Header.Values(prefix + name)) }
 	return &catalog.Conditions{Match: tags("if-match"), NoneMatch: tags("if-none-match")}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -97,7 +98,7 @@ func (x *exchange) copy() error {
 }
 
 func (x *exchange) copyPart() error {
-	part, partial := files.ParseRange(x.header("X-Amz-Copy-Source-Range"))
+	part, partial := httpheader.ParseRange(x.header("X-Amz-Copy-Source-Range"))
 	if x.has("X-Amz-Copy-Source-Range") && (!partial || part.From >= part.To || part.To == entry.MaxSize) {
 		return invalidArgument("x-amz-copy-source-range is bytes=FIRST-LAST")
 	}

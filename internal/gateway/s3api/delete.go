@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -26,7 +26,7 @@ func (x *exchange) remove(key string, conditions *catalog.Conditions) error {
 func (x *exchange) delete() error {
 	conditions := x.conditions("")
 	if x.has("X-Amz-If-Match-Size") {
-		size, err := files.ParseNumber("x-amz-if-match-size", x.header("X-Amz-If-Match-Size"))
+		size, err := httpheader.ParseNumber("x-amz-if-match-size", x.header("X-Amz-If-Match-Size"))
 		if err != nil {
 			return err
 		}
@@ -55,7 +55,7 @@ func (x *exchange) deleteMany() error {
 	if len(request.Object) == 0 || len(request.Object) > maxDeletions {
 		return malformedXML("a request deletes 1 to %d objects", maxDeletions)
 	}
-	if err := x.Files.FindBucket(x.ctx, x.bucket); err != nil {
+	if err := x.Buckets.Find(x.ctx, x.bucket); err != nil {
 		return err
 	}
 	errs := make([]error, len(request.Object))
@@ -64,7 +64,7 @@ func (x *exchange) deleteMany() error {
 	for i, object := range request.Object {
 		deletions.Go(func() error {
 			if errs[i] = object.Unknown.refuse(); errs[i] == nil {
-				errs[i] = x.remove(object.Key, &catalog.Conditions{Match: files.ParseTags(object.ETag), Size: object.Size})
+				errs[i] = x.remove(object.Key, &catalog.Conditions{Match: httpheader.ParseTags(object.ETag), Size: object.Size})
 			}
 			return nil
 		})

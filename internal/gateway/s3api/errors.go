@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"net/http"
 
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -36,7 +37,7 @@ func notImplemented(format string, arguments ...any) error {
 
 var knownErrors = []problem.Known{
 	problem.Is(files.ErrLongKey, http.StatusBadRequest, "KeyTooLongError"),
-	problem.Is(files.ErrBucketName, http.StatusBadRequest, "InvalidBucketName"),
+	problem.Is(buckets.ErrName, http.StatusBadRequest, "InvalidBucketName"),
 	problem.Is(files.ErrInvalid, http.StatusBadRequest, "InvalidArgument"),
 	problem.Is(files.ErrTooLarge, http.StatusBadRequest, "EntityTooLarge"),
 	problem.Is(files.ErrNoSuchPart, http.StatusBadRequest, "InvalidPart"),
@@ -46,8 +47,8 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrNotFound, http.StatusNotFound, "NoSuchKey"),
 	problem.Is(files.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"),
 	problem.Is(files.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"),
-	problem.Is(files.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"),
-	problem.Is(files.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"),
+	problem.Is(buckets.ErrExists, http.StatusConflict, "BucketAlreadyOwnedByYou"),
+	problem.Is(buckets.ErrNotEmpty, http.StatusConflict, "BucketNotEmpty"),
 	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"),
 	problem.Is(files.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"),
 	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"),

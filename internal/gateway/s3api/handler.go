@@ -14,7 +14,9 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -28,6 +30,7 @@ const (
 // Config is what the door leads to.
 type Config struct {
 	Files   *files.Service
+	Buckets *buckets.Service
 	Keys    *keyring.Ring
 	Hosts   Hosts
 	Metrics metrics.API
@@ -139,5 +142,5 @@ func (x *exchange) number(parameter string, otherwise int64) (int64, error) {
 	if x.query.Get(parameter) == "" {
 		return otherwise, nil
 	}
-	return files.ParseNumber(parameter, x.query.Get(parameter))
+	return httpheader.ParseNumber(parameter, x.query.Get(parameter))
 }

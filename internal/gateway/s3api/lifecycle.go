@@ -119,11 +119,11 @@ func (x *exchange) putLifecycle() error {
 }
 
 func (x *exchange) setRules(rules []*entry.Rule) error {
-	return x.Files.SetBucketRules(x.ctx, x.call(), rules)
+	return x.Buckets.SetRules(x.ctx, x.call(), rules)
 }
 
 func (x *exchange) getLifecycle() error {
-	rules, err := x.Files.BucketRules(x.ctx, x.bucket)
+	rules, err := x.Buckets.Rules(x.ctx, x.bucket)
 	if err != nil || len(rules) == 0 {
 		return cmp.Or(err, problem.New(http.StatusNotFound, "NoSuchLifecycleConfiguration", "the bucket has no rules"))
 	}

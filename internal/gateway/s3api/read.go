@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -22,7 +23,7 @@ type selection struct {
 // If-Range or partNumber, so it guesses them and opens again if the guess was wrong.
 func (x *exchange) get() error {
 	const mostGuesses = 4
-	guess, _ := files.ParseRange(x.header("Range"))
+	guess, _ := httpheader.ParseRange(x.header("Range"))
 	if x.query.Has("partNumber") {
 		if _, err := x.partNumber(); err != nil {
 			return err
@@ -67,7 +68,7 @@ func (x *exchange) selectBytes(info *catalog.Info) (s selection, err error) {
 		if x.has("If-Range") && x.header("If-Range") != info.ETag() {
 			return selection{Range: files.Whole}, nil
 		}
-		s.Range, s.partial = files.ParseRange(x.header("Range"))
+		s.Range, s.partial = httpheader.ParseRange(x.header("Range"))
 		s.partial = s.partial && (s.From >= 0 || info.Size > 0) // The last bytes of nothing are all of it.
 		return s, nil
 	}
@@ -106,10 +107,10 @@ func (x *exchange) beginRead(info *catalog.Info) (bool, error) {
 		x.answer(http.StatusNotModified)
 		return false, nil
 	case s.partial && served.From == served.To:
-		header.Set("Content-Range", served.ContentRange(info.Size))
+		header.Set("Content-Range", httpheader.ContentRange(served, info.Size))
 		return false, problem.New(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "the object has %d bytes", info.Size)
 	case s.partial:
-		header.Set("Content-Range", served.ContentRange(info.Size))
+		header.Set("Content-Range", httpheader.ContentRange(served, info.Size))
 		status = http.StatusPartialContent
 	}
 	if s.parts > 0 {

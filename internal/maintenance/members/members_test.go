@@ -14,7 +14,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
-	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/lease"
@@ -167,7 +167,7 @@ func TestADeadMetaNodesReplicasGoToASpare(t *testing.T) {
 func TestADrainThatEndsTheStripesNeedsRoomForTheirCopies(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
 		ctx, check := context.Background(), fill(c, 12)
-		c.Must(c.Files.SetBucketRules(ctx, files.Call{Bucket: "default"}, []*entry.Rule{{ColdAfter: int64(time.Minute)}}))
+		c.Must(c.Buckets.SetRules(ctx, buckets.Call{Bucket: "default"}, []*entry.Rule{{ColdAfter: int64(time.Minute)}}))
 		c.Until("the stripes", 20*time.Minute, func() bool {
 			status := c.Inspector.Status(ctx)
 			return status.Cold.StripedBytes == 24<<20 && status.StoredBytes < 40<<20

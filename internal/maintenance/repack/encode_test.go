@@ -13,6 +13,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
@@ -146,7 +147,7 @@ func TestASlowLogThatGoesColdIsCompressedAsAWhole(t *testing.T) {
 	whole := int64(len(encoder.EncodeAll(content, nil)))
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const name = "default/slow"
-		c.Must(c.Files.SetBucketRules(context.Background(), files.Call{Bucket: "default"}, []*entry.Rule{{ColdAfter: int64(10 * time.Minute)}}))
+		c.Must(c.Buckets.SetRules(context.Background(), buckets.Call{Bucket: "default"}, []*entry.Rule{{ColdAfter: int64(10 * time.Minute)}}))
 		for record := range slices.Chunk(content, 5000) {
 			c.Must(c.Append(name, record))
 			c.Sleep(40 * time.Second)

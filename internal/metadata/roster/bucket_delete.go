@@ -2,7 +2,7 @@ package roster
 
 import "slices"
 
-// The root group decides whether a bucket is deleted; files/bucket_delete.go has the whole protocol.
+// The root group decides whether a bucket is deleted; buckets/delete.go has the whole protocol.
 
 // DeleteIntentOf returns nil unless someone is trying to delete a bucket.
 func (r *Roster) DeleteIntentOf(bucket string) *DeleteIntent {

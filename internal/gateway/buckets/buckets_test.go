@@ -1,4 +1,4 @@
-package files_test
+package buckets_test
 
 import (
 	"cmp"
@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -22,8 +22,8 @@ import (
 )
 
 var (
-	logs     = files.Call{Bucket: "logs"}
-	keyed    = files.Call{Bucket: "logs", IdempotencyKey: "k"}
+	logs     = buckets.Call{Bucket: "logs"}
+	keyed    = buckets.Call{Bucket: "logs", IdempotencyKey: "k"}
 	someRule = []*entry.Rule{{ColdAfter: int64(time.Hour)}}
 )
 
@@ -67,7 +67,7 @@ func asksRoot(request rpc.Message) bool {
 	}
 }
 
-func putLogs(c *rig.Cluster) error { return c.Files.PutBucket(context.Background(), logs, nil) }
+func putLogs(c *rig.Cluster) error { return c.Buckets.Put(context.Background(), logs, nil) }
 
 func expect(err, want error) error {
 	if errors.Is(err, want) {
@@ -78,10 +78,10 @@ func expect(err, want error) error {
 
 func TestOverlappingAttemptsLeaveNewerRulesAlone(t *testing.T) {
 	overtake(t, putLogs,
-		func(c *rig.Cluster) error { return c.Files.SetBucketRules(t.Context(), keyed, someRule) },
-		func(c *rig.Cluster) error { return c.Files.SetBucketRules(t.Context(), logs, nil) },
+		func(c *rig.Cluster) error { return c.Buckets.SetRules(t.Context(), keyed, someRule) },
+		func(c *rig.Cluster) error { return c.Buckets.SetRules(t.Context(), logs, nil) },
 		func(c *rig.Cluster) error {
-			rules, err := c.Files.BucketRules(t.Context(), "logs")
+			rules, err := c.Buckets.Rules(t.Context(), "logs")
 			c.Check(len(rules) == 0, "the rules are %v", rules)
 			return err
 		})
@@ -90,7 +90,7 @@ func TestOverlappingAttemptsLeaveNewerRulesAlone(t *testing.T) {
 func TestOverlappingAttemptsLeaveANewerBucketAndItsUploadsAlone(t *testing.T) {
 	var upload string
 	overtake(t, putLogs,
-		func(c *rig.Cluster) error { return c.Files.DeleteBucket(t.Context(), keyed) },
+		func(c *rig.Cluster) error { return c.Buckets.Delete(t.Context(), keyed) },
 		func(c *rig.Cluster) (err error) {
 			c.Must(putLogs(c))
 			upload, err = c.Files.BeginUpload(t.Context(), "logs/big", "", &entry.Attributes{}, entry.Tier_TIER_HOT)
@@ -98,17 +98,17 @@ func TestOverlappingAttemptsLeaveANewerBucketAndItsUploadsAlone(t *testing.T) {
 		},
 		func(c *rig.Cluster) error {
 			_, err := c.Files.FindUpload(t.Context(), "logs/big", upload, 0, 1)
-			return errors.Join(err, c.Files.FindBucket(t.Context(), "logs"))
+			return errors.Join(err, c.Buckets.Find(t.Context(), "logs"))
 		})
 }
 
 func TestOverlappingAttemptsDoNotBringABucketBack(t *testing.T) {
 	for _, prepare := range []func(*rig.Cluster) error{putLogs, func(*rig.Cluster) error { return nil }} {
 		overtake(t, prepare,
-			func(c *rig.Cluster) error { return c.Files.PutBucket(t.Context(), keyed, nil) },
-			func(c *rig.Cluster) error { return c.Files.DeleteBucket(t.Context(), logs) },
+			func(c *rig.Cluster) error { return c.Buckets.Put(t.Context(), keyed, nil) },
+			func(c *rig.Cluster) error { return c.Buckets.Delete(t.Context(), logs) },
 			func(c *rig.Cluster) error {
-				return expect(c.Files.FindBucket(t.Context(), "logs"), files.ErrNoSuchBucket)
+				return expect(c.Buckets.Find(t.Context(), "logs"), files.ErrNoSuchBucket)
 			})
 	}
 }
@@ -141,42 +141,14 @@ func TestOverlappingAttemptsMakeOneKeyAndDoNotBringItBack(t *testing.T) {
 func TestOnlyASuccessUsesUpTheKeyOfACallAndNotForEver(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		ctx := t.Context()
-		c.Must(expect(c.Files.SetBucketRules(ctx, keyed, nil), files.ErrNoSuchBucket))
-		c.Must(errors.Join(c.Files.CreateBucket(ctx, keyed), c.Files.CreateBucket(ctx, keyed)))
-		c.Must(expect(c.Files.CreateBucket(ctx, logs), files.ErrBucketExists))
-		c.Must(c.Files.SetBucketRules(ctx, keyed, someRule))
-		c.Must(expect(c.Files.SetBucketRules(ctx, keyed, nil), files.ErrKeyReused))
-		c.Must(expect(c.Files.PutBucket(ctx, files.Call{Bucket: "more"}, slices.Repeat(someRule, entry.MaxRules)), files.ErrInvalid))
-		c.Must(expect(c.Files.FindBucket(ctx, "more"), files.ErrNoSuchBucket))
+		c.Must(expect(c.Buckets.SetRules(ctx, keyed, nil), files.ErrNoSuchBucket))
+		c.Must(errors.Join(c.Buckets.Create(ctx, keyed), c.Buckets.Create(ctx, keyed)))
+		c.Must(expect(c.Buckets.Create(ctx, logs), buckets.ErrExists))
+		c.Must(c.Buckets.SetRules(ctx, keyed, someRule))
+		c.Must(expect(c.Buckets.SetRules(ctx, keyed, nil), files.ErrKeyReused))
+		c.Must(expect(c.Buckets.Put(ctx, buckets.Call{Bucket: "more"}, slices.Repeat(someRule, entry.MaxRules)), files.ErrInvalid))
+		c.Must(expect(c.Buckets.Find(ctx, "more"), files.ErrNoSuchBucket))
 		c.Sleep(15 * time.Minute)
-		c.Must(c.Files.SetBucketRules(ctx, keyed, nil))
-	})
-}
-
-func TestAReceiptThatWasGivenOutWithoutTheTimeLasts(t *testing.T) {
-	rig.Play(t, fiveReplicas, func(c *rig.Cluster) {
-		splitClocks(c, 20*time.Minute)
-		c.Must(c.Files.CreateBucket(t.Context(), keyed))
-		c.Start("meta-5")
-		for range 2 {
-			c.Sleep(catalog.IdempotencyWindow / 2)
-			c.Must(c.Files.CreateBucket(t.Context(), keyed))
-		}
-	})
-}
-
-func TestARefusedAppendSaysWhatItFound(t *testing.T) {
-	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
-		appendAt := func(size int64) error {
-			_, err := c.Files.Change(context.Background(), &files.Request{
-				Name: "default/log", Conditions: &catalog.Conditions{Size: &size}, Body: strings.NewReader("abc"), Length: 3,
-			})
-			return err
-		}
-		unmet, ok := errors.AsType[*files.UnmetError](appendAt(1))
-		c.Check(ok && unmet.Found == nil, "without a file: %#v", unmet)
-		c.Must(appendAt(0))
-		unmet, ok = errors.AsType[*files.UnmetError](appendAt(0))
-		c.Check(ok && unmet.Found.GetSize() == 3, "with a file: %#v", unmet)
+		c.Must(c.Buckets.SetRules(ctx, keyed, nil))
 	})
 }

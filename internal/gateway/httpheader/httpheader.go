@@ -1,4 +1,6 @@
-package files
+// Package httpheader reads and writes the headers that mean the same in the HTTP API and in
+// the S3 API: ranges, lists of ETags, and numbers.
+package httpheader
 
 import (
 	"fmt"
@@ -6,9 +8,8 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
 )
-
-// The headers of HTTP that mean the same at both doors.
 
 // ParseTags returns the ETags of an If-Match or If-None-Match header, as conditions
 // take them. It forgives missing quotes.
@@ -26,11 +27,11 @@ func ParseTags(values []string) (tags []string) {
 
 // ParseRange returns the one range that a Range header asks for. As HTTP has it, a
 // header that is malformed or asks for several is answered with the whole file.
-func ParseRange(header string) (part Range, partial bool) {
+func ParseRange(header string) (part files.Range, partial bool) {
 	spec, ok := strings.CutPrefix(header, "bytes=")
 	firstText, lastText, dashed := strings.Cut(strings.TrimSpace(spec), "-")
 	if !ok || !dashed {
-		return Whole, false
+		return files.Whole, false
 	}
 	position := func(text string) (int64, bool) {
 		number, _ := strconv.ParseUint(text, 10, 64) // Too large a number comes back as the largest.
@@ -40,19 +41,19 @@ func ParseRange(header string) (part Range, partial bool) {
 	last, hasLast := position(lastText)
 	switch {
 	case hasFirst && hasLast && first <= last:
-		return Range{From: first, To: last + 1}, true
+		return files.Range{From: first, To: last + 1}, true
 	case hasFirst && lastText == "":
-		return Range{From: first, To: entry.MaxSize}, true
+		return files.Range{From: first, To: entry.MaxSize}, true
 	case firstText == "" && hasLast && last == 0:
-		return Range{}, true
+		return files.Range{}, true
 	case firstText == "" && hasLast:
-		return Range{From: -last, To: entry.MaxSize}, true
+		return files.Range{From: -last, To: entry.MaxSize}, true
 	}
-	return Whole, false
+	return files.Whole, false
 }
 
-// ContentRange is the header of that name for what a file of some size has of a range.
-func (r Range) ContentRange(size int64) string {
+// ContentRange returns the Content-Range header for a range that lies within a file of some size.
+func ContentRange(r files.Range, size int64) string {
 	if r.From >= r.To {
 		return fmt.Sprintf("bytes */%d", size)
 	}
@@ -63,7 +64,7 @@ func (r Range) ContentRange(size int64) string {
 func ParseNumber(what, text string) (int64, error) {
 	number, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
-		return 0, fmt.Errorf("%w: %s must be a whole number, not %.80q", ErrInvalid, what, text)
+		return 0, fmt.Errorf("%w: %s must be a whole number, not %.80q", files.ErrInvalid, what, text)
 	}
 	return int64(number), nil
 }

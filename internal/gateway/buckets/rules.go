@@ -1,4 +1,4 @@
-package files
+package buckets
 
 import (
 	"context"
@@ -6,15 +6,16 @@ import (
 	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 const maxRuleNameBytes = 255
 
-// BucketRules returns a bucket's rules, which the caller must not change.
-func (s *Service) BucketRules(ctx context.Context, bucket string) ([]*entry.Rule, error) {
-	current, err := s.rosterWith(ctx, bucket)
+// Rules returns a bucket's rules, which the caller must not change.
+func (s *Service) Rules(ctx context.Context, bucket string) ([]*entry.Rule, error) {
+	current, err := files.RosterWith(ctx, s.meta, bucket)
 	return current.GetRuleSet().In(bucket), err
 }
 
@@ -23,19 +24,16 @@ func (s *Service) announceRules(ctx context.Context, current *roster.Roster) err
 	if current.RuleSet == nil {
 		return nil
 	}
-	if err := s.meta.DoEverywhere(ctx, adoptRules(current)); err != nil {
-		return fmt.Errorf("%w: %s", ErrUncertain, err.Error())
+	adopt := &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.RuleSet}}
+	if err := s.meta.DoEverywhere(ctx, adopt); err != nil {
+		return fmt.Errorf("%w: %s", files.ErrUncertain, err.Error())
 	}
 	return nil
 }
 
-func adoptRules(current *roster.Roster) *catalog.Command {
-	return &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.RuleSet}}
-}
+var errManyRules = fmt.Errorf("%w: all buckets together have at most %d rules", files.ErrInvalid, entry.MaxRules)
 
-var errManyRules = fmt.Errorf("%w: all buckets together have at most %d rules", ErrInvalid, entry.MaxRules)
-
-// checkRules returns ErrInvalid for rules that no bucket can have.
+// checkRules returns files.ErrInvalid for rules that no bucket can have.
 func checkRules(rules []*entry.Rule) error {
 	if len(rules) > entry.MaxRules {
 		return errManyRules
@@ -44,8 +42,8 @@ func checkRules(rules []*entry.Rule) error {
 		ttl := rule.Expiry.GetTtl()
 		var flaw string
 		switch {
-		case len(rule.Prefix) > MaxKeyBytes || len(rule.Name) > maxRuleNameBytes || !utf8.ValidString(rule.Prefix) || !utf8.ValidString(rule.Name):
-			flaw = fmt.Sprintf("a prefix is at most %d bytes of UTF-8, and a name at most %d", MaxKeyBytes, maxRuleNameBytes)
+		case len(rule.Prefix) > files.MaxKeyBytes || len(rule.Name) > maxRuleNameBytes || !utf8.ValidString(rule.Prefix) || !utf8.ValidString(rule.Name):
+			flaw = fmt.Sprintf("a prefix is at most %d bytes of UTF-8, and a name at most %d", files.MaxKeyBytes, maxRuleNameBytes)
 		case rule.Expiry == nil && rule.ColdAfter == 0 && rule.AbortAfter == 0:
 			flaw = "it needs a TTL, or a time after which files go cold or uploads are aborted"
 		case rule.Expiry != nil && (ttl <= 0 || rule.Expiry.At != 0), min(rule.ColdAfter, rule.AbortAfter) < 0, max(ttl, rule.ColdAfter, rule.AbortAfter) > int64(entry.MaxTTL):
@@ -53,7 +51,7 @@ func checkRules(rules []*entry.Rule) error {
 		default:
 			continue
 		}
-		return fmt.Errorf("%w: rule %d: %s", ErrInvalid, i+1, flaw)
+		return fmt.Errorf("%w: rule %d: %s", files.ErrInvalid, i+1, flaw)
 	}
 	return nil
 }

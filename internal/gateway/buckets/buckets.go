@@ -1,0 +1,125 @@
+// Package buckets creates and deletes buckets, and sets their lifecycle rules. Buckets are
+// kept in the roster, so each change is one command to the root group. Deleting a bucket
+// also involves every shard, and is a two-phase delete.
+package buckets
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// After each of these errors nothing has changed. A missing bucket is files.ErrNoSuchBucket.
+var (
+	ErrExists   = errors.New("the bucket exists")
+	ErrNotEmpty = errors.New("the bucket is not empty")
+	// ErrName is the files.ErrInvalid for a name that no bucket may have.
+	ErrName = fmt.Errorf("%w", files.ErrInvalid)
+)
+
+func noSuchBucket(bucket string) error { return fmt.Errorf("%w: %q", files.ErrNoSuchBucket, bucket) }
+
+// Service administers buckets.
+type Service struct {
+	rt    task.Runtime
+	meta  *meta.Client
+	files *files.Service
+}
+
+// NewService returns a Service that lists a bucket's contents through fileService.
+func NewService(rt task.Runtime, metadata *meta.Client, fileService *files.Service) *Service {
+	return &Service{rt, metadata, fileService}
+}
+
+// Call is a request to change a bucket. One command to the root group decides it,
+// and leaves its receipt there. After an error of the cluster it may still take effect.
+type Call struct {
+	Bucket string
+	// IdempotencyKey may be empty.
+	IdempotencyKey string
+}
+
+// Put makes a bucket unless it exists. If rules is not nil, it replaces the bucket's rules.
+func (s *Service) Put(ctx context.Context, call Call, rules []*entry.Rule) error {
+	return s.put(ctx, call, roster.Expected_EXPECTED_EITHER, rules)
+}
+
+// Create makes a bucket, or returns ErrExists.
+func (s *Service) Create(ctx context.Context, call Call) error {
+	return s.put(ctx, call, roster.Expected_EXPECTED_ABSENT, nil)
+}
+
+// SetRules replaces a bucket's rules. Once it has returned, every shard applies them.
+func (s *Service) SetRules(ctx context.Context, call Call, rules []*entry.Rule) error {
+	if roster.CheckBucketName(call.Bucket) != nil {
+		return noSuchBucket(call.Bucket)
+	}
+	return s.put(ctx, call, roster.Expected_EXPECTED_PRESENT, append([]*entry.Rule{}, rules...))
+}
+
+func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, rules []*entry.Rule) error {
+	if err := roster.CheckBucketName(call.Bucket); err != nil {
+		return fmt.Errorf("%w: %w", ErrName, err)
+	}
+	if err := checkRules(rules); err != nil {
+		return err
+	}
+	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected}
+	if rules != nil {
+		put.Rules = (&entry.RuleSet{Rules: rules}).CloneVT()
+		for _, rule := range put.Rules.Rules {
+			rule.Bucket = call.Bucket
+		}
+	}
+	receipt := keyring.NewReceipt(ctx, s.rt, fmt.Sprintf("put %s %d", call.Bucket, expected), call.IdempotencyKey, rpc.Marshal(put))
+	then, first, err := s.meta.ChangeRosterOnce(ctx, &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt})
+	switch {
+	case err != nil, first != nil && rules == nil:
+		return err
+	case first != nil:
+		return s.announceRules(ctx, then)
+	}
+	// The root group left no receipt, so it refused. Its roster shows why.
+	switch exists := then.HasBucket(call.Bucket); {
+	case exists && expected == roster.Expected_EXPECTED_ABSENT:
+		return ErrExists
+	case !exists && expected == roster.Expected_EXPECTED_PRESENT:
+		return noSuchBucket(call.Bucket)
+	case !exists && len(then.Buckets) >= roster.MaxBuckets:
+		return fmt.Errorf("%w: a cluster has at most %d buckets", files.ErrInvalid, roster.MaxBuckets)
+	default:
+		return errManyRules
+	}
+}
+
+// Find returns files.ErrNoSuchBucket unless a bucket exists at this moment.
+func (s *Service) Find(ctx context.Context, bucket string) error {
+	_, err := files.RosterWith(ctx, s.meta, bucket)
+	return err
+}
+
+// FindCached is like Find, but trusts the gateway's copy of the roster if that has the bucket. So
+// a client that asks before each request keeps working while the root group is down.
+func (s *Service) FindCached(ctx context.Context, bucket string) error {
+	ctx, cancel := s.rt.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if roster.CheckBucketName(bucket) != nil || !s.meta.Roster().HasBucket(bucket) && s.Find(ctx, bucket) != nil {
+		return noSuchBucket(bucket)
+	}
+	return nil
+}
+
+// List returns the names of all buckets, sorted. The caller must not change them.
+func (s *Service) List(ctx context.Context) ([]string, error) {
+	current, err := s.meta.RefreshRoster(ctx)
+	return current.GetBuckets(), err
+}
