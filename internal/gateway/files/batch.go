@@ -21,7 +21,7 @@ const (
 
 	// batchedAppendBytes is about what an append takes in memory besides its data.
 	batchedAppendBytes = 1 << 10
-	// batchRedirects bounds how many of a batch's names are on a detour at once.
+	// batchRedirects bounds how many of a batch's names follow their redirects at once.
 	batchRedirects = 64
 )
 
@@ -40,7 +40,7 @@ type Append struct {
 	Fields               []*entry.Field
 	Decoded              bool
 	Data                 []byte
-	// Refusal, if set, is its result: the door could not understand it.
+	// Refusal, if set, is its result: the API could not understand it.
 	Refusal error
 }
 
@@ -86,58 +86,58 @@ func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64,
 func (s *Service) appendAll(ctx context.Context, appends []Append) []Appended {
 	ctx, cancel := s.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
-	members := make([]batchedAppend, len(appends))
-	orderedGroups, writes := s.groupByName(ctx, appends, members)
+	batched := make([]batchedAppend, len(appends))
+	groups, writes := s.groupByName(ctx, appends, batched)
 	if len(writes) > 0 {
-		s.stageAndCommit(writes...)
+		s.stager.stageAndCommit(writes...)
 	}
-	var detoured []*orderedAppends
-	for _, c := range orderedGroups {
-		if c.takeReplies(); len(c.appends) > 0 {
-			detoured = append(detoured, c)
+	var redirected []*orderedAppends
+	for _, group := range groups {
+		if group.takeReplies(); len(group.appends) > 0 {
+			redirected = append(redirected, group)
 		}
 	}
-	task.Each(s.rt, len(detoured), batchRedirects, func(i int) { s.commitInOrder(ctx, detoured[i]) })
-	results := make([]Appended, len(members))
-	for i := range members {
-		members[i].body.releaseChunks()
-		results[i] = members[i].Appended
+	task.Each(s.rt, len(redirected), batchRedirects, func(i int) { s.committer.commitInOrder(ctx, redirected[i]) })
+	results := make([]Appended, len(batched))
+	for i := range batched {
+		batched[i].body.releaseChunks()
+		results[i] = batched[i].Appended
 	}
 	return results
 }
 
-// groupByName makes each append a member of its name's convoy, or gives it its refusal.
-func (s *Service) groupByName(ctx context.Context, appends []Append, members []batchedAppend) (orderedGroups []*orderedAppends, writes []*write) {
+// groupByName puts each append into the group of its name, or refuses it.
+func (s *Service) groupByName(ctx context.Context, appends []Append, batched []batchedAppend) (groups []*orderedAppends, writes []*write) {
 	byName, requests := make(map[string]*orderedAppends, len(appends)), make([]Request, len(appends))
 	attempt, sender := s.rt.Random()>>1+1, keyring.From(ctx)
 	leaseless := make([]error, s.meta.Shards()+1)
 	for i, a := range appends {
-		m, c := &members[i], byName[a.Name]
-		if m.Err = cmp.Or(a.Refusal, checkBatched(a.Data), checkTags(sender, a.Conditions)); m.Err != nil {
+		b, group := &batched[i], byName[a.Name]
+		if b.Err = cmp.Or(a.Refusal, checkBatched(a.Data), checkTags(sender, a.Conditions)); b.Err != nil {
 			continue
 		}
-		if c == nil {
-			c = &orderedAppends{route: s.newRoute(&catalog.Target{Name: a.Name})}
-			shard := s.shardOf(c.route.target)
+		if group == nil {
+			group = &orderedAppends{route: s.newRoute(&catalog.Target{Name: a.Name})}
+			shard := s.shardOf(group.route.target)
 			if leaseless[shard] == nil {
 				leaseless[shard] = s.session.Ensure(ctx, shard)
 			}
-			c.refusal = cmp.Or(s.checkName(ctx, a.Name), leaseless[shard])
-			byName[a.Name], orderedGroups = c, append(orderedGroups, c)
+			group.refusal = cmp.Or(s.checkName(ctx, a.Name), leaseless[shard])
+			byName[a.Name], groups = group, append(groups, group)
 		}
-		if m.Err = c.refusal; m.Err != nil {
+		if b.Err = group.refusal; b.Err != nil {
 			continue
 		}
 		requests[i] = Request{
 			Verb: catalog.Verb_VERB_APPEND, Name: a.Name, IdempotencyKey: a.IdempotencyKey, Conditions: a.Conditions, Expiry: a.Expiry,
 			Fields: a.Fields, Decoded: a.Decoded, sender: sender,
 		}
-		m.request, m.route, m.attempt = &requests[i], c.route, attempt
-		m.body.small, m.body.hash = a.Data, xxhash.Sum64(a.Data)
-		s.identify(&m.write)
-		c.appends, writes = append(c.appends, m), append(writes, &m.write)
+		b.request, b.route, b.attempt = &requests[i], group.route, attempt
+		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)
+		s.identify(&b.write)
+		group.appends, writes = append(group.appends, b), append(writes, &b.write)
 	}
-	return orderedGroups, writes
+	return groups, writes
 }
 
 func checkBatched(data []byte) error {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -20,7 +22,7 @@ var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge
 type body struct {
 	written []chunks.Written
 	hash    uint64
-	// small is a body that is staged on its way to each commit that needs it.
+	// small holds a short body. It is staged when it is committed, and again if its slab is fenced.
 	small  []byte
 	memory buffer
 }
@@ -40,7 +42,7 @@ func (b *body) releaseChunks() {
 	b.written = nil
 }
 
-func (s *Service) releaseBody(b *body) {
+func (b *body) release() {
 	b.releaseChunks()
 	b.memory.release()
 }
@@ -53,16 +55,29 @@ func brokenBody(cause error) error {
 	return fmt.Errorf("%w: the body could not be read: %s", ErrInvalid, cause.Error())
 }
 
+// receiver takes in the bodies of requests.
+type receiver struct {
+	*router
+	chunks  *chunks.Client
+	buffers *rpc.BufferPool
+	scratch *scratchSpace
+	// smallMemory is for bodies that will be staged. streamMemory is for the chunks of long
+	// bodies, which go by way of a temporary file when it runs out.
+	smallMemory, streamMemory *flow.Limit
+	// draining counts the chunks that are on their way from those files to the stores.
+	draining *flow.Limit
+}
+
 // receive reads a small body into memory, and a large one onto the stores.
-func (s *Service) receive(ctx context.Context, request *Request, b *body) error {
+func (r *receiver) receive(ctx context.Context, request *Request, b *body) error {
 	if request.Length > stagedBytes {
-		return s.stream(ctx, request, request.Body, b)
+		return r.stream(ctx, request, request.Body, b)
 	}
-	b.memory = buffer{pool: &s.buffers, claim: s.stagingMemory.Claim(request.sender.FlowKey())}
+	b.memory = buffer{pool: r.buffers, claim: r.smallMemory.Claim(request.sender.FlowKey())}
 	most := request.Length
 	if most < 0 {
 		most = stagedBytes + 1
-		if s.stagingMemory.HalfFull() {
+		if r.smallMemory.HalfFull() {
 			most = smallBytes // It is probably a long one, which can do without this memory.
 		}
 	}
@@ -73,7 +88,7 @@ func (s *Service) receive(ctx context.Context, request *Request, b *body) error 
 	case int64(len(data)) < request.Length:
 		return brokenBody(io.ErrUnexpectedEOF)
 	case request.Length < 0 && int64(len(data)) == most:
-		return s.stream(ctx, request, io.MultiReader(bytes.NewReader(data), onReaching(b.memory.release), request.Body), b)
+		return r.stream(ctx, request, io.MultiReader(bytes.NewReader(data), onReaching(b.memory.release), request.Body), b)
 	}
 	b.small, b.hash = data, xxhash.Sum64(data)
 	return nil

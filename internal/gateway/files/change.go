@@ -33,11 +33,11 @@ type Request struct {
 	Body   io.Reader
 	Length int64
 	// Verify, if set, is called once the body is in, and may still refuse it. It returns
-	// the label of a put, a part or a first append. With a label, Tier counts too.
+	// the attributes of a put, a part or a first append. If there are any, Tier counts too.
 	Verify func() (*entry.Attributes, error)
-	// Attributes is that of a request without a body.
+	// Attributes are those of a request without a body.
 	Attributes *entry.Attributes
-	// Fields are for a put, or an append that creates a file, which has no label.
+	// Fields are for a put, or an append that creates a file, if it comes without attributes.
 	Fields []*entry.Field
 	// Decoded says that the Body comes from Decode, and so cannot go into an encoded file.
 	Decoded bool
@@ -61,12 +61,12 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info, err error) {
 	request.sender = keyring.From(ctx)
 	w := write{request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
-	defer s.releaseBody(&w.body)
+	defer w.body.release()
 	if request.Body != nil {
 		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
 			return nil, err
 		}
-		if err := s.receive(ctx, request, &w.body); err != nil {
+		if err := s.receiver.receive(ctx, request, &w.body); err != nil {
 			return nil, err
 		}
 		if request.Verify != nil {
@@ -80,7 +80,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		w.route = s.newRoute(w.route.target) // A long body's time is not the commit's.
 	}
 	s.identify(&w)
-	info, err := s.commit(ctx, &w)
+	info, err := s.committer.commit(ctx, &w)
 	return info, w.explain(err)
 }
 

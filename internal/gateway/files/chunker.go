@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// slowClient is how long a chunk or a window may take a client that gets memory for the next.
+	// A client that takes longer than slowClient for a chunk or a window gets no shared memory for the next.
 	slowClient = 2 * time.Second
 	// spillBufferBytes is all the memory that a body has while it goes by way of the disk.
 	spillBufferBytes = 64 << 10
@@ -22,10 +22,10 @@ const (
 var errBodyEnded = errors.New("the body has ended")
 
 // chunker cuts a long body into chunks. A chunk gathers in memory if there is some
-// and the client is quick, and otherwise in a temporary file. So slow clients, however
-// many, cost the others a detour and never a refusal.
+// and the client is quick, and otherwise spills to a temporary file. So when slow
+// clients have taken the memory, other uploads get slower but are not refused.
 type chunker struct {
-	*Service
+	*receiver
 	from        *bufio.Reader
 	chunkLength int64
 	slow        bool
@@ -38,9 +38,9 @@ type bufferedChunk struct {
 	release func()
 }
 
-func (s *Service) newChunker(ctx context.Context, from io.Reader, chunkLength int64) (*chunker, error) {
-	onDisk, err := s.newScratchFile(ctx)
-	return &chunker{Service: s, from: bufio.NewReaderSize(from, 1), chunkLength: chunkLength, onDisk: onDisk}, err
+func (r *receiver) newChunker(ctx context.Context, from io.Reader, chunkLength int64) (*chunker, error) {
+	onDisk, err := r.scratch.newFile(ctx)
+	return &chunker{receiver: r, from: bufio.NewReaderSize(from, 1), chunkLength: chunkLength, onDisk: onDisk}, err
 }
 
 // next returns errBodyEnded at the end of the body.
@@ -59,14 +59,14 @@ func (in *chunker) next(ctx context.Context) (bufferedChunk, error) {
 		}
 		return in.drain(ctx, length)
 	}
-	a := in.newBufferedChunk(memory.Release)
+	chunk := in.newBufferedChunk(memory.Release)
 	var err error
-	if a.data, err = fill(a.data, in.from); err != nil {
-		a.release()
+	if chunk.data, err = fill(chunk.data, in.from); err != nil {
+		chunk.release()
 		return bufferedChunk{}, brokenBody(err)
 	}
 	in.slow = in.rt.Elapsed()-began > slowClient
-	return a, nil
+	return chunk, nil
 }
 
 func (in *chunker) newBufferedChunk(giveBack func()) bufferedChunk {
@@ -99,15 +99,15 @@ func (in *chunker) gatherOnDisk() (length int64, err error) {
 
 // drain waits only for chunks that the stores are taking, never for a client.
 func (in *chunker) drain(ctx context.Context, length int64) (bufferedChunk, error) {
-	turn, err := in.draining.Acquire(ctx, flowKeyOf(ctx), 1)
+	permit, err := in.draining.Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
 		return bufferedChunk{}, err
 	}
-	a := in.newBufferedChunk(turn.Release)
-	a.data = a.data[:length]
-	if _, err := in.onDisk.file.ReadAt(a.data, 0); err != nil {
-		a.release()
+	chunk := in.newBufferedChunk(permit.Release)
+	chunk.data = chunk.data[:length]
+	if _, err := in.onDisk.file.ReadAt(chunk.data, 0); err != nil {
+		chunk.release()
 		return bufferedChunk{}, fmt.Errorf("read a chunk of a long body back: %w", err)
 	}
-	return a, nil
+	return chunk, nil
 }

@@ -37,7 +37,7 @@ var errGuessedTag = fmt.Errorf("%w: a key that may not read can name only * or a
 var ErrLongKey = fmt.Errorf("%w: a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
 
 // UnmetError is an ErrConditionFailed with the file that the condition was held
-// against, or nil if the name was free. A later look may find another.
+// against, or nil if the name was free. A later lookup may find another.
 type UnmetError struct{ Found *catalog.Info }
 
 func (*UnmetError) Error() string { return ErrConditionFailed.Error() }

@@ -9,18 +9,22 @@ func (s *Service) resize(bytes int64, limits ...**flow.Limit) {
 }
 
 // LimitMemory lets a test reach the limits with few bytes.
-func (s *Service) LimitMemory(bytes int64) { s.resize(bytes, &s.stagingMemory, &s.readMemory) }
+func (s *Service) LimitMemory(bytes int64) {
+	s.resize(bytes, &s.receiver.smallMemory, &s.finder.memory)
+}
 
 // LimitBorrowing sets the memory that only makes long bodies and reads faster.
-func (s *Service) LimitBorrowing(bytes int64) { s.resize(bytes, &s.streamMemory, &s.readAheadMemory) }
+func (s *Service) LimitBorrowing(bytes int64) {
+	s.resize(bytes, &s.receiver.streamMemory, &s.fetcher.readAheadMemory)
+}
 
 // Reserved is all the memory and temporary files that requests hold.
 func (s *Service) Reserved() (held int64) {
-	for _, limit := range []*flow.Limit{s.stagingMemory, s.streamMemory, s.scratchFiles, s.readMemory, s.readAheadMemory} {
+	for _, limit := range []*flow.Limit{s.receiver.smallMemory, s.receiver.streamMemory, s.scratch.openFiles, s.finder.memory, s.fetcher.readAheadMemory} {
 		held += limit.Usage().Held
 	}
 	return held
 }
 
 // ScratchFiles lists the gateway's temporary files.
-func (s *Service) ScratchFiles() ([]string, error) { return s.scratch.List() }
+func (s *Service) ScratchFiles() ([]string, error) { return s.scratch.dir.List() }

@@ -1,12 +1,23 @@
 // Package files is a gateway's write and read paths. It keeps nothing that
 // matters: bytes go to the stores first, and then one commit in a shard makes
 // them part of a file.
+//
+// A Service checks each request, and hands it to these parts:
+//
+//	receiver   body.go     reads a short body into memory, and streams a long one to the stores
+//	committer  commit.go   commits a write in its shard, and retries it through redirects
+//	stager     stage.go    batches short bodies into staging slabs, and group-commits them
+//	finder     find.go     looks a file up, and fetches the layout of one version
+//	fetcher    read.go     reads that version's bytes from the stores, with read-ahead
+//	watcher    watches.go  waits for a file to change, with one long poll for all its followers
+//	lister     list.go     merges the shards' names into the pages of a listing
 package files
 
 import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/lease"
@@ -23,33 +34,38 @@ const (
 	// upload has up to 8 MiB.
 	MaxScratchFiles = 2048
 
-	// retryTimeout bounds the rounds that one request makes between shards.
+	// retryTimeout bounds how long one request follows redirects between shards.
 	retryTimeout = 20 * time.Second
 )
 
 // Service serves files.
 type Service struct {
-	rt      task.Runtime
-	meta    *meta.Client
-	session *lease.Session
-	chunks  *chunks.Client
-	// scratch holds layouts that are too long for memory, and the chunks of slow bodies.
-	scratch disk.Dir
+	*router
+	receiver  *receiver
+	committer *committer
+	stager    *stager
+	finder    *finder
+	fetcher   *fetcher
+	watcher   *watcher
+	lister    *lister
 
-	pacer                     pacer
-	smallWrites, mediumWrites *task.Batcher[*writeGroup]
-	readThrottle              readThrottle
-	watches                   watches
-	buffers                   rpc.BufferPool
-	limits
+	scratch *scratchSpace
+	buffers rpc.BufferPool
+	// These limit AppendBatch, Decode, Follow and Layout.
+	batchMemory, decodingMemory, follows, layouts *flow.Limit
 }
 
 // NewService returns a Service that keeps temporary files in scratch.
 func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, scratch disk.Dir) (*Service, error) {
-	s := &Service{rt: rt, meta: metadata, session: session, chunks: data, scratch: scratch, limits: newLimits(rt, metadata.Shards())}
-	paced := smallLimits
-	s.pacer.writeTime = task.NewQuantile(2, moderatePace)
-	s.pacer.rt, s.pacer.meta, paced.Pace = rt, metadata, s.pacer.pace
-	s.smallWrites, s.mediumWrites = s.newStager(paced), s.newStager(mediumLimits)
+	ro, throttle := &router{rt, metadata, session}, &readThrottle{}
+	s := &Service{router: ro, scratch: &scratchSpace{rt: rt, dir: scratch}}
+	s.receiver = &receiver{router: ro, chunks: data, buffers: &s.buffers, scratch: s.scratch}
+	s.stager = newStager(ro, data, throttle)
+	s.committer = &committer{router: ro, stager: s.stager}
+	s.finder = &finder{router: ro, scratch: s.scratch}
+	s.fetcher = &fetcher{rt: rt, finder: s.finder, chunks: data, buffers: &s.buffers, throttle: throttle}
+	s.watcher = &watcher{router: ro, fetcher: s.fetcher, watches: map[watchID]*watch{}}
+	s.lister = &lister{router: ro, finder: s.finder}
+	s.setLimits()
 	return s, removeScratchFiles(scratch)
 }

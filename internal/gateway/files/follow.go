@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
-
-const followerTimeout = 10 * time.Minute
 
 // FollowEnd is why following a file ended.
 type FollowEnd string
@@ -48,7 +44,7 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 		if err != nil {
 			return "", err
 		}
-		r, err = s.openNext(ctx, target, Range{r.Range.To, entry.MaxSize}, watchID{last.File, target.Origin, last.Version, confinement(ctx, name)})
+		r, err = s.watcher.openNext(ctx, target, Range{r.Range.To, entry.MaxSize}, watchID{last.File, target.Origin, last.Version, confinement(ctx, name)})
 		switch {
 		case errors.Is(err, ErrNotFound):
 			return s.whyGone(ctx, last), nil
@@ -61,18 +57,6 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 			return Changed, nil
 		}
 		last = r.Info
-	}
-}
-
-// openWithRetry outwaits an overload. One large append makes all of a file's
-// followers want memory at once, and it is too late to tell them to come back.
-func (s *Service) openWithRetry(ctx context.Context, target *catalog.Target, part Range, ask asker) (*Reader, error) {
-	backoff := task.Backoff{First: 10 * time.Millisecond, Longest: time.Second}
-	for deadline := s.rt.Elapsed() + followerTimeout; ; {
-		r, err := s.open(ctx, target, part, ask)
-		if !errors.Is(err, ErrOverloaded) || s.rt.Elapsed() > deadline || !backoff.Sleep(ctx, s.rt) {
-			return r, err
-		}
 	}
 }
 

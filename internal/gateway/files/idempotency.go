@@ -18,7 +18,7 @@ import (
 // covers its body and headers. A request with the same key is a repeat if it has the same
 // fingerprint, and is refused otherwise.
 
-// identify gives a write whose body is in its key and its fingerprints. They cover what a
+// identify sets the key and the fingerprints of a write, once its body is in. They cover what a
 // request asks for, not how that was spelt or encoded.
 func (s *Service) identify(w *write) {
 	r := w.request

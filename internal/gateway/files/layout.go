@@ -20,12 +20,12 @@ func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.I
 	if err := s.checkName(ctx, name); err != nil {
 		return nil, err
 	}
-	turn, err := s.layouts.Acquire(ctx, flowKeyOf(ctx), 1)
+	permit, err := s.layouts.Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
 		return nil, err
 	}
-	defer turn.Release()
-	v, err := s.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}, Limit: catalog.MaxPage, To: entry.MaxSize, Detail: true}, s.ask)
+	defer permit.Release()
+	v, err := s.finder.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}, Limit: catalog.MaxPage, To: entry.MaxSize, Detail: true}, s.finder.ask)
 	if err != nil {
 		return nil, err
 	}
@@ -47,17 +47,17 @@ func (s *Service) Layout(ctx context.Context, name string, begin func(*catalog.I
 		}
 		slabs := map[uint64]PlacedExtent{}
 		for _, hold := range page.Holds {
-			piece := PlacedExtent{Until: hold.Until, Stores: []string{}}
+			placed := PlacedExtent{Until: hold.Until, Stores: []string{}}
 			for _, place := range records.Found[hold.Slab].GetCopies() {
-				piece.Stores = append(piece.Stores, place.Store)
+				placed.Stores = append(placed.Stores, place.Store)
 			}
-			slabs[hold.Slab] = piece
+			slabs[hold.Slab] = placed
 		}
 		digester.Add(page.Extents)
 		for _, x := range page.Extents {
-			piece := slabs[x.Chunk.Slab]
-			piece.Extent = x
-			if err := visit(piece); err != nil {
+			placed := slabs[x.Chunk.Slab]
+			placed.Extent = x
+			if err := visit(placed); err != nil {
 				return nil, err
 			}
 		}

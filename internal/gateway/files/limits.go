@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -15,83 +14,65 @@ const (
 	memoryWait = 2 * time.Second
 	// turnWait is how long it waits for its turn at the shards. That outlasts an election.
 	turnWait = 5 * time.Second
-	// mostWaiting is how many requests of one key may wait for each limit.
+	// mostWaiting is how many requests of one access key may wait for each limit.
 	mostWaiting = 4096
 )
 
-// limits are what a gateway shares between keys. Each kind of request has its own, so
-// that none can starve another. docs/guarantees.md lists them for operators.
-type limits struct {
-	// These count bytes of memory.
-	stagingMemory, batchMemory, decodingMemory, readMemory *flow.Limit
-	// No request depends on these bytes: they only make it faster.
-	streamMemory, readAheadMemory *flow.Limit
-	// scratchFiles counts the temporary files that requests may have open.
-	scratchFiles *flow.Limit
-	// draining counts the chunks from those files that are on their way to the stores.
-	draining *flow.Limit
-
-	// The queues on the way to the stores and the shards serve in order of arrival, and
-	// know no keys. These limits keep one key from filling them.
-	staging          *flow.Shedder
-	fetches, follows *flow.Limit
-	// lookups and changes have one for each shard, so that a stopped shard holds up no other.
-	lookups, changes []*flow.Limit
-	// Each of these requests keeps a core busy for as long as it runs, so few run at once.
-	listings, scans, layouts *flow.Limit
-}
-
-func newLimits(rt task.Runtime, shards int) limits {
+// setLimits is the gateway's admission control. Access keys share each limit fairly, which the
+// queues behind them cannot do: those serve in order of arrival. Each kind of request has limits
+// of its own, so that none can starve another. docs/guarantees.md lists them for operators.
+func (s *Service) setLimits() {
 	limit := func(capacity int64, wait time.Duration) *flow.Limit {
-		return flow.NewLimit(rt, flow.Config{Capacity: capacity, Queue: mostWaiting, Wait: wait})
+		return flow.NewLimit(s.rt, flow.Config{Capacity: capacity, Queue: mostWaiting, Wait: wait})
 	}
-	l := limits{
-		stagingMemory:   limit(256<<20, memoryWait),
-		batchMemory:     limit(256<<20, memoryWait),
-		decodingMemory:  limit(256<<20, memoryWait),
-		readMemory:      limit(512<<20, memoryWait),
-		streamMemory:    limit(512<<20, 0),
-		readAheadMemory: limit(256<<20, 0),
-		scratchFiles:    limit(MaxScratchFiles, memoryWait),
-		draining:        flow.NewSemaphore(rt, 16),
+	// These count bytes of memory.
+	s.receiver.smallMemory = limit(256<<20, memoryWait)
+	s.batchMemory = limit(256<<20, memoryWait)
+	s.decodingMemory = limit(256<<20, memoryWait)
+	s.finder.memory = limit(512<<20, memoryWait)
+	// No request waits for these bytes: they only make it faster.
+	s.receiver.streamMemory = limit(512<<20, 0)
+	s.fetcher.readAheadMemory = limit(256<<20, 0)
 
-		staging: flow.NewShedder(rt, flow.Config{Capacity: int64(smallLimits.QueueWeight), Queue: mostWaiting, Wait: turnWait}),
-		fetches: flow.NewSemaphore(rt, 1024),
-		follows: limit(12<<10, 0), // Each may have a call waiting at a meta node, which takes 16,384 from a gateway.
-		lookups: make([]*flow.Limit, shards+1),
-		changes: make([]*flow.Limit, shards+1),
+	s.scratch.openFiles = limit(MaxScratchFiles, memoryWait)
+	s.receiver.draining = flow.NewSemaphore(s.rt, 16)
 
-		listings: limit(32, turnWait),
-		scans:    limit(4, turnWait),
-		layouts:  limit(4, turnWait),
+	// These keep one access key from filling the queues on the way to the stores and the shards.
+	s.stager.admission = flow.NewShedder(s.rt, flow.Config{Capacity: int64(smallLimits.QueueWeight), Queue: mostWaiting, Wait: turnWait})
+	s.fetcher.fetches = flow.NewSemaphore(s.rt, 1024)
+	s.follows = limit(12<<10, 0) // Each may have a call waiting at a meta node, which takes 16,384 from a gateway.
+	for range s.meta.Shards() + 1 {
+		s.finder.lookups = append(s.finder.lookups, limit(256, turnWait))
+		s.committer.changes = append(s.committer.changes, limit(1024, turnWait))
 	}
-	for shard := range l.lookups {
-		l.lookups[shard], l.changes[shard] = limit(256, turnWait), limit(1024, turnWait)
-	}
-	return l
+
+	// Each of these requests keeps a core busy for as long as it runs, so few run at once.
+	s.lister.listings = limit(32, turnWait)
+	s.finder.scans = limit(4, turnWait)
+	s.layouts = limit(4, turnWait)
 }
 
 // Limits visits the limits by name, for metrics. Those of the shards share a name.
 func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
 	for name, limit := range map[string]*flow.Limit{
-		"write_memory": s.stagingMemory, "batch_memory": s.batchMemory, "read_memory": s.readMemory,
-		"upload_memory": s.streamMemory, "read_ahead_memory": s.readAheadMemory, "temporary_files": s.scratchFiles,
-		"decoding_memory": s.decodingMemory, "small_writes": s.staging.Limit, "fetches": s.fetches, "follows": s.follows,
-		"listings": s.listings, "long_layouts": s.scans, "layout_requests": s.layouts,
+		"write_memory": s.receiver.smallMemory, "batch_memory": s.batchMemory, "read_memory": s.finder.memory,
+		"upload_memory": s.receiver.streamMemory, "read_ahead_memory": s.fetcher.readAheadMemory, "temporary_files": s.scratch.openFiles,
+		"decoding_memory": s.decodingMemory, "small_writes": s.stager.admission.Limit, "fetches": s.fetcher.fetches, "follows": s.follows,
+		"listings": s.lister.listings, "long_layouts": s.finder.scans, "layout_requests": s.layouts,
 	} {
 		visit(name, limit)
 	}
-	for shard := 1; shard < len(s.lookups); shard++ {
-		visit("lookups", s.lookups[shard])
-		visit("changes", s.changes[shard])
+	for shard := 1; shard < len(s.finder.lookups); shard++ {
+		visit("lookups", s.finder.lookups[shard])
+		visit("changes", s.committer.changes[shard])
 	}
 }
 
-// flowKeyOf returns the key whose share of the limits a context's work counts against.
+// flowKeyOf returns the access key whose share of the limits a context's work counts against.
 func flowKeyOf(ctx context.Context) flow.Key { return keyring.From(ctx).FlowKey() }
 
 // changeWeight is what a command counts in its shard's limit of changes, by the work that
-// it can be. A small append or put counts only against the limit of staging.
+// it can be. A small append or put counts only against the stager's limit.
 func changeWeight(verb catalog.Verb) int64 {
 	switch verb {
 	case catalog.Verb_VERB_SET_EXPIRY, catalog.Verb_VERB_SET_TIER, catalog.Verb_VERB_TRUNCATE:
@@ -115,4 +96,4 @@ func ListedBytes(listed []Listed) (bytes int64) {
 }
 
 // fetchWeight is what a window counts in the limit of fetches.
-func fetchWeight(pieces, bytes int) int64 { return int64(min(1+pieces/8+bytes/(128<<10), 128)) }
+func fetchWeight(extents, bytes int) int64 { return int64(min(1+extents/8+bytes/(128<<10), 128)) }

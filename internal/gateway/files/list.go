@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -45,7 +46,7 @@ func (s *Service) Browse(ctx context.Context, l Listing) (listed []Listed, more 
 	if err := s.checkListing(ctx, l); err != nil {
 		return nil, false, err
 	}
-	return s.list(ctx, l, l.Bucket+"/", l.Bucket+"/"+l.After)
+	return s.lister.list(ctx, l, l.Bucket+"/", l.Bucket+"/"+l.After)
 }
 
 func (s *Service) checkListing(ctx context.Context, l Listing) error {
@@ -55,23 +56,30 @@ func (s *Service) checkListing(ctx context.Context, l Listing) error {
 	return s.checkBucket(ctx, l.Bucket)
 }
 
-// list pages through the names that are a root and a key, from after a name on.
-func (s *Service) list(ctx context.Context, l Listing, root, after string) (listed []Listed, more bool, err error) {
-	turn, err := s.listings.Acquire(ctx, flowKeyOf(ctx), listingWeight(l.Limit))
+// lister makes listings, by scatter-gather over all shards.
+type lister struct {
+	*router
+	finder   *finder
+	listings *flow.Limit
+}
+
+// list returns a page of the names that begin with root and come after a name. Their keys leave root out.
+func (ls *lister) list(ctx context.Context, l Listing, root, after string) (listed []Listed, more bool, err error) {
+	permit, err := ls.listings.Acquire(ctx, flowKeyOf(ctx), listingWeight(l.Limit))
 	if err != nil {
 		return nil, false, err
 	}
-	defer turn.Release()
+	defer permit.Release()
 	limit, query := min(l.Limit, MaxListed), &catalog.List{Prefix: root + l.Prefix, Delimiter: l.Delimiter}
 	ctx = keyring.Without(ctx) // A link to a file of another bucket is listed like any name.
-	// Each round that finds dead candidates takes more spare ones, so that a long run of them costs few rounds.
-	for cursor, spare := query.Past(after), 0; len(listed) <= limit; spare = min(2*spare+8, catalog.MaxListPage) {
-		wanted := limit + 1 - len(listed) + spare
-		candidates, err := s.mergeShards(ctx, query, cursor, wanted)
+	// Each round that finds dead candidates asks for more extra ones, so that a long run of them costs few rounds.
+	for cursor, extra := query.Past(after), 0; len(listed) <= limit; extra = min(2*extra+8, catalog.MaxListPage) {
+		wanted := limit + 1 - len(listed) + extra
+		candidates, err := ls.mergeShards(ctx, query, cursor, wanted)
 		if err != nil {
 			return nil, false, err
 		}
-		if err := s.confirm(ctx, candidates); err != nil {
+		if err := ls.confirm(ctx, candidates); err != nil {
 			return nil, false, err
 		}
 		for _, c := range candidates {
@@ -105,17 +113,17 @@ func (c *candidate) describe(root string) Listed {
 	return Listed{Key: name[len(root):], Size: c.info.Size, Info: c.info, Upload: upload}
 }
 
-// confirm finds out whether the candidates are live that no shard has vouched for.
-func (s *Service) confirm(ctx context.Context, candidates []*candidate) error {
+// confirm checks the candidates that no shard has yet reported as live.
+func (ls *lister) confirm(ctx context.Context, candidates []*candidate) error {
 	open := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.live })
-	return s.eachUntilError(len(open), func(i int) (err error) {
+	return ls.eachUntilError(len(open), func(i int) (err error) {
 		c := open[i]
 		if c.shards == nil {
-			c.info, err = s.statIfLive(ctx, c.name)
+			c.info, err = ls.statIfLive(ctx, c.name)
 			c.live = c.info != nil
 		}
 		for _, shard := range c.shards {
-			if c.live, err = s.hasLiveName(ctx, shard, c.name); c.live || err != nil {
+			if c.live, err = ls.hasLiveName(ctx, shard, c.name); c.live || err != nil {
 				break
 			}
 		}
@@ -124,9 +132,9 @@ func (s *Service) confirm(ctx context.Context, candidates []*candidate) error {
 }
 
 // hasLiveName reports whether a shard has a live name that begins with a prefix.
-func (s *Service) hasLiveName(ctx context.Context, shard uint32, prefix string) (bool, error) {
+func (ls *lister) hasLiveName(ctx context.Context, shard uint32, prefix string) (bool, error) {
 	for query := (&catalog.List{Prefix: prefix, Limit: 1}); ; {
-		answer, err := s.meta.Ask(ctx, shard, query.Query())
+		answer, err := ls.meta.Ask(ctx, shard, query.Query())
 		if err != nil {
 			return false, err
 		}
@@ -134,7 +142,7 @@ func (s *Service) hasLiveName(ctx context.Context, shard uint32, prefix string) 
 			if l.Info != nil {
 				return true, nil
 			}
-			if info, err := s.statIfLive(ctx, l.Name); info != nil || err != nil {
+			if info, err := ls.statIfLive(ctx, l.Name); info != nil || err != nil {
 				return info != nil, err
 			}
 		}
@@ -146,8 +154,8 @@ func (s *Service) hasLiveName(ctx context.Context, shard uint32, prefix string) 
 }
 
 // statIfLive returns nil for a name that is free.
-func (s *Service) statIfLive(ctx context.Context, name string) (*catalog.Info, error) {
-	info, err := s.stat(ctx, name)
+func (ls *lister) statIfLive(ctx context.Context, name string) (*catalog.Info, error) {
+	info, err := ls.finder.stat(ctx, name)
 	if errors.Is(err, ErrNotFound) {
 		return nil, nil
 	}
@@ -155,9 +163,9 @@ func (s *Service) statIfLive(ctx context.Context, name string) (*catalog.Info, e
 }
 
 // eachUntilError does a listing's work for 0 to count-1, and starts no more after an error.
-func (s *Service) eachUntilError(count int, work func(i int) error) error {
+func (ls *lister) eachUntilError(count int, work func(i int) error) error {
 	var failure atomic.Pointer[error]
-	task.Each(s.rt, count, queriesPerListing, func(i int) {
+	task.Each(ls.rt, count, queriesPerListing, func(i int) {
 		if failure.Load() != nil {
 			return
 		}

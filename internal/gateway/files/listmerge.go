@@ -37,23 +37,23 @@ type shardCursor struct {
 }
 
 // mergeShards returns the next candidates in order. They are fewer than wanted only if there are no more.
-func (s *Service) mergeShards(ctx context.Context, query *catalog.List, after string, wanted int) ([]*candidate, error) {
+func (ls *lister) mergeShards(ctx context.Context, query *catalog.List, after string, wanted int) ([]*candidate, error) {
 	m := &pageMerge{wanted: wanted, byEnd: map[string]*candidate{}}
-	behind := make([]shardCursor, s.meta.Shards())
+	behind := make([]shardCursor, ls.meta.Shards())
 	// The first shard to report a group is asked to confirm it, so listings take turns in where they begin.
-	first := int(s.rt.Random() % uint64(len(behind)))
+	first := int(ls.rt.Random() % uint64(len(behind)))
 	for i := range behind {
 		behind[i] = shardCursor{shard: uint32((first+i)%len(behind) + 1), reached: after}
 	}
 	var page []*candidate
 	for round, limit := 0, likelyShare(wanted, len(behind)); len(behind) > 0; round, limit = round+1, min(3*limit, catalog.MaxListPage) {
-		if err := s.eachUntilError(len(behind), func(i int) error {
+		if err := ls.eachUntilError(len(behind), func(i int) error {
 			c := &behind[i]
 			next := &catalog.List{
 				Prefix: query.Prefix, Delimiter: query.Delimiter, ConfirmGroups: round == 0,
 				After: []byte(c.reached), Through: m.bound(), Limit: int32(limit),
 			}
-			answer, err := s.meta.Ask(ctx, c.shard, next.Query())
+			answer, err := ls.meta.Ask(ctx, c.shard, next.Query())
 			if err == nil {
 				c.reached, c.exhausted = string(answer.LastName), !answer.More
 				m.add(c.shard, answer)

@@ -12,10 +12,10 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// An upload in parts lives in a shard, as catalog/parts.go lays out, so any gateway
+// A multipart upload lives in a shard, as catalog/parts.go lays out, so any gateway
 // can go on with it. Each method takes the name that it is meant for, and its id.
 
-// BeginUpload returns the id of a new upload, which has a label and a tier. If it
+// BeginUpload returns the id of a new upload, which has attributes and a tier. If it
 // is abandoned it expires, as the rules say. Repeats under one idempotency key get one upload.
 func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, attributes *entry.Attributes, tier entry.Tier) (string, error) {
 	if err := s.checkName(ctx, name); err != nil {
@@ -88,14 +88,18 @@ func (s *Service) FindUpload(ctx context.Context, name, id string, after int64, 
 	if err != nil {
 		return Upload{}, err
 	}
-	turn, err := s.listings.Acquire(ctx, flowKeyOf(ctx), listingWeight(limit))
+	return s.lister.listParts(ctx, name, after, limit)
+}
+
+func (ls *lister) listParts(ctx context.Context, name string, after int64, limit int) (Upload, error) {
+	permit, err := ls.listings.Acquire(ctx, flowKeyOf(ctx), listingWeight(limit))
 	if err != nil {
 		return Upload{}, err
 	}
-	defer turn.Release()
+	defer permit.Release()
 	parts := &catalog.ListParts{Name: name, After: min(after, catalog.MaxParts), Limit: int32(min(limit, catalog.MaxParts))}
-	v, err := s.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}}, func(ctx context.Context, shard uint32, _ *catalog.FileQuery) (*catalog.Answer, error) {
-		return s.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Parts{Parts: parts}})
+	v, err := ls.finder.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}}, func(ctx context.Context, shard uint32, _ *catalog.FileQuery) (*catalog.Answer, error) {
+		return ls.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Parts{Parts: parts}})
 	})
 	if err != nil {
 		return Upload{}, aboutUpload(err)
@@ -105,7 +109,7 @@ func (s *Service) FindUpload(ctx context.Context, name, id string, after int64, 
 }
 
 // BrowseUploads is Browse for unfinished uploads, which sort by key and then by age.
-// If afterID is set, the listing's After is not passed until that upload is.
+// If afterID is set, the page begins behind that upload of the key After, and not behind all of them.
 func (s *Service) BrowseUploads(ctx context.Context, l Listing, afterID string) (listed []Listed, more bool, err error) {
 	if err := s.checkListing(ctx, l); err != nil {
 		return nil, false, err
@@ -115,7 +119,7 @@ func (s *Service) BrowseUploads(ctx context.Context, l Listing, afterID string) 
 	} else if !isUploadID(afterID) {
 		return nil, false, fmt.Errorf("%w: %q is not the id of an upload", ErrInvalid, afterID)
 	}
-	return s.list(ctx, l, entry.UploadMark+l.Bucket+"/", entry.UploadName(l.Bucket+"/"+l.After, afterID))
+	return s.lister.list(ctx, l, entry.UploadMark+l.Bucket+"/", entry.UploadName(l.Bucket+"/"+l.After, afterID))
 }
 
 func isUploadID(id string) bool {

@@ -12,7 +12,7 @@ import (
 )
 
 // checkName accepts "bucket/key" in a bucket that exists.
-func (s *Service) checkName(ctx context.Context, name string) error {
+func (ro *router) checkName(ctx context.Context, name string) error {
 	bucket, key, _ := strings.Cut(name, "/")
 	if len(key) > MaxKeyBytes {
 		return ErrLongKey
@@ -20,14 +20,14 @@ func (s *Service) checkName(ctx context.Context, name string) error {
 	if key == "" || !utf8.ValidString(key) {
 		return fmt.Errorf("%w: a name is bucket/key, and a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
 	}
-	return s.checkBucket(ctx, bucket)
+	return ro.checkBucket(ctx, bucket)
 }
 
-func (s *Service) checkBucket(ctx context.Context, bucket string) error {
-	if s.meta.Roster().HasBucket(bucket) {
+func (ro *router) checkBucket(ctx context.Context, bucket string) error {
+	if ro.meta.Roster().HasBucket(bucket) {
 		return nil
 	}
-	_, err := RosterWith(ctx, s.meta, bucket)
+	_, err := RosterWith(ctx, ro.meta, bucket)
 	return err
 }
 
@@ -43,8 +43,8 @@ func RosterWith(ctx context.Context, metadata *meta.Client, bucket string) (*ros
 // rosterVersionFor returns the version of the gateway's roster, or zero if the name's bucket is
 // missing there or is being deleted. A shard binds no name on the word of a version from before
 // the last deletion began. This and keepBucket are a writer's part in buckets/delete.go.
-func (s *Service) rosterVersionFor(name string) uint64 {
-	if r, bucket := s.meta.Roster(), bucketOf(name); r.HasBucket(bucket) && r.DeleteIntentOf(bucket) == nil {
+func (ro *router) rosterVersionFor(name string) uint64 {
+	if r, bucket := ro.meta.Roster(), bucketOf(name); r.HasBucket(bucket) && r.DeleteIntentOf(bucket) == nil {
 		return r.Version
 	}
 	return 0
@@ -52,11 +52,11 @@ func (s *Service) rosterVersionFor(name string) uint64 {
 
 // keepBucket is called when a shard has found the gateway's roster too old. It fetches the
 // newest, and cancels the deletion of the name's bucket if one has begun.
-func (s *Service) keepBucket(ctx context.Context, name string) error {
+func (ro *router) keepBucket(ctx context.Context, name string) error {
 	bucket := bucketOf(name)
-	current, err := RosterWith(ctx, s.meta, bucket)
+	current, err := RosterWith(ctx, ro.meta, bucket)
 	if err == nil && current.DeleteIntentOf(bucket) != nil {
-		_, err = s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_CancelDeleteBucket{CancelDeleteBucket: bucket}})
+		_, err = ro.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_CancelDeleteBucket{CancelDeleteBucket: bucket}})
 	}
 	return err
 }

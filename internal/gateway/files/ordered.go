@@ -21,93 +21,93 @@ func (a *batchedAppend) conclude(result *catalog.Result, err error) {
 }
 
 // orderedAppends is a batch's undecided appends to one name. Each attempt has them all in
-// one slab and one log entry, so what sends one on a detour stops those behind it
+// one slab and one log entry. So when one is redirected, those behind it are stopped
 // too, and none overtakes another.
 type orderedAppends struct {
 	appends []*batchedAppend
 	route   route
 	// refusal is why the name cannot be written at all.
 	refusal error
-	// redirect is the detour that the first member was told to take.
+	// redirect is the first redirect that the last attempt met.
 	redirect *catalog.Result
 }
 
-// takeReplies lets the members go that an attempt has decided. A refusal behind a
-// detour decides nothing: its condition may count on the appends before it.
-func (a *orderedAppends) takeReplies() {
-	a.redirect = nil
-	a.appends = slices.DeleteFunc(a.appends, func(m *batchedAppend) bool {
-		result, err := m.take(m.reply)
-		if err == nil && a.redirect == nil && isRedirect(result.Outcome) {
-			a.redirect = result
+// takeReplies drops the appends that an attempt has decided. A refusal behind a
+// redirect decides nothing, because its condition may count on the appends before it.
+func (group *orderedAppends) takeReplies() {
+	group.redirect = nil
+	group.appends = slices.DeleteFunc(group.appends, func(a *batchedAppend) bool {
+		result, err := a.take(a.reply)
+		if err == nil && group.redirect == nil && isRedirect(result.Outcome) {
+			group.redirect = result
 		}
-		if a.redirect != nil && result.GetOutcome() != catalog.Outcome_OUTCOME_DONE {
+		if group.redirect != nil && result.GetOutcome() != catalog.Outcome_OUTCOME_DONE {
 			return false
 		}
-		m.conclude(result, err)
+		a.conclude(result, err)
 		return true
 	})
 }
 
-// commitInOrder takes a convoy through its detours, until every member is decided.
-func (s *Service) commitInOrder(ctx context.Context, c *orderedAppends) {
-	for len(c.appends) > 0 {
+// commitInOrder follows the redirects of a group of appends, until all are decided.
+func (c *committer) commitInOrder(ctx context.Context, group *orderedAppends) {
+	for len(group.appends) > 0 {
 		var err error
-		if c.redirect.Outcome == catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS {
-			err = s.dropReplayed(ctx, c)
+		if group.redirect.Outcome == catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS {
+			err = c.dropReplayed(ctx, group)
 		} else {
-			err = s.redirect(ctx, &c.route, c.redirect)
+			err = c.redirect(ctx, &group.route, group.redirect)
 		}
 		if err != nil {
-			for _, m := range c.appends {
-				m.conclude(nil, err)
+			for _, a := range group.appends {
+				a.conclude(nil, err)
 			}
 			return
 		}
-		if len(c.appends) > 0 {
-			s.attemptTogether(ctx, c)
-			c.takeReplies()
+		if len(group.appends) > 0 {
+			c.attemptTogether(ctx, group)
+			group.takeReplies()
 		}
 	}
 }
 
-// dropReplayed lets the members go that a former shard of the name has decided.
-func (s *Service) dropReplayed(ctx context.Context, c *orderedAppends) error {
-	writes := make([]*write, len(c.appends))
-	for i, m := range c.appends {
-		writes[i] = &m.write
+// dropReplayed drops the appends that a previous shard of the name has decided.
+func (c *committer) dropReplayed(ctx context.Context, group *orderedAppends) error {
+	writes := make([]*write, len(group.appends))
+	for i, a := range group.appends {
+		writes[i] = &a.write
 	}
-	replayed, err := s.checkPreviousShards(ctx, &c.route, c.redirect.Binding, writes...)
+	replayed, err := c.checkPreviousShards(ctx, &group.route, group.redirect.Binding, writes...)
 	var undecided []*batchedAppend
-	for i, m := range c.appends {
+	for i, a := range group.appends {
 		if replayed[i] != nil {
-			m.conclude(replayed[i], nil)
+			a.conclude(replayed[i], nil)
 		} else {
-			undecided = append(undecided, m)
+			undecided = append(undecided, a)
 		}
 	}
-	c.appends = undecided
+	group.appends = undecided
 	return err
 }
 
-func (s *Service) attemptTogether(ctx context.Context, c *orderedAppends) {
-	writes := make([]*write, len(c.appends))
-	for i, m := range c.appends {
-		m.route, writes[i] = c.route, &m.write
-		m.attempt++
+func (c *committer) attemptTogether(ctx context.Context, group *orderedAppends) {
+	writes := make([]*write, len(group.appends))
+	for i, a := range group.appends {
+		a.route, writes[i] = group.route, &a.write
+		a.attempt++
 	}
-	if c.redirect.Outcome == catalog.Outcome_OUTCOME_FENCED {
+	if group.redirect.Outcome == catalog.Outcome_OUTCOME_FENCED {
 		for _, w := range writes {
 			w.body.releaseChunks()
 		}
-		s.stageAndCommit(writes...)
+		c.stager.stageAndCommit(writes...)
 		return
 	}
 	commands := make([]*catalog.Command, len(writes))
 	for i, w := range writes {
-		commands[i] = w.command(s.session.Holder())
+		commands[i] = w.command(c.session.Holder())
 	}
-	reply := s.meta.Commit(ctx, s.shardOf(c.route.target), commands...)
+	reply := c.meta.Commit(ctx, c.shardOf(group.route.target), commands...)
 	for i, w := range writes {
 		w.reply = shareOf(reply, i)
 	}

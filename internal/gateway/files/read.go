@@ -7,6 +7,8 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -18,12 +20,23 @@ const (
 	// The one that the client is taking counts among them.
 	windowBytes  = 1 << 20
 	windowsAhead = 4
-	// Those are borrowed. A read's own memory is one small window, with which it goes on
-	// when its client is slow or stalled readers have all the rest.
+	// Those windows are borrowed from memory that all reads share. A read also owns one small
+	// window, with which it goes on when its client is slow or the shared memory is used up.
 	ownWindowBytes = windowBytes / 4
-	// startsOver is how often a read begins again whose version was reclaimed under it.
-	startsOver = 3
+	// maxRestarts is how often a read begins again because its version was reclaimed meanwhile.
+	maxRestarts = 3
 )
+
+// fetcher opens Readers, and holds what they share to fetch their bytes from the stores.
+type fetcher struct {
+	rt       task.Runtime
+	finder   *finder
+	chunks   *chunks.Client
+	buffers  *rpc.BufferPool
+	throttle *readThrottle
+	// fetches counts the windows that are being fetched. No read depends on readAheadMemory.
+	fetches, readAheadMemory *flow.Limit
+}
 
 // Reader reads one version of a file, whatever becomes of the file meanwhile. It
 // must be closed.
@@ -32,7 +45,7 @@ type Reader struct {
 	// Range is what will be read. It is empty if the one asked for lies past the end.
 	Range Range
 
-	service *Service
+	fetcher *fetcher
 	version *version
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -53,24 +66,24 @@ func (s *Service) Open(ctx context.Context, name string, part Range) (*Reader, e
 	if err := s.checkName(ctx, name); err != nil {
 		return nil, err
 	}
-	return s.open(ctx, &catalog.Target{Name: name}, part, s.ask)
+	return s.fetcher.open(ctx, &catalog.Target{Name: name}, part, s.finder.ask)
 }
 
-func (s *Service) open(ctx context.Context, target *catalog.Target, part Range, ask asker) (*Reader, error) {
+func (f *fetcher) open(ctx context.Context, target *catalog.Target, part Range, ask asker) (*Reader, error) {
 	for attempt := 0; ; attempt++ {
-		v, err := s.find(ctx, &catalog.FileQuery{Target: target, Limit: catalog.MaxPage, From: part.From, To: part.To}, ask)
+		v, err := f.finder.find(ctx, &catalog.FileQuery{Target: target, Limit: catalog.MaxPage, From: part.From, To: part.To}, ask)
 		if err != nil {
 			return nil, err
 		}
-		r := &Reader{Info: v.first.Result.Info, service: s, version: v, nextPage: v.pages(), offset: v.first.From}
+		r := &Reader{Info: v.first.Result.Info, fetcher: f, version: v, nextPage: v.pages(), offset: v.first.From}
 		r.Range = Range{v.first.From, max(v.first.To, v.first.From)}
 		r.ctx, r.cancel = context.WithCancel(ctx)
-		r.borrowed = s.readAheadMemory.Claim(flowKeyOf(ctx))
+		r.borrowed = f.readAheadMemory.Claim(flowKeyOf(ctx))
 		if err = r.start(); err == nil {
 			return r, nil
 		}
 		r.Close()
-		if !errors.Is(err, chunks.ErrGone) || attempt == startsOver {
+		if !errors.Is(err, chunks.ErrGone) || attempt == maxRestarts {
 			return nil, err
 		}
 	}
@@ -103,12 +116,12 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 		if err := keyring.From(r.ctx).Check(r.ctx); err != nil {
 			return written, err
 		}
-		began := r.service.rt.Elapsed()
+		began := r.fetcher.rt.Elapsed()
 		count, err := w.Write(data)
 		if written += int64(count); err != nil {
 			return written, err
 		}
-		r.slow = r.service.rt.Elapsed()-began > slowClient
+		r.slow = r.fetcher.rt.Elapsed()-began > slowClient
 		r.release(next)
 		if err := r.fetchAhead(); err != nil {
 			return written, err

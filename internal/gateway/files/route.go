@@ -8,8 +8,17 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/metadata/meta"
 )
+
+// router sends a request to the right shard, and follows the redirects that shards answer
+// with. It has no state of its own, and the parts that talk to shards embed it.
+type router struct {
+	rt      task.Runtime
+	meta    *meta.Client
+	session *lease.Session
+}
 
 // route is a request's way from a name's shard to its file's.
 type route struct {
@@ -18,28 +27,30 @@ type route struct {
 	backoff  task.Backoff
 }
 
-func (s *Service) newRoute(target *catalog.Target) route {
-	return route{s.stampVersions(target), s.rt.Elapsed() + retryTimeout, task.Backoff{First: time.Millisecond, Longest: 200 * time.Millisecond}}
+func (ro *router) newRoute(target *catalog.Target) route {
+	return route{ro.stampVersions(target), ro.rt.Elapsed() + retryTimeout, task.Backoff{First: time.Millisecond, Longest: 200 * time.Millisecond}}
 }
 
-// stampVersions notes on a target what the gateway knows of its bucket.
-func (s *Service) stampVersions(target *catalog.Target) *catalog.Target {
-	target.Roster = s.rosterVersionFor(target.Name)
-	target.Rules = s.meta.Roster().RuleSet.GetRevision()
+// stampVersions puts the versions of the gateway's roster and rules on a target, so that
+// the shard can tell when either of the two is behind.
+func (ro *router) stampVersions(target *catalog.Target) *catalog.Target {
+	target.Roster = ro.rosterVersionFor(target.Name)
+	target.Rules = ro.meta.Roster().RuleSet.GetRevision()
 	return target
 }
 
 // shardOf returns the shard to ask next about a target.
-func (s *Service) shardOf(target *catalog.Target) uint32 {
+func (ro *router) shardOf(target *catalog.Target) uint32 {
 	if target.Pointer != nil {
 		return entry.ShardOf(target.Pointer.File)
 	}
-	return entry.ShardOfName(target.Name, s.meta.Shards())
+	return entry.ShardOfName(target.Name, ro.meta.Shards())
 }
 
-// redirect takes the turn that a result asks for, or returns the result as an error.
-func (s *Service) redirect(ctx context.Context, r *route, result *catalog.Result) error {
-	if s.rt.Elapsed() > r.deadline {
+// redirect prepares a route for the next attempt, as a shard's result asks. If the result
+// is no redirect, it returns it as an error.
+func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result) error {
+	if ro.rt.Elapsed() > r.deadline {
 		return fmt.Errorf("%w: gave up at %v", meta.ErrUnavailable, result.Outcome)
 	}
 	next := &catalog.Target{Name: r.target.Name, CheckedRevision: r.target.CheckedRevision}
@@ -52,30 +63,30 @@ func (s *Service) redirect(ctx context.Context, r *route, result *catalog.Result
 		}
 		next.Retired = r.target.Pointer.Generation
 	case catalog.Outcome_OUTCOME_BLOCKED:
-		r.backoff.Sleep(ctx, s.rt)
-		if err := s.meta.Unblock(ctx, result.Blocker); err != nil {
+		r.backoff.Sleep(ctx, ro.rt)
+		if err := ro.meta.Unblock(ctx, result.Blocker); err != nil {
 			return err
 		}
 	case catalog.Outcome_OUTCOME_STALE_ROSTER:
-		if err := s.keepBucket(ctx, next.Name); err != nil {
+		if err := ro.keepBucket(ctx, next.Name); err != nil {
 			return err
 		}
 	case catalog.Outcome_OUTCOME_STALE_RULES:
-		adopt := &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: s.meta.Roster().RuleSet}}
-		_, err := s.meta.Do(ctx, s.shardOf(r.target), adopt)
+		adopt := &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: ro.meta.Roster().RuleSet}}
+		_, err := ro.meta.Do(ctx, ro.shardOf(r.target), adopt)
 		return err
 	case catalog.Outcome_OUTCOME_BUSY:
 		return nil
 	case catalog.Outcome_OUTCOME_EDIT_PENDING:
-		return s.meta.FinishEdit(ctx, result.Editing, r.deadline)
+		return ro.meta.FinishEdit(ctx, result.Editing, r.deadline)
 	case catalog.Outcome_OUTCOME_ABORTED:
-		r.backoff.Sleep(ctx, s.rt)
+		r.backoff.Sleep(ctx, ro.rt)
 	case catalog.Outcome_OUTCOME_NO_LEASE, catalog.Outcome_OUTCOME_FENCED:
-		return s.session.Refresh(ctx, s.shardOf(r.target))
+		return ro.session.Refresh(ctx, ro.shardOf(r.target))
 	default:
 		return refusal(result)
 	}
-	r.target = s.stampVersions(next)
+	r.target = ro.stampVersions(next)
 	return nil
 }
 

@@ -8,9 +8,17 @@ import (
 
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 const scratchPrefix = "spool-"
+
+// scratchSpace holds layouts that are too long for memory, and the chunks of slow bodies.
+type scratchSpace struct {
+	rt        task.Runtime
+	dir       disk.Dir
+	openFiles *flow.Limit
+}
 
 // scratchFile is a temporary file, which the first write makes. It must be removed.
 type scratchFile struct {
@@ -20,9 +28,9 @@ type scratchFile struct {
 	claim flow.Claim
 }
 
-func (s *Service) newScratchFile(ctx context.Context) (scratchFile, error) {
-	claim, err := s.scratchFiles.Acquire(ctx, flowKeyOf(ctx), 1)
-	return scratchFile{dir: s.scratch, name: fmt.Sprintf("%s%016x", scratchPrefix, s.rt.Random()), claim: claim}, err
+func (s *scratchSpace) newFile(ctx context.Context) (scratchFile, error) {
+	claim, err := s.openFiles.Acquire(ctx, flowKeyOf(ctx), 1)
+	return scratchFile{dir: s.dir, name: fmt.Sprintf("%s%016x", scratchPrefix, s.rt.Random()), claim: claim}, err
 }
 
 func (f *scratchFile) writeAt(data []byte, offset int64) (err error) {

@@ -17,8 +17,8 @@ type spool struct {
 	ends []int64
 }
 
-func (s *Service) newSpool(ctx context.Context) (*spool, error) {
-	file, err := s.newScratchFile(ctx)
+func (s *scratchSpace) newSpool(ctx context.Context) (*spool, error) {
+	file, err := s.newFile(ctx)
 	return &spool{scratchFile: file, ends: []int64{0}}, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// A body of up to stagedBytes shares a staging slab with other files' writes.
-	// Those above smallBytes have lanes of their own, and delay no log record.
+	// Those above smallBytes are batched apart, so that they delay no short append.
 	smallBytes  = 64 << 10
 	stagedBytes = 1 << 20
 )
@@ -23,6 +24,26 @@ var (
 	smallLimits  = task.BatchLimits{Workers: 3, BatchWeight: 4 << 20, QueueWeight: 32 << 20}
 	mediumLimits = task.BatchLimits{Workers: 4, BatchWeight: 4 << 20, QueueWeight: 512 << 20}
 )
+
+// stager group-commits small writes. It batches those of many requests, appends each batch
+// to a staging slab, and then sends every shard its part of the batch.
+type stager struct {
+	*router
+	admission                 *flow.Shedder
+	pacer                     pacer
+	smallWrites, mediumWrites *task.Batcher[*writeGroup]
+	// readThrottle is told of the writes, so that long reads yield to them.
+	readThrottle *readThrottle
+}
+
+func newStager(ro *router, data *chunks.Client, throttle *readThrottle) *stager {
+	s := &stager{router: ro, readThrottle: throttle}
+	s.pacer = pacer{rt: ro.rt, meta: ro.meta, writeTime: task.NewQuantile(2, moderatePace)}
+	paced := smallLimits
+	paced.Pace = s.pacer.pace
+	s.smallWrites, s.mediumWrites = s.newBatcher(data, paced), s.newBatcher(data, mediumLimits)
+	return s
+}
 
 type commitReply = meta.Reply[*catalog.Result]
 
@@ -34,7 +55,7 @@ type writeGroup struct {
 	done       chan struct{}
 }
 
-// stagedWrite is a write in its parcel.
+// stagedWrite is a write in a batch.
 type stagedWrite struct {
 	*write
 	writeGroup *writeGroup
@@ -50,7 +71,7 @@ func (w stagedWrite) finish(reply commitReply) {
 
 // stageAndCommit writes small bodies to a staging slab, and makes one attempt to
 // commit them. It leaves each write its reply.
-func (s *Service) stageAndCommit(writes ...*write) {
+func (s *stager) stageAndCommit(writes ...*write) {
 	const bookkeepingBytes = 256
 	bytes, commandBytes := 0, 0
 	for _, w := range writes {
@@ -60,28 +81,28 @@ func (s *Service) stageAndCommit(writes ...*write) {
 			commandBytes += field.SizeVT()
 		}
 	}
-	// One limit stands for two queues: the small writes', and a shard's, which is an eighth
-	// as long. Medium writes are bounded by their memory.
-	stager, weight := s.smallWrites, 8*commandBytes+bytes
+	// This one limit protects two queues: the batcher's, and a shard's. The shard's is an eighth
+	// as long, so commands count eightfold. A medium write's bytes are bounded by its memory.
+	batcher, weight := s.smallWrites, 8*commandBytes+bytes
 	if bytes > smallBytes {
-		stager, weight = s.mediumWrites, 8*commandBytes
+		batcher, weight = s.mediumWrites, 8*commandBytes
 	}
-	turn, err := s.staging.Acquire(context.Background(), writes[0].request.sender.FlowKey(), int64(min(weight, smallLimits.QueueWeight/2)))
+	permit, err := s.admission.Acquire(context.Background(), writes[0].request.sender.FlowKey(), int64(min(weight, smallLimits.QueueWeight/2)))
 	if err != nil {
 		refuse(writes)
 		return
 	}
-	defer turn.Release()
+	defer permit.Release()
 	s.pacer.begin()
 	defer s.pacer.end()
-	p := &writeGroup{writes: writes, done: make(chan struct{})}
-	p.unanswered.Store(int32(len(writes)))
-	if !stager.Add(p, bytes+commandBytes) {
+	group := &writeGroup{writes: writes, done: make(chan struct{})}
+	group.unanswered.Store(int32(len(writes)))
+	if !batcher.Add(group, bytes+commandBytes) {
 		refuse(writes)
 		return
 	}
 	// The chunks must be released even if the client has gone, so this waits for them.
-	s.rt.Wait(context.Background(), p.done, task.Forever)
+	s.rt.Wait(context.Background(), group.done, task.Forever)
 }
 
 func refuse(writes []*write) {
@@ -90,16 +111,16 @@ func refuse(writes []*write) {
 	}
 }
 
-func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*writeGroup] {
+func (s *stager) newBatcher(data *chunks.Client, limits task.BatchLimits) *task.Batcher[*writeGroup] {
 	slabWriters := make([]*chunks.SlabWriter, limits.Workers)
 	for i := range slabWriters {
-		slabWriters[i] = s.chunks.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)
+		slabWriters[i] = data.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)
 	}
 	return task.NewBatcher(s.rt, limits, func(worker int, groups []*writeGroup) {
 		batch, payloads := make([]stagedWrite, 0, len(groups)), make([][]byte, 0, len(groups))
-		for _, p := range groups {
-			for _, w := range p.writes {
-				batch, payloads = append(batch, stagedWrite{write: w, writeGroup: p}), append(payloads, w.body.small)
+		for _, group := range groups {
+			for _, w := range group.writes {
+				batch, payloads = append(batch, stagedWrite{write: w, writeGroup: group}), append(payloads, w.body.small)
 			}
 		}
 		began := s.rt.Elapsed()
@@ -121,9 +142,9 @@ func (s *Service) newStager(limits task.BatchLimits) *task.Batcher[*writeGroup] 
 	})
 }
 
-// commitTogether keeps a batch whole. Were each request woken to commit for
-// itself, the first would leave alone, and the shards would get many small entries.
-func (s *Service) commitTogether(batch []stagedWrite) {
+// commitTogether commits a batch on behalf of its requests. If each request were woken to
+// commit for itself, the batch would fall apart, and the shards would get many small log entries.
+func (s *stager) commitTogether(batch []stagedWrite) {
 	slices.SortStableFunc(batch, func(a, b stagedWrite) int { return cmp.Compare(a.shard, b.shard) })
 	commands := make([]*catalog.Command, len(batch))
 	for i, w := range batch {
@@ -143,9 +164,9 @@ func (s *Service) commitTogether(batch []stagedWrite) {
 	})
 }
 
-// nextCommit returns how many of the first shard's writes to commit together. It splits no parcel, and
-// otherwise stops at the size of the largest, so that no entry keeps its shard for long and
-// an overloaded one can take some of the writes and shed the others.
+// nextCommit returns how many of the first shard's writes go into one log entry. It never splits
+// a write group. It takes at most MaxBatchAppends, so that no log entry keeps its shard busy
+// for long, and an overloaded shard can take some of the writes and shed the others.
 func nextCommit(writes []stagedWrite) int {
 	sameShard := func(i int) bool { return i < len(writes) && writes[i].shard == writes[0].shard }
 	count := 1

@@ -24,7 +24,7 @@ const (
 
 var errLongBody = fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, maxBodyBytes)
 
-// streamWriter is a lane, with the chunk that it is writing.
+// streamWriter is a slab writer, with the chunk that it is writing.
 type streamWriter struct {
 	*chunks.SlabWriter
 	writing *task.Future[[]chunks.Written]
@@ -40,7 +40,7 @@ func (w *streamWriter) write(ctx context.Context, data []byte) ([]chunks.Written
 	return written, err
 }
 
-// collect waits for the lane's chunk, and adds it to a body.
+// collect waits for the writer's chunk, and adds it to a body.
 func (w *streamWriter) collect(b *body) error {
 	if w.writing == nil {
 		return nil
@@ -51,7 +51,7 @@ func (w *streamWriter) collect(b *body) error {
 }
 
 // stream writes a long body into slabs of its own, in bounded memory.
-func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, b *body) (err error) {
+func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader, b *body) (err error) {
 	if request.Length > maxBodyBytes {
 		return errLongBody
 	}
@@ -59,13 +59,13 @@ func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, 
 	if request.Length >= 0 && request.Length <= 2*chunkLength {
 		chunkLength, slabWriters = min(chunkLength, request.Length), slabWriters[:1]
 	}
-	in, err := s.newChunker(ctx, from, chunkLength)
+	in, err := r.newChunker(ctx, from, chunkLength)
 	if err != nil {
 		return err
 	}
 	defer in.onDisk.remove()
 	for i := range slabWriters {
-		slabWriters[i].SlabWriter = s.chunks.NewUploadWriter(s.shardOf(&catalog.Target{Name: request.Name}))
+		slabWriters[i].SlabWriter = r.chunks.NewUploadWriter(r.shardOf(&catalog.Target{Name: request.Name}))
 		defer slabWriters[i].Close()
 	}
 	turn, hash := 0, xxhash.New()
@@ -96,7 +96,7 @@ func (s *Service) stream(ctx context.Context, request *Request, from io.Reader, 
 			return err
 		}
 		_, _ = hash.Write(chunk.data) // It cannot fail.
-		slabWriter.writing = task.Start(s.rt, func() ([]chunks.Written, error) {
+		slabWriter.writing = task.Start(r.rt, func() ([]chunks.Written, error) {
 			defer chunk.release()
 			return slabWriter.write(ctx, chunk.data)
 		})

@@ -7,20 +7,20 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// transact drives a link or a rename that has begun, as catalog/transaction.go
+// transact coordinates the two-phase commit of a link or a rename, as catalog/transaction.go
 // lays out. It never waits while it holds a lock, so two cannot deadlock: one that
 // is blocked gives up, and its request starts over.
-func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction) (*catalog.Result, error) {
+func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transaction) (*catalog.Result, error) {
 	held := &catalog.Blocker{Transaction: t.Id, Name: t.Destination}
 	defer func() {
 		// If this fails, whoever meets the transaction next finishes it.
-		_ = s.meta.Finish(context.WithoutCancel(ctx), held)
+		_ = c.meta.Finish(context.WithoutCancel(ctx), held)
 	}()
 
-	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: s.rosterVersionFor(t.Destination)}
-	locked, err := s.meta.Do(ctx, entry.ShardOfName(t.Destination, s.meta.Shards()), &catalog.Command{Kind: &catalog.Command_Lock{Lock: lock}})
+	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: c.rosterVersionFor(t.Destination)}
+	locked, err := c.meta.Do(ctx, entry.ShardOfName(t.Destination, c.meta.Shards()), &catalog.Command{Kind: &catalog.Command_Lock{Lock: lock}})
 	if locked.GetOutcome() == catalog.Outcome_OUTCOME_STALE_ROSTER {
-		return &catalog.Result{Outcome: catalog.Outcome_OUTCOME_ABORTED}, s.keepBucket(ctx, t.Destination)
+		return &catalog.Result{Outcome: catalog.Outcome_OUTCOME_ABORTED}, c.keepBucket(ctx, t.Destination)
 	}
 	if err != nil || locked.Outcome != catalog.Outcome_OUTCOME_DONE {
 		return locked, err
@@ -29,7 +29,7 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 	var replaced *catalog.Info
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer}
-		frozen, err := s.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
+		frozen, err := c.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
 		switch {
 		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED:
 			return frozen, err
@@ -42,7 +42,7 @@ func (s *Service) transact(ctx context.Context, w *write, t *catalog.Transaction
 		}
 	}
 	decide.Unmet = !w.request.DestinationConditions.Met(replaced)
-	result, err := w.take(s.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
+	result, err := w.take(c.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
 	switch {
 	case result.GetOutcome() != catalog.Outcome_OUTCOME_CONDITION_FAILED:
 		return result, err

@@ -25,9 +25,9 @@ func (r *Reader) reserve() int64 {
 	return 0
 }
 
-// release gives the memory of a window back that the client has taken.
+// release gives back the memory of a window that the client has taken.
 func (r *Reader) release(w window) {
-	r.service.buffers.Put(w.buffer)
+	r.fetcher.buffers.Put(w.buffer)
 	if w.borrowed {
 		r.borrowed.Shrink(windowBytes)
 	} else {
@@ -37,31 +37,31 @@ func (r *Reader) release(w window) {
 
 func (r *Reader) fetchAhead() error {
 	for len(r.windows) < windowsAhead && r.offset < r.Range.To {
-		s, first := r.service, r.offset == r.Range.From
+		f, first := r.fetcher, r.offset == r.Range.From
 		length := r.reserve()
 		if length == 0 {
 			break
 		}
-		buffer := s.buffers.Get(int(min(length, r.Range.To-r.offset)))
+		buffer := f.buffers.Get(int(min(length, r.Range.To-r.offset)))
 		data, parts, err := r.nextWindow(*buffer)
 		if err != nil {
 			return err
 		}
-		reserve := s.readThrottle.reserve
+		reserve := f.throttle.reserve
 		if first {
-			reserve = s.readThrottle.reserveFirst
+			reserve = f.throttle.reserveFirst
 		}
-		wait := reserve(s.rt.Elapsed(), len(data))
-		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(s.rt, func() ([]byte, error) {
-			if wait > 0 && !task.Sleep(r.ctx, s.rt, wait) {
+		wait := reserve(f.rt.Elapsed(), len(data))
+		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(f.rt, func() ([]byte, error) {
+			if wait > 0 && !task.Sleep(r.ctx, f.rt, wait) {
 				return nil, r.ctx.Err()
 			}
-			turn, err := s.fetches.Acquire(r.ctx, flowKeyOf(r.ctx), fetchWeight(len(parts), len(data)))
+			permit, err := f.fetches.Acquire(r.ctx, flowKeyOf(r.ctx), fetchWeight(len(parts), len(data)))
 			if err != nil {
 				return nil, err
 			}
-			defer turn.Release()
-			return data, s.chunks.Read(r.ctx, parts)
+			defer permit.Release()
+			return data, f.chunks.Read(r.ctx, parts)
 		})})
 	}
 	return nil

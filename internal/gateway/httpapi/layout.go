@@ -35,17 +35,17 @@ func (x *exchange) layout() error {
 		x.answering = true
 		_, err := fmt.Fprintf(x.w, `{"tier":%q,"links":%d,"extents":[`, tierNames[e.Tier], len(e.Links))
 		return err
-	}, func(piece files.PlacedExtent) error {
+	}, func(extent files.PlacedExtent) error {
 		line := extentJSON{
-			Offset: piece.Offset, Length: piece.Length, Chunk: fmt.Sprintf("%x-%x", piece.Chunk.Slab, piece.Chunk.Offset),
-			Stores: piece.Stores, Staged: piece.Chunk.Staged, Redundancy: piece.Chunk.Code.Label(),
-			Encoding: "plain", StoredLength: piece.Length - piece.SavedBytes(),
+			Offset: extent.Offset, Length: extent.Length, Chunk: fmt.Sprintf("%x-%x", extent.Chunk.Slab, extent.Chunk.Offset),
+			Stores: extent.Stores, Staged: extent.Chunk.Staged, Redundancy: extent.Chunk.Code.Label(),
+			Encoding: "plain", StoredLength: extent.Length - extent.SavedBytes(),
 		}
-		if piece.Chunk.Compression != nil {
+		if extent.Chunk.Compression != nil {
 			line.Encoding = "zstd"
 		}
-		if piece.Until != entry.Never {
-			line.Expires = new(formatTime(piece.Until))
+		if extent.Until != entry.Never {
+			line.Expires = new(formatTime(extent.Until))
 		}
 		_, _ = io.WriteString(x.w, separator) // A failed write fails the next too.
 		separator = ","

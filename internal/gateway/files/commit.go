@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 )
@@ -56,32 +57,40 @@ func (w *write) explain(err error) error {
 	return err
 }
 
-func (s *Service) attempt(ctx context.Context, w *write) (*catalog.Result, error) {
-	shard, weight := s.shardOf(w.route.target), changeWeight(w.request.Verb)
+// committer takes a write whose body is in through its attempts, until a shard has decided it.
+type committer struct {
+	*router
+	stager *stager
+	// changes has a limit for each shard, so that a stopped shard holds up no other.
+	changes []*flow.Limit
+}
+
+func (c *committer) attempt(ctx context.Context, w *write) (*catalog.Result, error) {
+	shard, weight := c.shardOf(w.route.target), changeWeight(w.request.Verb)
 	staged := len(w.body.small) > 0 && w.body.written == nil
 	if !staged || weight > 1 {
-		turn, err := s.changes[shard].Acquire(ctx, w.request.sender.FlowKey(), weight)
+		permit, err := c.changes[shard].Acquire(ctx, w.request.sender.FlowKey(), weight)
 		if err != nil {
 			return nil, err
 		}
-		defer turn.Release()
+		defer permit.Release()
 	}
 	if staged {
-		s.stageAndCommit(w)
+		c.stager.stageAndCommit(w)
 		return w.take(w.reply)
 	}
-	return w.take(s.meta.Commit(ctx, shard, w.command(s.session.Holder())))
+	return w.take(c.meta.Commit(ctx, shard, w.command(c.session.Holder())))
 }
 
-func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
+func (c *committer) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 	for {
-		result, err := s.attempt(ctx, w)
+		result, err := c.attempt(ctx, w)
 		if err == nil && result.Transaction != nil {
-			result, err = s.transact(ctx, w, result.Transaction)
+			result, err = c.transact(ctx, w, result.Transaction)
 		}
 		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS {
 			var replayed []*catalog.Result
-			if replayed, err = s.checkPreviousShards(ctx, &w.route, result.Binding, w); err == nil && replayed[0] == nil {
+			if replayed, err = c.checkPreviousShards(ctx, &w.route, result.Binding, w); err == nil && replayed[0] == nil {
 				continue
 			}
 			result = replayed[0]
@@ -91,10 +100,10 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 		}
 		if result.Outcome == catalog.Outcome_OUTCOME_DONE {
 			// The change has been made. If its edit cannot be finished now, the file's next user or a sweep does that.
-			_ = s.meta.FinishEdit(ctx, result.Editing, w.route.deadline)
+			_ = c.meta.FinishEdit(ctx, result.Editing, w.route.deadline)
 			return result.Info, nil
 		}
-		if err := s.redirect(ctx, &w.route, result); err != nil {
+		if err := c.redirect(ctx, &w.route, result); err != nil {
 			return nil, err
 		}
 		if result.Outcome == catalog.Outcome_OUTCOME_FENCED {
@@ -108,17 +117,17 @@ func (s *Service) commit(ctx context.Context, w *write) (*catalog.Info, error) {
 
 // checkPreviousShards asks the shards that a name has lately led to whether one of them has
 // made these changes already. They can no longer make them, so a no is final. It
-// returns each write's first answer or nil, and routes the latter back to the name.
-func (s *Service) checkPreviousShards(ctx context.Context, r *route, binding *catalog.Binding, writes ...*write) ([]*catalog.Result, error) {
+// returns each write's original result, or nil if it has none, and points the route at the name again.
+func (c *committer) checkPreviousShards(ctx context.Context, r *route, binding *catalog.Binding, writes ...*write) ([]*catalog.Result, error) {
 	replayed, commands := make([]*catalog.Result, len(writes)), make([]*catalog.Command, len(writes))
-	if s.rt.Elapsed() > r.deadline {
+	if c.rt.Elapsed() > r.deadline {
 		return replayed, fmt.Errorf("%w: the name keeps being given to other files", meta.ErrUnavailable)
 	}
 	for i, w := range writes {
 		commands[i] = &catalog.Command{Kind: &catalog.Command_Replay{Replay: &catalog.Replay{Key: w.key, Fingerprint: w.fingerprint}}}
 	}
 	for _, previous := range binding.PreviousShards {
-		results, err := s.meta.DoAll(ctx, previous.Shard, commands)
+		results, err := c.meta.DoAll(ctx, previous.Shard, commands)
 		if err != nil {
 			return replayed, err
 		}
@@ -131,6 +140,6 @@ func (s *Service) checkPreviousShards(ctx context.Context, r *route, binding *ca
 			break
 		}
 	}
-	r.target = s.stampVersions(&catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision})
+	r.target = c.stampVersions(&catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision})
 	return replayed, nil
 }

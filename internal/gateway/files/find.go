@@ -48,16 +48,28 @@ func (v *version) pages() func() (*catalog.Answer, error) {
 	}
 }
 
-// asker puts a look to a shard.
+// finder looks files up, and fetches their layouts.
+type finder struct {
+	*router
+	scratch *scratchSpace
+	// lookups has a limit for each shard, so that a stopped shard holds up no other.
+	lookups []*flow.Limit
+	// scans counts the long layouts that are being fetched.
+	scans *flow.Limit
+	// memory is for layouts, and for the one window that each read can count on.
+	memory *flow.Limit
+}
+
+// asker sends a file query to a shard.
 type asker func(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery) (*catalog.Answer, error)
 
-func (s *Service) ask(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery) (*catalog.Answer, error) {
-	turn, err := s.lookups[shard].Acquire(ctx, flowKeyOf(ctx), 1)
+func (f *finder) ask(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery) (*catalog.Answer, error) {
+	permit, err := f.lookups[shard].Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
 		return nil, err
 	}
-	defer turn.Release()
-	return s.meta.Ask(ctx, shard, fileQuery.Query())
+	defer permit.Release()
+	return f.meta.Ask(ctx, shard, fileQuery.Query())
 }
 
 // confinement returns the bucket that a name's file must belong to, or "" if the
@@ -69,17 +81,17 @@ func confinement(ctx context.Context, name string) string {
 	return ""
 }
 
-// find follows a look to its file, and fetches all of the layout that it asks for.
-func (s *Service) find(ctx context.Context, fileQuery *catalog.FileQuery, ask asker) (*version, error) {
-	r, confinedTo, limit := s.newRoute(fileQuery.Target), confinement(ctx, fileQuery.Target.Name), min(fileQuery.Limit, shortLayout)
+// find follows a query to its file, and fetches all of the layout that it asks for.
+func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask asker) (*version, error) {
+	r, confinedTo, limit := f.newRoute(fileQuery.Target), confinement(ctx, fileQuery.Target.Name), min(fileQuery.Limit, shortLayout)
 	for {
-		fileQuery = &catalog.FileQuery{Target: r.target, Reader: s.session.Holder(), Limit: limit, From: fileQuery.From, To: fileQuery.To, Detail: fileQuery.Detail}
+		fileQuery = &catalog.FileQuery{Target: r.target, Reader: f.session.Holder(), Limit: limit, From: fileQuery.From, To: fileQuery.To, Detail: fileQuery.Detail}
 		fileQuery.ConfinedTo = confinedTo
-		shard := s.shardOf(r.target)
-		v := &version{cover: s.session.BeginRead(shard), memory: s.readMemory.Claim(flowKeyOf(ctx))}
+		shard := f.shardOf(r.target)
+		v := &version{cover: f.session.BeginRead(shard), memory: f.memory.Claim(flowKeyOf(ctx))}
 		var err error
 		if v.first, err = ask(ctx, shard, fileQuery); err == nil && v.first.More {
-			err = s.fetchPages(ctx, shard, fileQuery, v)
+			err = f.fetchPages(ctx, shard, fileQuery, v)
 		} else if err == nil {
 			v.cover.Needs(entry.Slabs(v.first.Extents))
 			err = v.memory.Grow(ctx, layoutBytes(len(v.first.Extents)))
@@ -90,8 +102,8 @@ func (s *Service) find(ctx context.Context, fileQuery *catalog.FileQuery, ask as
 		v.close()
 		switch {
 		case err == nil:
-			err = s.redirect(ctx, &r, v.first.Result)
-		case errors.Is(err, meta.ErrScanLost) && s.rt.Elapsed() < r.deadline:
+			err = f.redirect(ctx, &r, v.first.Result)
+		case errors.Is(err, meta.ErrScanLost) && f.rt.Elapsed() < r.deadline:
 			err = nil
 		}
 		if errors.Is(err, meta.ErrOverloaded) {
@@ -105,15 +117,15 @@ func (s *Service) find(ctx context.Context, fileQuery *catalog.FileQuery, ask as
 
 // fetchPages takes a long layout from the shard at once, so that a slow client
 // keeps no view open there, and a change of leader cannot break its read.
-func (s *Service) fetchPages(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, v *version) error {
+func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, v *version) error {
 	v.first, fileQuery.Limit = nil, catalog.MaxPage
-	turn, err := s.scans.Acquire(ctx, flowKeyOf(ctx), 1)
+	permit, err := f.scans.Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
 		return err
 	}
-	defer turn.Release()
+	defer permit.Release()
 	var slabs []uint64
-	err = s.meta.Scan(ctx, shard, fileQuery, func(page *catalog.Answer) error {
+	err = f.meta.Scan(ctx, shard, fileQuery, func(page *catalog.Answer) error {
 		slabs = append(slabs, entry.Slabs(page.Extents)...)
 		slices.Sort(slabs)
 		slabs = slices.Compact(slabs)
@@ -126,7 +138,7 @@ func (s *Service) fetchPages(ctx context.Context, shard uint32, fileQuery *catal
 		if v.first = page; !page.More {
 			return v.memory.Grow(ctx, layoutBytes(len(page.Extents)))
 		}
-		if v.rest, err = s.newSpool(ctx); err != nil {
+		if v.rest, err = f.scratch.newSpool(ctx); err != nil {
 			return err
 		}
 		if !fileQuery.Detail && len(page.Extents) > shortLayout {
@@ -151,11 +163,11 @@ func (s *Service) Stat(ctx context.Context, name string) (*catalog.Info, error) 
 	if err := s.checkName(ctx, name); err != nil {
 		return nil, err
 	}
-	return s.stat(ctx, name)
+	return s.finder.stat(ctx, name)
 }
 
-func (s *Service) stat(ctx context.Context, name string) (*catalog.Info, error) {
-	v, err := s.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}}, s.ask)
+func (f *finder) stat(ctx context.Context, name string) (*catalog.Info, error) {
+	v, err := f.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}}, f.ask)
 	if err != nil {
 		return nil, err
 	}
