@@ -84,7 +84,7 @@ func plantedBugs() []plantedBug {
 			{"storage/slab/append.go", "if durability == Deferred {", "if true {"},
 		}},
 		{"the Raft log answers before fsync", wrongAnswer + `|log is damaged`, []edit{
-			{"metadata/raftgroup/segment.go", "return s.file.Sync()", "if s.frames > 1 { return nil }; return s.file.Sync()"},
+			{"metadata/raftgroup/wal/segment.go", "return s.file.Sync()", "if s.frames > 1 { return nil }; return s.file.Sync()"},
 		}},
 		{"a vote from an old disk", wrongAnswer, []edit{
 			{"metadata/raftgroup/election.go", "grant{vote, recoveryState}", "grant{vote, Confirmed}"},

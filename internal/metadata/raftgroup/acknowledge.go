@@ -14,7 +14,7 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 		g.step(toRaftMessage(from, g.self, m))
 		return
 	}
-	if g.lead == nil || m.Term < g.known.term || m.Index > g.known.lastIndex || m.Reads > g.lead.followers[g.self].read {
+	if g.lead == nil || m.Term < g.known.term || m.Index > g.known.lastIndex || m.Reads > g.lead.own().read {
 		return
 	}
 	f := g.lead.followers[from]
@@ -31,79 +31,82 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 		}
 		*f = follower{heard: true, incarnation: m.Incarnation}
 	}
-	f.heardTick, f.recoveryState = g.ticks, max(f.recoveryState, RecoveryState(m.RecoveryState))
-	f.voteless = m.Voteless && f.recoveryState != Confirmed
-	f.unknownIncarnation = g.isUnknownIncarnation(from, m) && f.recoveryState != Confirmed
-
-	switch {
-	case m.kind() == raftpb.MsgHeartbeatResp:
-		f.read, f.beatSinceAppend = max(f.read, m.Reads), true
-		g.showRead(from, f, min(f.read, g.readLimit(f)))
-	case m.Reject:
-		g.step(toRaftMessage(from, g.self, m))
-	case m.Index > 0: // Zero answers a message of an earlier term, and acknowledges nothing.
-		f.appended = max(f.appended, m.Index)
-		g.showAppended(from, f, min(f.appended, g.appendLimit(f)))
-	}
-	g.release()
+	g.lead.takeAnswer(from, m, g.election.isUnknownIncarnation(from, m))
 	if first {
 		g.proposeConfirmations()
 	}
 }
 
-func (g *group) gateOwnAppend(m *raftpb.Message) {
-	if !g.leadsIn(m.GetTerm()) {
-		return
+func (l *leadership) takeAnswer(from uint64, m *Message, unknownIncarnation bool) {
+	f := l.followers[from]
+	f.heardTick, f.recoveryState = l.now, max(f.recoveryState, RecoveryState(m.RecoveryState))
+	f.voteless = m.Voteless && f.recoveryState != Confirmed
+	f.unknownIncarnation = unknownIncarnation && f.recoveryState != Confirmed
+
+	switch {
+	case m.kind() == raftpb.MsgHeartbeatResp:
+		f.read, f.heartbeatSinceAppend = max(f.read, m.Reads), true
+		l.showRead(from, f, min(f.read, l.readLimit(f)))
+	case m.Reject:
+		l.step(toRaftMessage(from, l.self, m))
+	case m.Index > 0: // Zero answers a message of an earlier term, and acknowledges nothing.
+		f.appended = max(f.appended, m.Index)
+		l.showAppended(from, f, min(f.appended, l.appendLimit(f)))
 	}
-	g.lead.followers[g.self].appended = m.GetIndex()
-	g.step(m)
-	g.release()
+	l.release()
+}
+
+// takeOwnAppend takes the library's note that the leader's own log is durable up to an index.
+func (l *leadership) takeOwnAppend(m *raftpb.Message) {
+	l.own().appended = m.GetIndex()
+	l.step(m)
+	l.release()
 }
 
 // release tells the library what it may now know of earlier answers.
-func (g *group) release() {
-	for _, nodes := range [][]uint64{g.known.members.voters, g.known.members.learners} {
+func (l *leadership) release() {
+	for _, nodes := range [][]uint64{l.known.members.voters, l.known.members.learners} {
 		for _, node := range nodes {
-			f := g.lead.followers[node]
-			if node == g.self || f.appended == f.appendedShown && f.read == f.readShown {
+			f := l.followers[node]
+			if node == l.self || f.appended == f.appendedShown && f.read == f.readShown {
 				continue
 			}
-			if index := min(f.appended, g.appendLimit(f)); index > f.appendedShown {
-				g.showAppended(node, f, index)
+			if index := min(f.appended, l.appendLimit(f)); index > f.appendedShown {
+				l.showAppended(node, f, index)
 			}
-			if reads := min(f.read, g.readLimit(f)); reads > f.readShown {
-				g.showRead(node, f, reads)
+			if reads := min(f.read, l.readLimit(f)); reads > f.readShown {
+				l.showRead(node, f, reads)
 			}
 		}
 	}
 }
 
-func (g *group) appendLimit(f *follower) uint64 {
-	return max(g.known.commit, g.limit(f, func(f *follower) uint64 { return f.appended }))
+func (l *leadership) appendLimit(f *follower) uint64 {
+	return max(l.known.commit, l.limit(f, func(f *follower) uint64 { return f.appended }))
 }
 
-func (g *group) readLimit(f *follower) uint64 {
-	return g.limit(f, func(f *follower) uint64 { return f.read })
+func (l *leadership) readLimit(f *follower) uint64 {
+	return l.limit(f, func(f *follower) uint64 { return f.read })
 }
 
-func (g *group) limit(f *follower, reached func(*follower) uint64) uint64 {
-	if g.recoveryState == Confirmed && f.recoveryState == Confirmed {
+func (l *leadership) limit(f *follower, reached func(*follower) uint64) uint64 {
+	if l.own().recoveryState == Confirmed && f.recoveryState == Confirmed {
 		return reached(f)
 	}
-	return quorumValue(g.known.members.voters, func(node uint64) (uint64, RecoveryState) {
-		if voter := g.lead.followers[node]; !voter.voteless && !voter.unknownIncarnation {
+	return quorumValue(l.known.members.voters, func(node uint64) (uint64, RecoveryState) {
+		if voter := l.followers[node]; !voter.voteless && !voter.unknownIncarnation {
 			return reached(voter), voter.recoveryState
 		}
 		return 0, Empty
 	})
 }
 
-func (g *group) showAppended(node uint64, f *follower, index uint64) {
+func (l *leadership) showAppended(node uint64, f *follower, index uint64) {
 	f.appendedShown = max(f.appendedShown, index)
-	g.step(toRaftMessage(node, g.self, &Message{Type: int32(raftpb.MsgAppResp), Term: g.lead.term, Index: index}))
+	l.step(toRaftMessage(node, l.self, &Message{Type: int32(raftpb.MsgAppResp), Term: l.term, Index: index}))
 }
 
-func (g *group) showRead(node uint64, f *follower, reads uint64) {
+func (l *leadership) showRead(node uint64, f *follower, reads uint64) {
 	f.readShown = max(f.readShown, reads)
-	g.step(toRaftMessage(node, g.self, &Message{Type: int32(raftpb.MsgHeartbeatResp), Term: g.lead.term, Reads: reads}))
+	l.step(toRaftMessage(node, l.self, &Message{Type: int32(raftpb.MsgHeartbeatResp), Term: l.term, Reads: reads}))
 }

@@ -167,12 +167,14 @@ func (g *group) reportApplied(state *State, history *timeline.History, jobs []jo
 		if o.confirms {
 			g.confirm()
 		}
-		g.answerProposals(o)
+		g.proposals.answer(o, g.notLeader)
 	}
 	for _, j := range jobs {
 		for _, m := range j.done {
 			g.step(m)
 		}
 	}
-	g.advanceReads()
+	if g.lead != nil {
+		g.lead.advanceReads(g.applied)
+	}
 }

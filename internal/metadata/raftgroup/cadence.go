@@ -40,11 +40,11 @@ func (c *cadence) current() time.Duration {
 func (c *cadence) run(ctx context.Context) {
 	h := c.host
 	for h.rt.Wait(ctx, c.wake, task.Forever) && ctx.Err() == nil {
-		// The writer sends when it has written. If that takes the whole interval, the messages leave without it.
-		if !h.writer.serveSubmitted() {
+		// Messages leave after the group commit. If that takes the whole interval, they leave without waiting for it.
+		if !h.wal.Flush() {
 			h.outbox.sendPosted()
 		}
-		if task.Sleep(ctx, h.rt, c.current()); h.writer.writing.Load() {
+		if task.Sleep(ctx, h.rt, c.current()); h.wal.Writing() {
 			h.outbox.sendPosted()
 		}
 	}

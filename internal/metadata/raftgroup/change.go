@@ -19,7 +19,7 @@ func (g *group) proposeChange(change Change) (*answer, error) {
 }
 
 func (g *group) handOver() error {
-	for _, node := range g.caughtUp() {
+	for _, node := range g.lead.caughtUp() {
 		if node != g.self && slices.Contains(g.known.members.voters, node) {
 			g.node.TransferLeader(node)
 			return &NotLeaderError{Leader: node}
@@ -56,10 +56,8 @@ func (g *group) membersChanged(index uint64, change Change) {
 		return
 	}
 	g.lead.track(next)
-	g.release()
-	if g.lead.reads.asking != nil {
-		g.askForRead() // The round may be waiting for the member that has left.
-	}
+	g.lead.release()
+	g.lead.askForRead() // A round of reads may be waiting for the member that has left.
 }
 
 func (g *group) setMembers(next members) {

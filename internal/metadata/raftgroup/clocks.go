@@ -33,8 +33,8 @@ type clocks struct {
 	peers map[uint64]reading
 	// agreed is the time that this node last told, or was told by a leader.
 	agreed reading
-	// vouchesUntil is how long after telling the time itself this node passes it on.
-	vouchesUntil time.Duration
+	// passOnUntil is how long after telling the time itself this node passes it on.
+	passOnUntil time.Duration
 }
 
 // reading is a clock as an offset to the local one that never jumps.
@@ -69,7 +69,7 @@ func (c *clocks) sign(e *Envelope) {
 	elapsed := c.rt.Elapsed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if elapsed < c.vouchesUntil {
+	if elapsed < c.passOnUntil {
 		e.AgreedUnixNanos = int64(elapsed) + c.agreed.offsetNanos
 	}
 }
@@ -116,7 +116,7 @@ func (c *clocks) tell(voters []uint64) (now, latest int64) {
 		return 0, latest
 	}
 	c.agreed = reading{known: true, offsetNanos: reached - int64(elapsed), takenAt: elapsed, heardAt: elapsed}
-	c.vouchesUntil = elapsed + clockMemory
+	c.passOnUntil = elapsed + clockMemory
 	reached = min(reached, slices.Max(times)) // What was carried on cannot be ahead of every clock.
 	if time.Duration(own-reached).Abs() <= clockTolerance {
 		return own, own

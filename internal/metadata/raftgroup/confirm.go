@@ -9,7 +9,7 @@ const reconfirmTicks = electionTicks / 2
 func (g *group) proposeConfirmations() {
 	for _, node := range g.known.members.all() {
 		f := g.lead.followers[node]
-		if _, answering := g.answering(node); !answering || f.recoveryState == Confirmed {
+		if _, answering := g.lead.answering(node); !answering || f.recoveryState == Confirmed {
 			continue
 		}
 		if f.confirmationIndex > min(f.appended, g.known.commit) {
@@ -30,10 +30,10 @@ func (g *group) confirm() {
 	was := g.recoveryState
 	g.recoveryState = Confirmed
 	if was == Empty {
-		g.submit(write{group: g, record: g.newRecord()})
+		g.writes.submit(write{group: g, record: g.newRecord()}, g.ticks)
 	}
 	if g.lead != nil {
-		g.lead.followers[g.self].recoveryState = Confirmed
-		g.release()
+		g.lead.own().recoveryState = Confirmed
+		g.lead.release()
 	}
 }

@@ -25,7 +25,9 @@ func (g *group) drain() {
 			}
 		}
 		for _, read := range ready.ReadStates {
-			g.readConfirmed(read)
+			if g.lead != nil {
+				g.lead.readConfirmed(read, g.applied)
+			}
 		}
 	}
 }
@@ -47,7 +49,7 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 		k.acknowledged = 0
 	}
 	if k.vote != 0 && (k.term != term || k.vote != vote) {
-		g.postponeElection()
+		g.timer.postpone(g.ticks)
 	}
 	if k.term == term && k.role == role {
 		return
@@ -66,9 +68,9 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 func (g *group) send(m *raftpb.Message) {
 	message := g.seal(m)
 	if g.leadsIn(message.Term) {
-		own := g.lead.followers[g.self]
+		own := g.lead.own()
 		own.read = max(own.read, message.Reads)
-		if !g.worthSending(m.GetTo(), message) {
+		if !g.lead.worthSending(m.GetTo(), message) {
 			return
 		}
 	}

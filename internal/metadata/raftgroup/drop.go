@@ -8,7 +8,7 @@ func (h *Host) Drop(group uint32) {
 	g := h.group(group)
 	g.do(func() {
 		g.logger.Info("dropping the replica")
-		g.abandonIncoming()
+		g.incoming.abandon()
 		g.stop()
 		g.applier.submit(job{drop: true})
 	})

@@ -7,17 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// election is a replica's timer and ballot box. The library's own timer is
-// kept still, because it draws from a source that no simulation can seed.
+// election holds the votes for a replica until they may be counted, and what it needs to judge them.
 type election struct {
-	deadline int // in ticks
-	// postponedTick is when the replica last heard a leader, voted or campaigned.
-	postponedTick int
-	// Until hurriedUntil it campaigns often, because it suspects the node that led.
-	hurriedUntil int
-	// settled is set once the replica has seen a leader or cast a vote. Until
-	// then it asks around eagerly: a pre-vote disturbs nobody.
-	settled bool
 	// candidateIncarnation is the boot that last asked for a vote.
 	candidateIncarnation uint64
 	grants               []grant
@@ -35,19 +26,6 @@ type grant struct {
 	recoveryState RecoveryState
 }
 
-func (g *group) randomTicks(below int) int { return int(g.host.rt.Random() % uint64(below)) }
-
-func (g *group) postponeElection() {
-	g.election.settled, g.election.postponedTick, g.election.hurriedUntil = true, g.ticks, 0
-	g.election.deadline = g.ticks + electionTicks + 1 + g.randomTicks(electionTicks/2)
-}
-
-// hastenElection is for a campaign that has probably failed, so that there is
-// nothing to wait a whole timeout for.
-func (g *group) hastenElection() {
-	g.election.deadline = min(g.election.deadline, g.ticks+2+g.randomTicks(eagerTicks))
-}
-
 // suspectsLeader reports whether the replica follows a node that its host suspects, or will
 // suspect within so many ticks.
 func (g *group) suspectsLeader(within int64) bool {
@@ -59,8 +37,7 @@ func (g *group) suspectsLeader(within int64) bool {
 func (g *group) hurryElection() {
 	others := slices.DeleteFunc(slices.Clone(g.known.members.voters), func(node uint64) bool { return node == g.known.leader })
 	if own := slices.Index(others, g.self); own >= 0 {
-		turn := (own + int(g.id)) % len(others)
-		g.election.deadline, g.election.hurriedUntil = min(g.election.deadline, g.ticks+turn), g.ticks+electionTicks
+		g.timer.hurry(g.ticks, (own+int(g.id))%len(others))
 	}
 	_ = g.node.ForgetLeader()
 }
@@ -70,7 +47,7 @@ func (g *group) hurryElection() {
 func (g *group) releaseLeader() {
 	if g.suspectsLeader(1) {
 		g.hurryElection()
-	} else if g.ticks-g.election.postponedTick >= electionTicks {
+	} else if g.timer.timedOut(g.ticks) {
 		_ = g.node.ForgetLeader() // A leader ignores it.
 	}
 }
@@ -79,22 +56,14 @@ func (g *group) tickElection() {
 	if g.suspectsLeader(0) {
 		g.hurryElection()
 	}
-	hurried := g.ticks < g.election.hurriedUntil
-	switch {
-	case g.ticks < g.election.deadline || hurried && g.writes.pending > 0:
+	if g.timer.hurried(g.ticks) && !g.writes.idle() || !g.timer.fire(g.ticks, len(g.known.members.voters)) {
 		return
-	case hurried:
-		g.election.deadline = g.ticks + max(len(g.known.members.voters)-1, 2) // Its next turn.
-	case g.election.settled || g.ticks > eagerForTicks:
-		g.postponeElection()
-	default:
-		g.election.deadline = g.ticks + 1 + g.randomTicks(eagerTicks)
 	}
 	g.election.grants = nil
 	switch {
 	case !slices.Contains(g.known.members.voters, g.self):
 		_ = g.node.ForgetLeader() // Like Campaign, it has no way to fail.
-	case g.writes.pending == 0:
+	case g.writes.idle():
 		_ = g.node.Campaign()
 	}
 }
@@ -106,8 +75,8 @@ func (g *group) gateCandidate(from uint64, m *Message) {
 		// The library would repeat its vote. But the candidate may be back with
 		// an old disk, and must not lead the same term twice.
 	case m.kind() == raftpb.MsgVote && m.Term == g.known.term && g.known.role == raft.StateCandidate:
-		g.hastenElection() // The vote is split. If the rival wins after all, it will say so.
-	case g.writes.pending < maxPendingWrites:
+		g.timer.retrySoon(g.ticks) // The vote is split. If the rival wins after all, it will say so.
+	case !g.writes.full():
 		g.election.candidateIncarnation = m.Incarnation
 		g.releaseLeader()
 		g.step(toRaftMessage(from, g.self, m))
@@ -120,10 +89,10 @@ func (g *group) gateVoter(from uint64, m *Message) {
 	case m.Reject:
 		g.step(toRaftMessage(from, g.self, m))
 	case m.CandidateIncarnation != g.incarnation:
-	case m.kind() == raftpb.MsgPreVoteResp || !g.isUnknownIncarnation(from, m):
+	case m.kind() == raftpb.MsgPreVoteResp || !g.election.isUnknownIncarnation(from, m):
 		g.gateVote(toRaftMessage(from, g.self, m), RecoveryState(m.RecoveryState))
 	case m.Term == g.known.term && g.known.role == raft.StateCandidate:
-		g.hastenElection() // In the next campaign it will count.
+		g.timer.retrySoon(g.ticks) // In the next campaign it will count.
 	}
 }
 

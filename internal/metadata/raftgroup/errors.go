@@ -28,15 +28,3 @@ var (
 	// ErrTooLarge refuses a command of more than MaxCommandBytes.
 	ErrTooLarge = errors.New("the command is too large")
 )
-
-// DamagedLogError means that the log has lost something from its middle, which
-// no crash can cause.
-type DamagedLogError struct {
-	Segment string
-	Offset  int
-}
-
-func (e *DamagedLogError) Error() string {
-	return fmt.Sprintf("the Raft log is damaged at byte %d of %s: if the other metadata nodes are healthy, "+
-		"empty this node's data directory and start it again, and it will copy their state", e.Offset, e.Segment)
-}

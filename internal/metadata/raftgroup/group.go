@@ -42,13 +42,14 @@ type group struct {
 	ticks         int
 
 	known     known
+	timer     electionTimer
 	election  election
 	lead      *leadership // nil unless this replica leads
-	writes    writes
-	proposals []*proposal // by index
+	writes    pendingWrites
+	proposals proposals
 	contacts  map[uint64]contact
 	sendingTo map[uint64]bool
-	incoming  incoming
+	incoming  incomingSnapshot
 }
 
 // known is the library's state, as of the last drain.
@@ -79,7 +80,9 @@ func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
 		g.recoveryState = Unconfirmed
 	}
 	g.applier = newApplier(g, state)
-	g.election.deadline = 1 + g.randomTicks(eagerTicks)
+	g.timer = newElectionTimer(h.rt)
+	g.writes = pendingWrites{wal: h.wal, applier: g.applier}
+	g.incoming = incomingSnapshot{applier: g.applier, lastSlot: &h.lastSlot}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        g.self,
 		ElectionTick:              electionTicks,
@@ -139,5 +142,5 @@ func (g *group) step(m *raftpb.Message) {
 func (g *group) stop() {
 	g.stopped.Store(true)
 	g.endLeadership()
-	g.abandonProposals(0)
+	g.proposals.abandonFrom(0)
 }

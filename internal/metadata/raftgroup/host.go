@@ -9,13 +9,14 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup/wal"
 )
 
 // Host is one node's replicas.
 type Host struct {
 	config   Config
 	rt       task.Runtime
-	writer   *walWriter
+	wal      *wal.Log[write]
 	outbox   *outbox
 	cadence  cadence
 	appliers *appliers
@@ -54,7 +55,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.spawnLocked(h.runWitnessReports)
 	h.mu.Unlock()
 
-	err := h.writer.run(ctx)
+	err := h.wal.Run(ctx)
 
 	cancel()
 	h.mu.Lock()
@@ -66,7 +67,7 @@ func (h *Host) Run(ctx context.Context) error {
 	for !h.isIdle() {
 		h.rt.Wait(context.WithoutCancel(ctx), h.idle, task.Forever)
 	}
-	return cmp.Or(err, h.halted, h.writer.segment.file.Close())
+	return cmp.Or(err, h.halted, h.wal.Close())
 }
 
 // flush sets off all that stepping the groups has queued. Whoever steps many groups
@@ -82,7 +83,7 @@ func (h *Host) flushMessages() {
 		h.cadence.wake.Notify()
 		return
 	}
-	h.writer.serveSubmitted()
+	h.wal.Flush()
 	h.outbox.sendPosted()
 }
 

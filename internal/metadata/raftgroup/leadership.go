@@ -1,9 +1,25 @@
 package raftgroup
 
-// leadership is what a leader knows, and forgets when its term ends.
+import (
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// leadership is what a leader knows, and forgets when its term ends. It stands between the
+// library and the followers: it decides which answers the library hears (acknowledge.go),
+// which messages are sent (suppress.go), and who is asked to confirm a read (readround.go).
 type leadership struct {
-	term      uint64
-	sinceTick int
+	self uint64
+	node *raft.RawNode
+	// It only reads these two.
+	known     *known
+	hostTicks *atomic.Int64
+
+	term           uint64
+	sinceTick, now int // in the replica's ticks
 	// followers has an entry for each member, the leader included.
 	followers map[uint64]*follower
 	reads     reads
@@ -34,33 +50,18 @@ type follower struct {
 	confirmationTick  int
 	// emptyAppendTick is when it was last sent an append without entries.
 	emptyAppendTick int
-	// beatSinceAppend says that it has answered a heartbeat since it was last sent entries.
-	beatSinceAppend bool
+	// heartbeatSinceAppend says that it has answered a heartbeat since it was last sent entries.
+	heartbeatSinceAppend bool
 }
 
-func (g *group) beginLeadership() {
-	g.lead = &leadership{term: g.known.term, sinceTick: g.ticks, followers: map[uint64]*follower{}}
-	g.lead.track(g.known.members)
-	*g.lead.followers[g.self] = follower{heard: true, heardTick: g.ticks, incarnation: g.incarnation, recoveryState: g.recoveryState}
-	g.logger.Debug("leading", "term", g.known.term)
-	// It comes before any command, and before any replica is confirmed.
-	if g.election.witnessed || g.acceptedRecoveries() > 0 {
-		g.proposeTimeline()
-	}
-}
+func (l *leadership) own() *follower { return l.followers[l.self] }
 
-func (g *group) endLeadership() {
-	if g.lead == nil {
-		return
-	}
-	g.lead.reads.fail(g.notLeader())
-	g.lead = nil
-	g.postponeElection()
-	for _, p := range g.proposals {
-		p.deadline = min(p.deadline, g.ticks+lingerTicks)
-	}
-}
+func (l *leadership) tick(now int) { l.now, l.own().heardTick = now, now }
 
+// step is group.step.
+func (l *leadership) step(m *raftpb.Message) { _ = l.node.Step(m) }
+
+// track follows a change of members.
 func (l *leadership) track(m members) {
 	followers := map[uint64]*follower{}
 	for _, node := range m.all() {
@@ -71,49 +72,45 @@ func (l *leadership) track(m members) {
 	l.followers = followers
 }
 
-func (g *group) leadsIn(term uint64) bool { return g.lead != nil && g.lead.term == term }
+// answering, willing and supporting are ever stricter tests of a member, in the form that isQuorum takes.
+func (l *leadership) answering(node uint64) (RecoveryState, bool) {
+	f := l.followers[node]
+	return f.recoveryState, f.heard && l.now-f.heardTick < electionTicks
+}
 
-// established reports whether the replica leads, and has applied all that
-// earlier leaders committed.
-func (g *group) established() bool { return g.leadsIn(g.applied.Term) }
+// willing are those that would count in a new term.
+func (l *leadership) willing(node uint64) (RecoveryState, bool) {
+	recoveryState, answering := l.answering(node)
+	return recoveryState, answering && !l.followers[node].voteless
+}
 
-// notLeader names no leader that has gone quiet: whoever went there might wait in vain.
-func (g *group) notLeader() error {
-	if g.known.leader == g.self || g.ticks-g.contacts[g.known.leader].tick > quietTicks || g.suspectsLeader(0) {
-		return &NotLeaderError{}
+func (l *leadership) supporting(node uint64) (RecoveryState, bool) {
+	recoveryState, willing := l.willing(node)
+	return recoveryState, willing && !l.followers[node].unknownIncarnation
+}
+
+// furthestVoter returns the confirmed follower with a vote that has the longest log, or zero.
+func (l *leadership) furthestVoter() (node uint64) {
+	var furthest uint64
+	for _, voter := range l.known.members.voters {
+		if f := l.followers[voter]; voter != l.self && f.recoveryState == Confirmed && f.appended > furthest {
+			node, furthest = voter, f.appended
+		}
 	}
-	return &NotLeaderError{Leader: g.known.leader}
+	return node
 }
 
-// Leading returns the term in which this node leads the group, once it has
-// applied everything from earlier terms. It may already have been replaced.
-func (h *Host) Leading(group uint32) (term uint64, ok bool) {
-	g := h.group(group)
-	g.do(func() {
-		if ok = g.established(); ok {
-			term = g.lead.term
+// caughtUp returns GroupStatus.CaughtUp, which is nil on a replica that does not lead.
+func (l *leadership) caughtUp() []uint64 {
+	if l == nil {
+		return nil
+	}
+	var nodes []uint64
+	l.node.WithProgress(func(node uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if recoveryState, answering := l.answering(node); answering && recoveryState == Confirmed &&
+			progress.State == tracker.StateReplicate && !progress.IsPaused() {
+			nodes = append(nodes, node)
 		}
 	})
-	return term, ok
-}
-
-// Successor returns a group's leader if this host suspects a node and follows another, or else zero.
-func (h *Host) Successor(group uint32, suspect uint64) (leader uint64) {
-	g := h.group(group)
-	g.do(func() {
-		if g.known.leader != suspect && h.liveness.suspects(suspect, h.ticks.Load()+1) {
-			leader = g.known.leader
-		}
-	})
-	return leader
-}
-
-// TransferLeadership asks a voter to take over, if this node leads the group.
-func (h *Host) TransferLeadership(group uint32, to uint64) {
-	g := h.group(group)
-	g.do(func() {
-		if g.lead != nil {
-			g.node.TransferLeader(to)
-		}
-	})
+	return nodes
 }

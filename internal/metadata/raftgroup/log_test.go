@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/raftgroup/wal"
 )
 
 // editLog changes a stopped node's segment.
@@ -48,7 +49,7 @@ func TestDamagedLogIsRefused(t *testing.T) {
 			return data
 		})
 		err := c.open(leader, nil)
-		var damaged *raftgroup.DamagedLogError
+		var damaged *wal.DamagedError
 		c.check(errors.As(err, &damaged) && strings.Contains(err.Error(), "empty"), "Open returned %v", err)
 
 		c.crash(leader)

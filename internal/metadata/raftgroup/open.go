@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup/wal"
 )
 
 // Open recovers the replicas on a disk. Founded groups are durable when it returns.
@@ -23,7 +24,8 @@ func Open(config Config) (*Host, error) {
 	if config.CheckRecord == nil {
 		config.CheckRecord = func(uint32, []byte, []byte) error { return nil }
 	}
-	logs, lastSegment, err := readLog(config.Dir)
+	logs := replicaLogs{}
+	shared, err := wal.Open[write](wal.Config{Runtime: config.Runtime, Dir: config.Dir, SegmentBytes: config.SegmentBytes}, logs.replay)
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +48,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config:   config,
 		rt:       config.Runtime,
+		wal:      shared,
 		clocks:   clocks,
 		liveness: liveness{nodes: map[uint64]*heardNode{}},
 		sendings: flow.NewSemaphore(config.Runtime, maxSendings),
@@ -57,7 +60,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.outbox = newOutbox(config, clocks)
 	h.cadence.host, h.cadence.wake = h, task.NewSignal()
-	h.writer, h.appliers = newWALWriter(h), newAppliers(h)
+	h.appliers = newAppliers(h)
 	for _, id := range slices.Sorted(maps.Keys(states)) {
 		h.recoverGroup(id, cmp.Or(logs[id], &replicaLog{}), states[id])
 	}
@@ -70,9 +73,9 @@ func Open(config Config) (*Host, error) {
 	})
 	sweepSlots(config.Store, states)
 	config.Store.Flush()
-	// A fresh segment records what recovery decided, and leaves any torn tail behind.
-	if h.writer.segment, err = createSegment(config.Dir, lastSegment+1, uint32(h.rt.Random()), h.checkpoint()); err != nil {
-		return nil, fmt.Errorf("start a segment of the Raft log: %w", err)
+	// The first checkpoint records what recovery decided.
+	if err := h.wal.Start(&walOwner{host: h}); err != nil {
+		return nil, err
 	}
 	return h, nil
 }

@@ -9,26 +9,6 @@ import (
 	"fernhill.example/quarry/internal/base/timeline"
 )
 
-// maxPendingWrites is where a replica with a slow disk stops listening.
-const maxPendingWrites = 2 * maxProposals
-
-// writes is a replica's writes that are not yet durable.
-type writes struct {
-	pending int
-	// movedTick is when the oldest of them began to wait.
-	movedTick int
-	// held starts with a write whose snapshot the applier is installing. The
-	// others keep their place behind it.
-	held []write
-}
-
-// reply is a message that waits for a write: either for a peer or for this replica.
-type reply struct {
-	to     uint64
-	remote *Message
-	local  *raftpb.Message
-}
-
 // persist turns the library's request into a write. A new commit index alone
 // is not worth one, as a leader can always tell it again.
 func (g *group) persist(m *raftpb.Message, ready *raft.Ready) {
@@ -58,10 +38,10 @@ func (g *group) persist(m *raftpb.Message, ready *raft.Ready) {
 		}
 	}
 	switch {
-	case job.record == nil && g.writes.pending == 0:
+	case job.record == nil && g.writes.idle():
 		g.deliver(job.replies)
 	case job.record != nil || len(job.replies) > 0:
-		g.submit(job)
+		g.writes.submit(job, g.ticks)
 	}
 }
 
@@ -69,42 +49,18 @@ func (g *group) newRecord() *Record {
 	return &Record{Group: g.id, Term: g.known.term, Vote: g.known.vote, Commit: g.known.commit, OnceConfirmed: g.recoveryState != Empty}
 }
 
-func (g *group) submit(job write) {
-	if g.writes.pending++; g.writes.pending == 1 {
-		g.writes.movedTick = g.ticks
-	}
-	g.route(job)
-}
-
-func (g *group) route(w write) {
-	switch {
-	case len(g.writes.held) > 0:
-		g.writes.held = append(g.writes.held, w)
-	case w.install != nil:
-		g.writes.held = []write{w}
-		g.applier.submit(job{install: w.install})
-	default:
-		g.host.writer.submit(w)
-	}
-}
-
 // installed lets the log follow the store, which now durably holds a snapshot.
 func (g *group) installed(state *State, history *timeline.History) {
 	g.applied, g.history = state, history
-	g.abandonProposals(0)
-	held := g.writes.held
-	g.writes.held, held[0].install = nil, nil
-	for _, w := range held {
-		g.route(w)
-	}
+	g.proposals.abandonFrom(0)
+	g.writes.installed()
 }
 
 func (g *group) written(job write) {
 	if job.record != nil && !g.log.add(job.record) {
 		panic(fmt.Sprintf("group %d wrote entry %d to a log that ends at %d", g.id, job.record.FirstIndex, g.log.lastIndex()))
 	}
-	g.writes.pending--
-	g.writes.movedTick = g.ticks
+	g.writes.finished(g.ticks)
 	g.deliver(job.replies)
 }
 
@@ -114,7 +70,9 @@ func (g *group) deliver(replies []reply) {
 		case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 			g.gateVote(r.local, g.recoveryState)
 		case raftpb.MsgAppResp:
-			g.gateOwnAppend(r.local)
+			if g.leadsIn(r.local.GetTerm()) {
+				g.lead.takeOwnAppend(r.local)
+			}
 		case raftpb.MsgStorageAppendResp:
 			g.step(r.local)
 		default:

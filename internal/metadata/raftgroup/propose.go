@@ -3,24 +3,12 @@ package raftgroup
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"fernhill.example/quarry/internal/base/task"
 )
-
-// maxProposals bounds the proposers that wait on one group.
-const maxProposals = 8192
-
-// proposal is an entry that somebody waits for.
-type proposal struct {
-	index, term uint64
-	sinceTick   int
-	deadline    int // in ticks; set once the term is over
-	finish      func(result any, err error)
-}
 
 // Proposal is a command for a group.
 type Proposal struct {
@@ -93,7 +81,7 @@ func (g *group) propose(finish func(result any, err error), offer func() error) 
 	if g.lead == nil {
 		return g.notLeader()
 	}
-	if len(g.proposals) >= maxProposals {
+	if g.proposals.full() {
 		return ErrOverloaded
 	}
 	if offer() != nil {
@@ -103,9 +91,7 @@ func (g *group) propose(finish func(result any, err error), offer func() error) 
 		return ErrOverloaded
 	}
 	g.drain()
-	p := &proposal{index: g.known.lastIndex, term: g.known.term, sinceTick: g.ticks, deadline: math.MaxInt, finish: finish}
-	g.abandonProposals(p.index)
-	g.proposals = append(g.proposals, p)
+	g.proposals.add(g.known.lastIndex, g.known.term, g.ticks, finish)
 	return nil
 }
 
@@ -120,42 +106,8 @@ func (h *Host) Backlog(group uint32) (waited time.Duration) {
 }
 
 func (g *group) backlog() time.Duration {
-	if g.lead == nil || len(g.proposals) == 0 {
+	if g.lead == nil {
 		return 0
 	}
-	return time.Duration(g.ticks-g.proposals[0].sinceTick) * tickInterval
-}
-
-// answerProposals ends the proposals at or before an applied entry.
-func (g *group) answerProposals(applied outcome) {
-	for len(g.proposals) > 0 && g.proposals[0].index <= applied.index {
-		switch p := g.takeProposal(); {
-		case p.index < applied.index:
-			p.finish(nil, ErrUnknown)
-		case p.term == applied.term:
-			p.finish(applied.result, nil)
-		default: // Another leader's entry took its place.
-			p.finish(nil, g.notLeader())
-		}
-	}
-}
-
-func (g *group) expireProposals() {
-	for len(g.proposals) > 0 && g.proposals[0].deadline <= g.ticks {
-		g.takeProposal().finish(nil, ErrUnknown)
-	}
-}
-
-func (g *group) takeProposal() *proposal {
-	p := g.proposals[0]
-	g.proposals[0], g.proposals = nil, g.proposals[1:]
-	return p
-}
-
-// abandonProposals gives up on those from an index on.
-func (g *group) abandonProposals(from uint64) {
-	for last := len(g.proposals) - 1; last >= 0 && g.proposals[last].index >= from; last-- {
-		g.proposals[last].finish(nil, ErrUnknown)
-		g.proposals = g.proposals[:last]
-	}
+	return time.Duration(g.proposals.waitedTicks(g.ticks)) * tickInterval
 }

@@ -31,7 +31,7 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 		return nil, err
 	}
 	if !h.rt.Wait(ctx, round.done, narrowTimeout) {
-		if g.do(func() { g.widen(round) }); !h.rt.Wait(ctx, round.done, task.Forever) {
+		if g.do(func() { g.widenRead(round) }); !h.rt.Wait(ctx, round.done, task.Forever) {
 			return nil, fmt.Errorf("wait for a quorum of group %d: %w", group, ctx.Err())
 		}
 	}
@@ -39,6 +39,22 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 		return nil, round.err
 	}
 	return h.view(g)
+}
+
+func (g *group) joinRead() (*readRound, error) {
+	if g.lead == nil {
+		return nil, g.notLeader()
+	}
+	round := g.lead.reads.join()
+	g.lead.advanceReads(g.applied)
+	return round, nil
+}
+
+// widenRead asks all members about a round, and about the one that it may be waiting behind.
+func (g *group) widenRead(round *readRound) {
+	if round.wide = true; g.lead != nil {
+		g.deliver(g.lead.reads.widen())
+	}
 }
 
 // Peek returns a view on a node that believes it leads, without asking the

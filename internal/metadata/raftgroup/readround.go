@@ -34,44 +34,44 @@ type readRound struct {
 	heldBack []reply
 }
 
-func (g *group) joinRead() (*readRound, error) {
-	if g.lead == nil {
-		return nil, g.notLeader()
-	}
-	r := &g.lead.reads
+// join returns the round that a reader who comes now must wait for.
+func (r *reads) join() *readRound {
 	if r.forming == nil {
 		r.rounds++
 		r.forming = &readRound{number: r.rounds, done: make(chan struct{}), wide: r.rounds%wideEvery == 0}
 	}
-	round := r.forming
-	g.advanceReads()
-	return round, nil
+	return r.forming
 }
 
-func (g *group) advanceReads() {
-	// Until then the commit index may be behind an earlier leader's, which the
-	// library overlooks in a group of one.
-	if !g.established() {
+// advanceReads ends the rounds whose index has been applied, and starts the next.
+func (l *leadership) advanceReads(applied *State) {
+	// Until the leader has applied an entry of its own term, its commit index may be
+	// behind an earlier leader's. The library overlooks that in a group of one.
+	if applied.Term != l.term {
 		return
 	}
-	r := &g.lead.reads
-	for len(r.applying) > 0 && r.applying[0].index <= g.applied.Index {
+	r := &l.reads
+	for len(r.applying) > 0 && r.applying[0].index <= applied.Index {
 		close(r.applying[0].done)
 		r.applying = r.applying[1:]
 	}
 	if r.asking == nil && r.forming != nil && len(r.applying) < maxApplyingRounds {
 		r.asking, r.forming = r.forming, nil
-		g.askForRead()
+		l.askForRead()
 	}
 }
 
-func (g *group) askForRead() {
-	r := &g.lead.reads
-	r.asking.wide = r.asking.wide || !isQuorum(g.known.members.voters, func(node uint64) (RecoveryState, bool) {
-		recoveryState, supporting := g.supporting(node)
+// askForRead has the library ask the followers about the round that is under way, if there is one.
+func (l *leadership) askForRead() {
+	r := &l.reads
+	if r.asking == nil {
+		return
+	}
+	r.asking.wide = r.asking.wide || !isQuorum(l.known.members.voters, func(node uint64) (RecoveryState, bool) {
+		recoveryState, supporting := l.supporting(node)
 		return recoveryState, supporting && slices.Contains(r.quickest, node)
 	})
-	g.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.asking.number))
+	l.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.asking.number))
 }
 
 // holdsBack keeps a round's first heartbeat to a follower, unless that is among the quickest.
@@ -85,33 +85,29 @@ func (r *reads) holdsBack(to uint64, f *follower, heartbeat *Message) bool {
 	return true
 }
 
-// widen asks all members about a round, and about the one that it may be waiting behind.
-func (g *group) widen(round *readRound) {
-	if round.wide = true; g.lead == nil || g.lead.reads.asking == nil {
-		return
+// widen returns the heartbeats that the round under way has held back, for the caller to send.
+func (r *reads) widen() (heldBack []reply) {
+	if r.asking != nil {
+		heldBack = r.asking.heldBack
+		r.asking.wide, r.asking.heldBack = true, nil
 	}
-	asking := g.lead.reads.asking
-	g.deliver(asking.heldBack)
-	asking.wide, asking.heldBack = true, nil
+	return heldBack
 }
 
-func (g *group) readConfirmed(read raft.ReadState) {
-	if g.lead == nil {
-		return
-	}
-	r := &g.lead.reads
+func (l *leadership) readConfirmed(read raft.ReadState, applied *State) {
+	r := &l.reads
 	if r.asking == nil || r.asking.number != binary.LittleEndian.Uint64(read.RequestCtx) {
 		return
 	}
 	r.asking.index = read.Index
 	r.quickest = r.quickest[:0]
-	for _, node := range g.known.members.voters {
-		if g.lead.followers[node].read == g.lead.followers[g.self].read {
+	for _, node := range l.known.members.voters {
+		if l.followers[node].read == l.own().read {
 			r.quickest = append(r.quickest, node)
 		}
 	}
 	r.applying, r.asking = append(r.applying, r.asking), nil
-	g.advanceReads()
+	l.advanceReads(applied)
 }
 
 func (r *reads) fail(err error) {

@@ -71,9 +71,9 @@ func (g *group) receive(from uint64, m *Message) {
 
 func (g *group) gateLeader(from uint64, m *Message) {
 	if m.Term >= g.known.term {
-		g.postponeElection()
+		g.timer.postpone(g.ticks)
 	}
-	if g.writes.pending >= maxPendingWrites {
+	if g.writes.full() {
 		return
 	}
 	if m.kind() == raftpb.MsgHeartbeat {

@@ -70,7 +70,7 @@ func (h *Host) NeedsReconcile(group uint32, members []uint64) (needsReconcile bo
 }
 
 func (g *group) nextChange(target TargetConfig) (Change, bool) {
-	return g.known.members.nextChange(target, g.caughtUp(), g.self)
+	return g.known.members.nextChange(target, g.lead.caughtUp(), g.self)
 }
 
 // are reports whether these are the voters, and nobody else is a member.

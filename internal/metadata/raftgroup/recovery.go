@@ -41,7 +41,7 @@ func (g *group) voteless() bool {
 // of time, in which one disk after another may be stale. All that are no
 // strangers were running at one moment, before any of them answered. So those
 // that answered from a stale disk had it then, and there is only one.
-func (g *group) isUnknownIncarnation(from uint64, m *Message) bool {
-	acquaintance, ok := g.election.knownIncarnations[from]
-	return RecoveryState(m.RecoveryState) != Confirmed && (!ok || acquaintance.incarnation != m.Incarnation)
+func (e *election) isUnknownIncarnation(from uint64, m *Message) bool {
+	known, ok := e.knownIncarnations[from]
+	return RecoveryState(m.RecoveryState) != Confirmed && (!ok || known.incarnation != m.Incarnation)
 }

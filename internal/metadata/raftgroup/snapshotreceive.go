@@ -11,15 +11,6 @@ import (
 
 var errPageRefused = errors.New("the replica does not expect this page of a snapshot")
 
-// incoming is the snapshot that a replica is receiving.
-type incoming struct {
-	slot     uint32 // zero if there is none
-	transfer uint64
-	nextPage uint64
-	pageTick int
-	storing  bool // a page is being written, outside the mutex
-}
-
 func (p *Page) wellFormed() bool {
 	s := p.State
 	return p.Term > 0 && p.Term <= maxCounter &&
@@ -55,30 +46,20 @@ func (h *Host) receivePage(_ context.Context, page *Page) (*PageReceipt, error) 
 
 // expectPage returns the slot that the page belongs in, or zero.
 func (g *group) expectPage(page *Page) uint32 {
-	in := &g.incoming
-	if in.storing || page.Term < g.known.term || len(g.writes.held) > 0 {
+	if page.Term < g.known.term || g.writes.installing() {
 		return 0
 	}
-	if page.Number == 0 && page.Transfer != in.transfer {
-		g.abandonIncoming()
-		*in = incoming{slot: g.host.lastSlot.Add(1), transfer: page.Transfer}
-	}
-	if in.slot == 0 || page.Transfer != in.transfer || page.Number != in.nextPage {
-		return 0
-	}
-	in.storing = true
-	return in.slot
+	return g.incoming.expect(page)
 }
 
 // pageStored offers a complete snapshot to the library, which takes it only
 // if the log does not already reach that far.
 func (g *group) pageStored(page *Page) {
-	in := &g.incoming
-	in.storing, in.nextPage, in.pageTick = false, page.Number+1, g.ticks
+	slot := g.incoming.stored(page, g.ticks)
 	if page.State == nil {
 		return
 	}
-	page.State.Slot = in.slot
+	page.State.Slot = slot
 	restored := g.known.restored
 	g.step(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(page.From), To: new(g.self), Term: new(page.Term),
@@ -86,21 +67,9 @@ func (g *group) pageStored(page *Page) {
 	})
 	g.drain()
 	if g.known.restored != restored {
-		in.slot = 0
-	}
-	g.abandonIncoming()
-}
-
-func (g *group) expireIncoming() {
-	if !g.incoming.storing && g.ticks-g.incoming.pageTick > abandonTicks {
-		g.abandonIncoming()
-	}
-}
-
-func (g *group) abandonIncoming() {
-	if g.incoming.slot != 0 {
-		g.applier.submit(job{discard: g.incoming.slot})
-		g.incoming.slot = 0
+		g.incoming.keep()
+	} else {
+		g.incoming.abandon()
 	}
 }
 

@@ -3,9 +3,6 @@ package raftgroup
 import (
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // GroupStatus is one replica's account of its group.
@@ -50,21 +47,7 @@ func (g *group) status() GroupStatus {
 	return GroupStatus{
 		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, RecoveryState: g.recoveryState,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
-		CaughtUp: g.caughtUp(), TimeUnknown: g.established() && g.lead.timeUnknown, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
+		CaughtUp: g.lead.caughtUp(), TimeUnknown: g.established() && g.lead.timeUnknown, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
 		Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
-}
-
-func (g *group) caughtUp() []uint64 {
-	if g.lead == nil {
-		return nil
-	}
-	var nodes []uint64
-	g.node.WithProgress(func(node uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if recoveryState, answering := g.answering(node); answering && recoveryState == Confirmed &&
-			progress.State == tracker.StateReplicate && !progress.IsPaused() {
-			nodes = append(nodes, node)
-		}
-	})
-	return nodes
 }

@@ -4,19 +4,19 @@ import "go.etcd.io/raft/v3/raftpb"
 
 // tickLeadership goes on leading only while that can lead to commits.
 func (g *group) tickLeadership() {
-	if g.lead.followers[g.self].heardTick = g.ticks; g.mayQuiesce() {
+	if g.lead.tick(g.ticks); g.writes.idle() && g.lead.mayQuiesce() {
 		return
 	}
-	supported := isQuorum(g.known.members.voters, g.supporting)
+	supported := isQuorum(g.known.members.voters, g.lead.supporting)
 	switch {
-	case !supported && isQuorum(g.known.members.voters, g.willing):
+	case !supported && isQuorum(g.known.members.voters, g.lead.willing):
 		g.stepDown("a quorum needs a replica that started during this term", raftpb.MsgTimeoutNow)
 	case !supported && g.ticks-g.lead.sinceTick >= electionTicks:
 		// The library would carry on with any majority, and keep those
 		// followers from voting for a leader that could commit.
 		g.nameSuccessor()
 		g.stepDown("too few replicas answer", raftpb.MsgHeartbeatResp)
-	case g.writes.pending > 0 && g.ticks-g.writes.movedTick > stalledTicks:
+	case g.writes.stalled(g.ticks):
 		g.stepDown("the disk has stalled", raftpb.MsgHeartbeatResp)
 	default:
 		now, _ := g.host.clocks.tell(g.known.members.voters) // The heartbeats pass it on.
@@ -26,40 +26,18 @@ func (g *group) tickLeadership() {
 	}
 }
 
-func (g *group) answering(node uint64) (RecoveryState, bool) {
-	f := g.lead.followers[node]
-	return f.recoveryState, f.heard && g.ticks-f.heardTick < electionTicks
-}
-
-// willing are those that would count in a new term.
-func (g *group) willing(node uint64) (RecoveryState, bool) {
-	recoveryState, answering := g.answering(node)
-	return recoveryState, answering && !g.lead.followers[node].voteless
-}
-
-func (g *group) supporting(node uint64) (RecoveryState, bool) {
-	recoveryState, willing := g.willing(node)
-	return recoveryState, willing && !g.lead.followers[node].unknownIncarnation
-}
-
 // nameSuccessor tells the voter that has come furthest to campaign at once. A leader
 // that hears nobody may still be heard, and its heartbeats have then kept every
 // follower's timer at its start. If the word is lost, those timers do the rest.
 func (g *group) nameSuccessor() {
-	var successor, furthest uint64
-	for _, voter := range g.known.members.voters {
-		if f := g.lead.followers[voter]; voter != g.self && f.recoveryState == Confirmed && f.appended > furthest {
-			successor, furthest = voter, f.appended
-		}
-	}
-	if successor != 0 {
+	if successor := g.lead.furthestVoter(); successor != 0 {
 		g.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(g.self), To: new(successor), Term: new(g.known.term)})
 	}
 }
 
 // stepDown ends the term by the only means that the library offers: a message
 // from the next one. If that is a MsgTimeoutNow, the replica campaigns at once.
-func (g *group) stepDown(why string, news raftpb.MessageType) {
+func (g *group) stepDown(why string, kind raftpb.MessageType) {
 	g.logger.Info("giving up the lead", "term", g.known.term, "why", why)
-	g.step(&raftpb.Message{Type: news.Enum(), From: new(g.self), To: new(g.self), Term: new(g.known.term + 1)})
+	g.step(&raftpb.Message{Type: kind.Enum(), From: new(g.self), To: new(g.self), Term: new(g.known.term + 1)})
 }

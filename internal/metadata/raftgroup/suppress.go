@@ -9,17 +9,17 @@ import (
 // safe, as the network may lose any: these rules decide only what is worth its cost.
 
 // worthSending reports whether a leader's message should leave now.
-func (g *group) worthSending(to uint64, m *Message) (worth bool) {
-	f := g.lead.followers[to]
+func (l *leadership) worthSending(to uint64, m *Message) (worth bool) {
+	f := l.followers[to]
 	switch {
 	case f == nil || m.kind() != raftpb.MsgApp && m.kind() != raftpb.MsgHeartbeat:
 		return true
 	case m.kind() == raftpb.MsgApp:
-		worth = f.needsAppend(m, g.ticks)
+		worth = f.needsAppend(m, l.now)
 	case m.Reads > f.read:
-		worth = !g.lead.reads.holdsBack(to, f, m)
+		worth = !l.reads.holdsBack(to, f, m)
 	default:
-		worth = g.needsHeartbeat(f, m.Commit)
+		worth = l.needsHeartbeat(f, m.Commit)
 	}
 	if worth {
 		f.commitSent = max(f.commitSent, m.Commit)
@@ -34,10 +34,10 @@ func (g *group) worthSending(to uint64, m *Message) (worth bool) {
 // waits to be confirmed is told of commits all the same.
 func (f *follower) needsAppend(m *Message, tick int) bool {
 	if len(m.Entries) > 0 {
-		f.beatSinceAppend = false
+		f.heartbeatSinceAppend = false
 		return true
 	}
-	if f.recoveryState == Confirmed && !f.beatSinceAppend {
+	if f.recoveryState == Confirmed && !f.heartbeatSinceAppend {
 		return false
 	}
 	last := f.emptyAppendTick
@@ -48,24 +48,24 @@ func (f *follower) needsAppend(m *Message, tick int) bool {
 // needsHeartbeat spares a follower that lacks nothing all but one heartbeat in idleHeartbeatTicks.
 // The host's ticks choose which, so that its groups still share their envelopes. A
 // heartbeat that gets no answer is repeated at every tick.
-func (g *group) needsHeartbeat(f *follower, commit uint64) bool {
-	lacks := f.recoveryState != Confirmed || f.appended < g.known.lastIndex || f.commitSent < commit
-	return lacks || g.ticks-f.heardTick > idleHeartbeatTicks || g.host.ticks.Load()%idleHeartbeatTicks == 0
+func (l *leadership) needsHeartbeat(f *follower, commit uint64) bool {
+	lacks := f.recoveryState != Confirmed || f.appended < l.known.lastIndex || f.commitSent < commit
+	return lacks || l.now-f.heardTick > idleHeartbeatTicks || l.hostTicks.Load()%idleHeartbeatTicks == 0
 }
 
 // mayQuiesce reports whether a leader can leave out a tick altogether, because it waits for
 // nothing and none of its heartbeats would be sent.
-func (g *group) mayQuiesce() bool {
-	if g.recoveryState != Confirmed || g.writes.pending > 0 || g.lead.reads.asking != nil || g.lead.timeUnknown {
+func (l *leadership) mayQuiesce() bool {
+	if l.own().recoveryState != Confirmed || l.reads.asking != nil || l.timeUnknown {
 		return false
 	}
-	for _, nodes := range [][]uint64{g.known.members.voters, g.known.members.learners} {
+	for _, nodes := range [][]uint64{l.known.members.voters, l.known.members.learners} {
 		for _, node := range nodes {
-			if node != g.self && g.needsHeartbeat(g.lead.followers[node], g.known.commit) {
+			if node != l.self && l.needsHeartbeat(l.followers[node], l.known.commit) {
 				return false
 			}
 		}
 	}
 	// The library counts ticks to give up a transfer. A group of one has no heartbeats to wake it.
-	return g.host.ticks.Load()%idleHeartbeatTicks != 0 && g.node.BasicStatus().LeadTransferee == raft.None
+	return l.hostTicks.Load()%idleHeartbeatTicks != 0 && l.node.BasicStatus().LeadTransferee == raft.None
 }

@@ -50,8 +50,8 @@ func (h *Host) runTicker(ctx context.Context) {
 
 func (g *group) tick() {
 	g.ticks++
-	g.expireProposals()
-	g.expireIncoming()
+	g.proposals.expire(g.ticks)
+	g.incoming.expire(g.ticks)
 	if g.lead != nil {
 		g.tickLeadership()
 	} else {

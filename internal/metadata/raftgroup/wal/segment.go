@@ -1,4 +1,4 @@
-package raftgroup
+package wal
 
 import (
 	"encoding/binary"
@@ -12,12 +12,12 @@ import (
 )
 
 // A segment file is the magic, a version (4 bytes), a salt (4 bytes) and frames
-// numbered from 1. The first frame is an image of every replica's log, and is
+// numbered from 1. The first frame is a checkpoint, and is
 // durable before the file gets its name. So only the newest segment matters.
 //
-// Two files take turns. Removing one and growing another would free and allocate
-// blocks, which holds up every fsync on the disk. What a file held before has
-// another salt, and so reads as a torn tail.
+// Two files are recycled in turn; the one that is not in use is the draft. Removing one
+// and growing another would free and allocate blocks, which holds up every fsync on the
+// disk. What a file held before has another salt, and so reads as a torn tail.
 const (
 	segmentMagic       = "QUARRYRL"
 	segmentVersion     = 1
@@ -57,8 +57,8 @@ type segment struct {
 	buffer          []byte
 }
 
-// createSegment makes image the whole log, in a new file, and removes all others.
-func createSegment(dir disk.Dir, number uint64, salt uint32, checkpoint *Frame) (*segment, error) {
+// createSegment makes a checkpoint the whole log, in a new file, and removes all others.
+func createSegment(dir disk.Dir, number uint64, salt uint32, checkpoint Payload) (*segment, error) {
 	if err := dir.Remove(draftName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -78,9 +78,9 @@ func createSegment(dir disk.Dir, number uint64, salt uint32, checkpoint *Frame) 
 	return s, nil
 }
 
-// succeed makes image the whole log, in the next segment. This one's file becomes
+// succeed makes a checkpoint the whole log, in the next segment. This one's file becomes
 // the draft for the segment after that.
-func (s *segment) succeed(dir disk.Dir, checkpoint *Frame) (*segment, error) {
+func (s *segment) succeed(dir disk.Dir, checkpoint Payload) (*segment, error) {
 	next := &segment{number: s.number + 1, salt: s.salt + 1, buffer: s.buffer}
 	if err := next.publish(dir, checkpoint); err != nil {
 		return nil, err
@@ -91,8 +91,8 @@ func (s *segment) succeed(dir disk.Dir, checkpoint *Frame) (*segment, error) {
 	return next, nil
 }
 
-// publish writes the image over the draft, and gives that the segment's name.
-func (s *segment) publish(dir disk.Dir, checkpoint *Frame) (err error) {
+// publish writes the checkpoint over the draft, and gives that the segment's name.
+func (s *segment) publish(dir disk.Dir, checkpoint Payload) (err error) {
 	if info, missing := dir.Stat(draftName); missing == nil {
 		s.fileBytes = info.SizeBytes
 		s.file, err = dir.Open(draftName)
@@ -119,13 +119,13 @@ func (s *segment) publish(dir disk.Dir, checkpoint *Frame) (err error) {
 // append makes one frame durable. If that grows the file, it adds headroom of
 // zeros: an fsync that overwrites needs no commit of the file system's journal,
 // and costs less than half as much.
-func (s *segment) append(frame *Frame, headroomBytes int64) error {
-	return s.write(s.buffer[:0], frame, headroomBytes)
+func (s *segment) append(payload Payload, headroomBytes int64) error {
+	return s.write(s.buffer[:0], payload, headroomBytes)
 }
 
-func (s *segment) write(before []byte, frame *Frame, headroomBytes int64) error {
+func (s *segment) write(before []byte, payload Payload, headroomBytes int64) error {
 	s.frames++
-	data := appendFrame(before, s.salt, s.frames, frame)
+	data := appendFrame(before, s.salt, s.frames, payload)
 	end := s.sizeBytes + int64(len(data))
 	if end > s.fileBytes {
 		data, s.fileBytes = append(data, make([]byte, headroomBytes)...), end+headroomBytes

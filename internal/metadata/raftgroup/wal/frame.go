@@ -1,4 +1,4 @@
-package raftgroup
+package wal
 
 import (
 	"encoding/binary"
@@ -6,24 +6,24 @@ import (
 	"slices"
 )
 
-// A frame is a header and an encoded Frame. The header, little-endian, is:
+// A frame is a header and a payload, its body. The header, little-endian, is:
 //
 //	checksum of the rest of the header (4), sequence number (8),
 //	length of the body (4), checksum of the body (4)
 //
 // Both checksums start from the segment's random salt, so that nothing inside
-// a command can pass for a frame.
+// a payload can pass for a frame.
 const frameHeaderBytes = 20
 
 func checksum(salt uint32, data []byte) uint32 {
 	return crc32.Update(salt, crc32.MakeTable(crc32.Castagnoli), data)
 }
 
-func appendFrame(buffer []byte, salt uint32, sequence uint64, frame *Frame) []byte {
-	start, size := len(buffer), frameHeaderBytes+frame.SizeVT()
+func appendFrame(buffer []byte, salt uint32, sequence uint64, payload Payload) []byte {
+	start, size := len(buffer), frameHeaderBytes+payload.SizeVT()
 	buffer = slices.Grow(buffer, size)[:start+size]
 	header, body := buffer[start:start+frameHeaderBytes], buffer[start+frameHeaderBytes:]
-	if _, err := frame.MarshalToSizedBufferVT(body); err != nil {
+	if _, err := payload.MarshalToSizedBufferVT(body); err != nil {
 		panic(err) // Generated marshalling has no way to fail.
 	}
 	binary.LittleEndian.PutUint64(header[4:], sequence)

@@ -1,0 +1,62 @@
+package raftgroup
+
+import "fernhill.example/quarry/internal/base/task"
+
+// electionTimer says when a replica campaigns, in the replica's ticks. The library's own
+// timer is kept still, because it draws from a random source that no simulation can seed.
+type electionTimer struct {
+	rt       task.Runtime
+	deadline int
+	// postponedTick is when the replica last heard a leader, voted or campaigned.
+	postponedTick int
+	// Until hurriedUntil it campaigns often, because it suspects the node that led.
+	hurriedUntil int
+	// settled is set once the replica has seen a leader or cast a vote. Until
+	// then it campaigns eagerly, as a pre-vote disturbs nobody.
+	settled bool
+}
+
+func newElectionTimer(rt task.Runtime) electionTimer {
+	t := electionTimer{rt: rt}
+	t.deadline = 1 + t.randomTicks(eagerTicks)
+	return t
+}
+
+func (t *electionTimer) randomTicks(below int) int { return int(t.rt.Random() % uint64(below)) }
+
+// postpone starts a whole election timeout.
+func (t *electionTimer) postpone(now int) {
+	t.settled, t.postponedTick, t.hurriedUntil = true, now, 0
+	t.deadline = now + electionTicks + 1 + t.randomTicks(electionTicks/2)
+}
+
+// retrySoon is for a campaign that has probably failed, so that there is
+// nothing to wait a whole timeout for.
+func (t *electionTimer) retrySoon(now int) {
+	t.deadline = min(t.deadline, now+2+t.randomTicks(eagerTicks))
+}
+
+// hurry has the replica campaign after turn ticks, and again at each of its turns for one timeout.
+func (t *electionTimer) hurry(now, turn int) {
+	t.deadline, t.hurriedUntil = min(t.deadline, now+turn), now+electionTicks
+}
+
+func (t *electionTimer) hurried(now int) bool { return now < t.hurriedUntil }
+
+// timedOut reports whether the shortest election timeout has passed since postpone.
+func (t *electionTimer) timedOut(now int) bool { return now-t.postponedTick >= electionTicks }
+
+// fire reports whether it is time to campaign, and if so sets the next deadline.
+func (t *electionTimer) fire(now, voters int) bool {
+	switch {
+	case now < t.deadline:
+		return false
+	case t.hurried(now):
+		t.deadline = now + max(voters-1, 2) // Its next turn.
+	case t.settled || now > eagerForTicks:
+		t.postpone(now)
+	default:
+		t.deadline = now + 1 + t.randomTicks(eagerTicks)
+	}
+	return true
+}

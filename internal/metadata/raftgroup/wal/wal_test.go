@@ -1,0 +1,153 @@
+package wal
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// wordList is an Owner whose state is a list of words. Each write adds one.
+type wordList struct {
+	log     *Log[string]
+	process *sim.Process
+	words   []string
+	frames  int // replayed or written
+	err     error
+}
+
+func (w *wordList) Encode(writes []string) Payload {
+	if len(writes) == 0 {
+		return nil
+	}
+	w.frames++
+	return text(strings.Join(writes, " "))
+}
+
+func (w *wordList) Durable(writes []string) { w.words = append(w.words, writes...) }
+func (w *wordList) Checkpoint() Payload     { return text(strings.Join(w.words, " ")) }
+
+func (w *wordList) add(words ...string) {
+	for _, word := range words {
+		w.log.Submit(word)
+	}
+	w.process.Go(func() { w.log.Flush() })
+}
+
+type fixture struct {
+	world    *sim.World
+	director *sim.Process
+	disk     *sim.Disk
+}
+
+func play(t *testing.T, script func(f fixture)) {
+	for seed := range uint64(50) {
+		world := sim.NewWorld(seed)
+		if err := world.Run(func(director *sim.Process) { script(fixture{world, director, world.NewDisk()}) }); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func (f fixture) check(ok bool, format string, values ...any) {
+	if !ok {
+		f.world.Fail(fmt.Errorf(format, values...))
+	}
+}
+
+func (f fixture) sleep(pause time.Duration) { task.Sleep(context.Background(), f.director, pause) }
+
+// start returns once a new process has replayed the log and runs it.
+func (f fixture) start(segmentBytes int64) *wordList {
+	w := &wordList{process: f.world.NewProcess("owner")}
+	w.process.Go(func() {
+		log, err := Open[string](Config{w.process, f.disk.Mount(w.process), segmentBytes}, func(payload []byte) error {
+			w.words, w.frames = append(w.words, strings.Fields(string(payload))...), w.frames+1
+			return nil
+		})
+		f.check(err == nil, "Open: %v", err)
+		f.check(log.Start(w) == nil, "Start failed")
+		w.log = log
+		w.err = log.Run(context.Background())
+	})
+	f.sleep(time.Second)
+	return w
+}
+
+func (f fixture) crash(w *wordList) {
+	w.process.Kill()
+	f.disk.Crash()
+}
+
+func TestWaitingWritesShareOneFrame(t *testing.T) {
+	play(t, func(f fixture) {
+		w := f.start(1 << 20)
+		w.add("a", "b")
+		f.sleep(f.disk.ShortestSync / 2)
+		f.check(w.log.Writing() && len(w.words) == 0, "before the fsync has ended, %q are durable", w.words)
+		w.add("c")
+		w.add("d")
+		f.sleep(time.Second)
+		f.check(w.frames == 2 && slices.Equal(w.words, []string{"a", "b", "c", "d"}), "%d frames hold %q", w.frames, w.words)
+		f.check(!w.log.Flush() && !w.log.Writing(), "the log is not idle")
+	})
+}
+
+func TestAFullSegmentIsReportedOnceAndReplacedByACheckpoint(t *testing.T) {
+	play(t, func(f fixture) {
+		w := f.start(100)
+		addAndSeeFull := func(word string) bool {
+			w.add(word)
+			f.sleep(time.Second)
+			return f.director.Wait(context.Background(), w.log.Full(), 0)
+		}
+		for range 3 {
+			f.check(!addAndSeeFull("short"), "the checkpoint counts against the segment")
+			f.check(addAndSeeFull(strings.Repeat("long", 25)), "a full segment was not reported")
+			f.check(!addAndSeeFull("short"), "it was reported twice")
+			w.process.Go(w.log.Rotate)
+			f.sleep(time.Second)
+		}
+		f.check(len(f.disk.Names()) == 2, "the directory holds %v", f.disk.Names())
+		f.crash(w)
+		again := f.start(100)
+		f.check(again.frames == 1 && slices.Equal(again.words, w.words), "%d frames hold %q", again.frames, again.words)
+	})
+}
+
+func TestWhatWasDurableSurvivesAPowerCutAtAnyMoment(t *testing.T) {
+	play(t, func(f fixture) {
+		var durable, submitted []string
+		for round := range 10 {
+			w := f.start(1 << 20)
+			f.check(len(w.words) >= len(durable) && len(w.words) <= len(submitted) && slices.Equal(w.words, submitted[:len(w.words)]),
+				"replayed %q, when %q were durable", w.words, durable)
+			submitted = slices.Clone(w.words)
+			for i := range f.world.Rand().IntN(40) {
+				submitted = append(submitted, fmt.Sprint(round, ".", i))
+				if w.add(submitted[len(submitted)-1]); f.world.Chance(0.2) {
+					w.process.Go(w.log.Rotate)
+				}
+				f.sleep(f.world.Between(0, f.disk.LongestSync))
+			}
+			f.crash(w)
+			durable = w.words
+		}
+		f.check(len(durable) > 0, "nothing was ever durable")
+	})
+}
+
+func TestAFailedSyncEndsRunAndMakesNothingDurable(t *testing.T) {
+	play(t, func(f fixture) {
+		w := f.start(1 << 20)
+		f.disk.SyncFailures = 1
+		w.add("lost")
+		f.sleep(time.Second)
+		f.check(w.err != nil && len(w.words) == 0, "Run returned %v, and %q are durable", w.err, w.words)
+	})
+}

@@ -1,0 +1,91 @@
+package raftgroup
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/raftgroup/wal"
+)
+
+// walOwner joins the groups to the write-ahead log that they share.
+type walOwner struct {
+	host  *Host
+	frame Frame // reused by each group commit
+}
+
+func (o *walOwner) Encode(writes []write) wal.Payload {
+	for _, w := range writes {
+		// A dropped replica no longer follows its writes, so they might not join on to its checkpoint.
+		if w.record != nil && !w.group.stopped.Load() {
+			o.frame.Records = append(o.frame.Records, w.record)
+		}
+	}
+	if len(o.frame.Records) == 0 {
+		return nil
+	}
+	return &o.frame
+}
+
+func (o *walOwner) Durable(writes []write) {
+	clear(o.frame.Records)
+	o.frame.Records = o.frame.Records[:0]
+	for _, w := range writes {
+		w.group.doUnsent(func() { w.group.written(w) })
+	}
+	o.host.flush()
+	o.host.outbox.sendPosted() // On a cadence, flush does not send.
+}
+
+// Checkpoint returns what the flushed store lacks, and forgets the entries before that.
+func (o *walOwner) Checkpoint() wal.Payload {
+	checkpoint := &Frame{}
+	for _, g := range o.host.allGroups() {
+		g.mu.Lock()
+		checkpoint.Records = append(checkpoint.Records, g.log.checkpoint(g.id, g.flushed))
+		g.log.compact(g.flushed, g.retainBytes())
+		g.mu.Unlock()
+	}
+	return checkpoint
+}
+
+// runCheckpoints flushes the store whenever a segment is full, so that the next checkpoint
+// is small. That can take seconds, during which the log goes on writing to the full segment.
+func (h *Host) runCheckpoints(ctx context.Context) {
+	for h.rt.Wait(ctx, h.wal.Full(), task.Forever) && ctx.Err() == nil {
+		groups := h.allGroups()
+		for _, g := range groups {
+			h.appliers.hurry(ctx, g.applier) // What the store lacks must be copied into the next segment.
+		}
+		stored := make([]uint64, len(groups))
+		for i, g := range groups {
+			g.do(func() { stored[i] = min(g.applied.Index, g.applier.storedIndex.Load()) })
+		}
+		h.config.Store.Flush()
+		for i, g := range groups {
+			g.do(func() { g.flushed = stored[i] })
+		}
+		h.wal.Rotate()
+	}
+}
+
+// replicaLogs are the groups' logs, as they are rebuilt from the write-ahead log.
+type replicaLogs map[uint32]*replicaLog
+
+func (logs replicaLogs) replay(payload []byte) error {
+	if err := frameSchema().Check(payload); err != nil {
+		return err
+	}
+	var frame Frame
+	if frame.UnmarshalVT(payload) != nil {
+		return wal.ErrMalformed
+	}
+	for _, record := range frame.Records {
+		if logs[record.Group] == nil {
+			logs[record.Group] = &replicaLog{}
+		}
+		if !logs[record.Group].add(record) {
+			return wal.ErrMalformed
+		}
+	}
+	return nil
+}
