@@ -378,3 +378,12 @@ Not yet read by anyone else.
 |---|---|
 | `TestTheWatchAfterABodyIsRecognised` is removed | It checked that `patient` could tell net/http's watch for a hang-up from other reads. That watch no longer runs ([the gateway's CPU](the-gateways-cpu.md)). `TestAHangUpIsNoticedOnAConnectionThatHasCarriedBodies` stays, and `TestAWatchForAHangUpLeavesTheNextRequestWhole` is new |
 | The other tests of `internal/patient` start their server with `Serve`, read `r.Body`, and pass a context to `UntilHangUp` | The functions that they called are gone or changed. No step, limit or expectation changed |
+
+## Changes that came with the package `raftgroup/wal`
+
+Not yet read by anyone else.
+
+| change | why |
+|---|---|
+| The four tests of replay and `FuzzReplay` moved to `raftgroup/wal`, and their frames hold plain bytes | That package does not know Raft's records. They cut and flip the same places, and now compare the replayed payloads where they compared the log's last index. The new `TestReplayJoinsRecordsAndRefusesAGap` checks that index |
+| `FuzzReplayFrame` also passes its input through the check of the schema | It calls the function that a restart calls, which now includes that check |
