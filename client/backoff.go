@@ -22,8 +22,8 @@ type backoff struct {
 	limit        time.Duration
 	firstFailure time.Time
 	pause        time.Duration
-	// retrySlots has an element for each request of the client that has its turn, as this one has if
-	// hasSlot is set. If it is nil, no turn is needed.
+	// retrySlots is the client's semaphore for repeats, and hasSlot says that this request
+	// holds a slot of it. If it is nil, no slot is needed.
 	retrySlots chan struct{}
 	hasSlot    bool
 }
@@ -80,7 +80,7 @@ func (b *backoff) awaitSlot(ctx context.Context, failure error, timeout time.Dur
 	}
 }
 
-// end gives the request's turn to another.
+// end gives the request's slot to another.
 func (b *backoff) end() {
 	if b.hasSlot {
 		b.hasSlot = false

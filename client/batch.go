@@ -34,7 +34,7 @@ type AppendResult struct {
 // AppendAll makes many appends in few requests, and returns the result of each.
 // Those to one name that succeed land in order; but an If option that failed in
 // an attempt with no clear answer is judged anew, after the others. A refusal does
-// not stop the others; if the client's patience ends, those not yet sent stay so.
+// not stop the others; if [Options.RetryFor] runs out, those not yet sent are never sent.
 func (c *Client) AppendAll(ctx context.Context, appends []Append) []AppendResult {
 	entries := make([]*batchEntry, len(appends))
 	for i, a := range appends {

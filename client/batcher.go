@@ -68,7 +68,7 @@ func (b *Batcher) withdraw(e *batchEntry) bool {
 
 func (b *Batcher) send() {
 	for batch := b.take(); len(batch) > 0; batch = b.take() {
-		// A batch belongs to no one caller, so only the client's patience ends it.
+		// A batch belongs to no one caller, so only RetryFor ends it.
 		_ = b.client.sendBatch(context.Background(), batch) // Each entry has the error.
 		for _, e := range batch {
 			close(e.done)

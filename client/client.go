@@ -2,7 +2,7 @@
 //
 // Requests are spread over the cluster's gateways, and avoid one that is slow or has failed.
 // Every request is repeated, on another gateway if there is one, until it has
-// an answer or the client's patience ends. Writes to files and buckets carry an
+// an answer or [Options.RetryFor] runs out. Writes to files and buckets carry an
 // idempotency key, so a repeat is applied at most once. An error that is
 // [ErrUnknownOutcome] leaves open whether such a write happened; after any other,
 // nothing changed. After a failed change of keys or nodes, list them to see.

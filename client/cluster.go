@@ -23,8 +23,8 @@ type Cluster struct {
 	Token    string   `json:"token"`
 	// AdminToken is needed only for requests about the cluster itself. Without it they carry Token.
 	AdminToken string `json:"admin_token,omitempty"`
-	// CA is the PEM certificate that vouches for https gateways. Without it
-	// the system's authorities do.
+	// CA is the PEM certificate of the authority that signs those of https gateways. Without it
+	// the system's authorities are trusted.
 	CA    string `json:"ca,omitempty"`
 	S3    S3     `json:"s3,omitzero"`
 	Nodes []Node `json:"nodes,omitempty"`

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// do repeats a request until it succeeds, is refused for good, or the client's
-// patience ends. The caller closes the response's body.
+// do repeats a request until it succeeds, is refused for good, or
+// RetryFor runs out. The caller closes the response's body.
 func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
 	backoff, inDoubt := c.newBackoff(), false
 	defer backoff.end()

@@ -16,7 +16,7 @@ const (
 	// trustKeyFor is how long a Shipper relies on an idempotency key. It leaves the
 	// last attempt time to arrive within the ten minutes for which a cluster remembers one.
 	trustKeyFor = maxRetryFor - time.Minute
-	// maxKnownEnds bounds a Shipper's memory. It looks the files that it forgot up again.
+	// maxKnownEnds bounds a Shipper's memory. It looks up again the files that it has forgotten.
 	maxKnownEnds  = 1 << 16
 	lookupsAtOnce = 32
 )

@@ -32,7 +32,7 @@ func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context,
 	return ctx, &watchdog{timeout: timeout, timer: time.AfterFunc(timeout, func() { cancel(errStalled) }), cancel: cancel}
 }
 
-// alsoAsk has frozen decide about a wait long before the timeout. It must follow the start at once.
+// alsoAsk lets frozen end a wait long before the timeout. It must be called right after the start.
 func (w *watchdog) alsoAsk(ctx context.Context, frozen func() bool) {
 	w.suspicion = time.AfterFunc(w.timeout, func() {
 		// The transport may read a body, and so start a wait, after the attempt has ended.

@@ -1,6 +1,6 @@
 // Package balance chooses a gateway for each request, as a load balancer would: the one
-// where it is likely to wait least. Package client uses it, and so may a program that
-// brings its own HTTP client.
+// where it is likely to wait least, going by requests in flight and by latency. Each gateway has
+// a circuit breaker. Package client uses it, and so may a program that brings its own HTTP client.
 //
 // Requests that are under way together spread over the gateways. Requests that come one
 // after another stay with one, which differs from one Balancer to the next.
@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// blindOdds sends one request in so many by turns, so that a slow gateway's recovery is seen.
+// blindOdds sends one request in so many round-robin, so that a slow gateway's recovery is seen.
 const blindOdds = 64
 
 // Probe reports whether a gateway gives any answer to a trivial request before ctx ends.
@@ -60,7 +60,7 @@ func (b *Balancer) choose() *Gateway {
 	for _, g := range b.gateways {
 		soundest = min(soundest, g.currentHealth())
 	}
-	// If all have failed, going by turns takes a repeated request to another gateway.
+	// If all have failed, round-robin takes a repeated request to another gateway.
 	first, byTurns := uint64(0), soundest != sound || turn%blindOdds == 0
 	if soundest != sound {
 		first = turn
@@ -94,9 +94,9 @@ func (b *Balancer) findUsual() {
 	}
 }
 
-// cost follows a stall at once, by the requests in flight, and lasting slowness by the
-// latency. Being quicker than usual earns nothing: a gateway that has yet to answer
-// looks so too. Being slower costs dearly, since even a small share would be the p99.
+// cost rises with the requests in flight, which show a stall at once, and with the latency, which
+// shows lasting slowness. A gateway gains nothing by being quicker than usual, because one that has yet
+// to answer looks quick too. A slower one costs much, as even a small share of requests would set the p99.
 func (g *Gateway) cost(usual time.Duration) float64 {
 	const tolerated = 1.25
 	slowness := max(float64(g.latency.value())/float64(max(usual, leastLatency))/tolerated, 1)

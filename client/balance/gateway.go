@@ -16,7 +16,7 @@ const (
 	SuspectAfter = 500 * time.Millisecond
 	probeTimeout = time.Second
 	// A gateway that fails is left out for firstCooldown, and for twice as long each time that it fails again.
-	// It rests for at least cooldownPerWaste times what its failure took, so that trying it again costs little.
+	// The cooldown is at least cooldownPerWaste times what its failure took, so that trying it again costs little.
 	firstCooldown, longestCooldown = time.Second, 2 * time.Minute
 	cooldownPerWaste               = 10
 )
@@ -82,7 +82,7 @@ func (g *Gateway) leaveOut(reason health, wasted time.Duration) {
 	g.cooldownUntil = g.failedAt + g.cooldown
 }
 
-// currentHealth has a gateway probed whose rest is over. It comes back once it answers that,
+// currentHealth starts a probe of a gateway whose cooldown is over. It comes back once it answers that,
 // so no request has to find out whether it is still frozen.
 func (g *Gateway) currentHealth() health {
 	current := health(g.health.Load())

@@ -2,6 +2,8 @@
 // as any client would see it. Every scenario verifies all that it reads, and
 // removes all that it wrote. Each run has files of its own, so many drivers can
 // load one cluster, and Merge adds their reports up.
+//
+// Reports call an extent a "piece", and so does this package.
 package bench
 
 import (

@@ -13,7 +13,7 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-// The shard answers the first append with a detour, and refuses the others only
+// The shard answers the first append with a redirect, and refuses the others only
 // because the first has not landed.
 func TestAFencedBatchIsStagedAgainAndKeepsItsOrder(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {

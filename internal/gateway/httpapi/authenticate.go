@@ -9,7 +9,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
-// authenticate finds the request's key, and has all that follows done for it.
+// authenticate finds the request's key, and puts it into the context for all that follows.
 func (x *exchange) authenticate() (err error) {
 	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {

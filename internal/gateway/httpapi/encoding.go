@@ -19,7 +19,7 @@ const (
 	curlsType = "application/x-www-form-urlencoded"
 )
 
-// describingHeaders are kept with a file. They are sorted, as a label's fields are.
+// describingHeaders are kept with a file. They are sorted, as the fields of attributes are.
 var describingHeaders = []struct{ header, field string }{
 	{"Cache-Control", "cache-control"}, {"Content-Disposition", "content-disposition"},
 	{"Content-Encoding", entry.EncodingField}, {"Content-Type", "content-type"},

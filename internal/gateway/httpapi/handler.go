@@ -1,5 +1,5 @@
-// Package httpapi is the HTTP door, as docs/api.md describes it. It translates
-// and authenticates, and has no rules of its own.
+// Package httpapi serves the HTTP API, as docs/api.md describes it. It authenticates requests
+// and translates them into calls of the files and buckets services. It has no rules of its own.
 package httpapi
 
 import (
@@ -23,7 +23,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
-// Config is what the door leads to.
+// Config holds the services behind the API.
 type Config struct {
 	Files     *files.Service
 	Buckets   *buckets.Service
@@ -97,7 +97,7 @@ func (x *exchange) serve() (operation string, err error) {
 	return route.name, route.serve(x)
 }
 
-// operatorPaths begin the requests by which an operator finds out what is wrong, and mends it.
+// operatorPaths begin the requests by which an operator finds out what is wrong, and repairs it.
 var operatorPaths = []string{"/v1/status", "/v1/keys", "/v1/nodes", "/v1/replicas", "/v1/repack/"}
 
 // admit counts an allowed request against its key's share. The operator has room beyond that.

@@ -56,7 +56,7 @@ func (x *exchange) head() error {
 // errNotModified ends a read with 304, which is no failure.
 var errNotModified = errors.New("not modified")
 
-// admitRead holds a read's conditions against its version, and describes that.
+// admitRead checks a read's conditions against its version, and sets that version's headers.
 func (x *exchange) admitRead(info *catalog.Info) error {
 	conditions, err := x.conditions()
 	if err != nil {

@@ -30,8 +30,9 @@ const (
 // is served without a key. Requests can take only seven eighths of the room, so there is
 // always a connection to close, and the operator can always connect.
 //
-// Long heads are parsed in turns. They need no key and cost a hundred times as much as
-// short ones, so a flood of them would otherwise keep the server from accepting anyone.
+// Long heads (a head is the request line and the headers) are parsed one at a time. They need no
+// access key and cost a hundred times as much as short ones, so a flood of them would otherwise
+// keep the server from accepting anyone.
 type Admission struct {
 	connLimit *flow.ConnLimit
 	requests  *flow.Limit
@@ -197,8 +198,8 @@ func (c *conn) Close() error {
 	return c.socket.Close()
 }
 
-// eviction is how the lobby closes a connection. It also ends the wait for a turn, since
-// the memory of a connection that has lost its seat is no longer counted.
+// eviction is how the connection limit closes a connection. It also ends the wait for a turn, since
+// the memory of a connection that has lost its slot is no longer counted.
 type eviction struct {
 	socket     net.Conn
 	markClosed context.CancelFunc

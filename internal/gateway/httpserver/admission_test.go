@@ -176,7 +176,7 @@ func TestOnlyLongHeadsWaitForATurnAndOnlyWhileTheyHaveASlot(t *testing.T) {
 		if status := s.dial().ask("key", ""); status != http.StatusOK {
 			s.t.Errorf("a short head got %d", status)
 		}
-		for i := range testConnections { // Each has its own key, so the long head is the heaviest party.
+		for i := range testConnections { // Each has its own key, so the long head is the heaviest group.
 			s.dial().ask(fmt.Sprint("key", i), "")
 		}
 		s.awaitWaitingHeads(0)

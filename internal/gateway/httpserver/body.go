@@ -6,7 +6,7 @@ import (
 	"net/http"
 )
 
-// mostDiscardedBytes is how much of a body that its handler has left is read to keep the connection.
+// mostDiscardedBytes bounds what is read and dropped of an unread body, so that its connection can be kept.
 const mostDiscardedBytes = 256 << 10
 
 var errBodyLeft = errors.New("the rest of the body was given up")

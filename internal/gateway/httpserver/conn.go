@@ -1,7 +1,9 @@
-// Package httpserver is the doors' HTTP server. It lets a client be as slow as it likes, but not
-// stand still for ever. Requests are parsed by net/http, and served by its kind of handler.
-// Only the loop around them is not net/http's, whose contexts, goroutines and copies of
-// headers were a sixth of what an append cost a gateway.
+// Package httpserver is the HTTP/1.1 server under both APIs, with admission control and stall
+// timeouts: a client may be as slow as it likes, but may not stand still for ever.
+//
+// net/http parses the requests, and handlers are ordinary http.Handlers. Only the loop that serves
+// a connection is this package's own, because net/http's spends a sixth of an append's CPU on
+// contexts, goroutines and copies of headers.
 package httpserver
 
 import (
@@ -29,7 +31,7 @@ const (
 	forever = 100 * 365 * 24 * time.Hour
 )
 
-// Listen returns a listener of patient connections.
+// Listen returns a listener whose connections are under admission control, and time out when they stall.
 func (a *Admission) Listen(address string) (net.Listener, error) {
 	inner, err := net.Listen("tcp", address)
 	return listener{inner, a, check, writerStall}, err
@@ -68,8 +70,9 @@ type socket interface {
 	CloseWrite() error
 }
 
-// conn keeps its deadlines only to within a check. They move several times a
-// request, which would be costly with real timers. The socket's own deadlines just ring now and then.
+// conn is a connection whose deadlines are coarse. They move several times in each request, which
+// would be costly with real timers. So the socket's own deadline expires once in each check
+// period, and only then is the real one compared with the time.
 type conn struct {
 	socket
 	// holding is the socket again, with its own type.

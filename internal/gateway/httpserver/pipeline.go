@@ -35,7 +35,7 @@ type holdingSocket struct {
 	socket
 	// wanted is set while a request that mayBePipelined is answered.
 	wanted atomic.Bool
-	// heard is set by each read, and cleared by each look for a pause.
+	// heard is set by each read, and cleared by each call of lookForPause.
 	heard     atomic.Bool
 	heldBytes atomic.Int64
 

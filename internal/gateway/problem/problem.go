@@ -1,4 +1,4 @@
-// Package problem turns errors into what a door tells its client.
+// Package problem turns errors into the status, code and message that an API answers with.
 package problem
 
 import (
@@ -21,7 +21,7 @@ func New(status int, code, format string, arguments ...any) error {
 	return &Problem{status, code, fmt.Sprintf(format, arguments...)}
 }
 
-// Known is an error that a door has a code for.
+// Known is an error that an API has a code for.
 type Known struct {
 	err    error
 	status int

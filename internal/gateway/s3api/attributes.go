@@ -69,7 +69,7 @@ func (x *exchange) showVersion(info *catalog.Info) {
 	}
 }
 
-// showAttributes is the reverse of attributes, but for what the query overrides.
+// showAttributes is the reverse of requestedAttributes, but for what the query overrides.
 func (x *exchange) showAttributes(info *catalog.Info) {
 	header := x.w.Header()
 	header.Set("Content-Type", defaultContentType)

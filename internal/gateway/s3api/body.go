@@ -23,7 +23,7 @@ import (
 type body struct {
 	from         io.Reader
 	length, read int64
-	// err is how it ended. Only io.EOF is well.
+	// err is how it ended. Only io.EOF is a success.
 	err error
 
 	md5, checksum, sha256 hash.Hash

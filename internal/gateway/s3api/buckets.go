@@ -42,7 +42,7 @@ func (x *exchange) deleteBucket() error {
 	return nil
 }
 
-// headBucket has the bucket be in whatever region the client has signed for.
+// headBucket says that the bucket is in whatever region the client has signed for.
 func (x *exchange) headBucket() error {
 	x.w.Header().Set("X-Amz-Bucket-Region", strings.Split(x.signature.scope, "/")[1])
 	return x.Buckets.Find(x.ctx, x.bucket)

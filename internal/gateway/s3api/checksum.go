@@ -87,7 +87,7 @@ func (x *exchange) takeChecksum() (found algorithm, value string, err error) {
 	return found, value, nil
 }
 
-// checksumOf returns the one checksum that a label may have.
+// checksumOf returns the one checksum that an object's attributes may have.
 func checksumOf(attributes *entry.Attributes) (algorithm, string) {
 	if sums := attributes.GetSums(); len(sums) > 0 {
 		return algorithm(sums[0].Name), sums[0].Value

@@ -12,8 +12,8 @@ import (
 
 var errIncompleteBody = badRequest("IncompleteBody", "the body is not as long as it says, or its chunks are malformed")
 
-// chunkedBody decodes aws-chunked. It hands a chunk's bytes on before it has seen their
-// signature hold, so only its io.EOF vouches for them.
+// chunkedBody decodes aws-chunked. It hands a chunk's bytes on before it has checked their
+// signature, so they can be trusted only once it has returned io.EOF.
 type chunkedBody struct {
 	from *bufio.Reader
 	// signature is nil if the chunks have none.

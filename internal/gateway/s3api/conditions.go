@@ -9,7 +9,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// conditions returns those of the If-Match and If-None-Match that have a prefix.
+// conditions reads the If-Match and If-None-Match headers whose names begin with a prefix.
 func (x *exchange) conditions(prefix string) *catalog.Conditions {
 	tags := func(name string) []string { return httpheader.ParseTags(x.r.Header.Values(prefix + name)) }
 	return &catalog.Conditions{Match: tags("if-match"), NoneMatch: tags("if-none-match")}

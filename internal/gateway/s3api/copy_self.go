@@ -30,7 +30,7 @@ func (x *exchange) isDestination(from *source) (bool, error) {
 	return info.GetFile() == from.info.File, err
 }
 
-// copyOntoItself writes no byte. With a nil label the object keeps its metadata, and
+// copyOntoItself writes no byte. With nil attributes the object keeps its metadata, and
 // without an algorithm its checksum.
 func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, tier entry.Tier, a algorithm) error {
 	if !x.conditions("").Met(from.info) {
@@ -38,7 +38,7 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ti
 	}
 	request := x.request(catalog.Verb_VERB_SET_ATTRIBUTES)
 	request.Tier, request.Conditions = tier, &catalog.Conditions{File: &from.info.File}
-	if a != "" || x.hasConditions() { // Then it rests on the content that was found.
+	if a != "" || x.hasConditions() { // Then it depends on the content that was found.
 		request.Conditions.Match = []string{from.info.ETag()}
 	}
 	summed := from.info.Attributes

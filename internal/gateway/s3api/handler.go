@@ -1,5 +1,5 @@
-// Package s3api is the S3 door, as docs/s3.md describes it. It translates and
-// authenticates, and has no rules of its own.
+// Package s3api serves the S3 API, as docs/s3.md describes it. It checks signatures (SigV4) and
+// translates requests into calls of the files and buckets services. It has no rules of its own.
 package s3api
 
 import (
@@ -27,7 +27,7 @@ const (
 	decodedAtOnce  = 4
 )
 
-// Config is what the door leads to.
+// Config holds the services behind the API.
 type Config struct {
 	Files   *files.Service
 	Buckets *buckets.Service
@@ -133,7 +133,7 @@ func (x *exchange) answer(status int) {
 	x.w.WriteHeader(status)
 }
 
-// header returns all values of a header as one, and has whether it is there at all.
+// header returns all values of a header, joined. has reports whether there is any.
 func (x *exchange) header(name string) string { return strings.Join(x.r.Header.Values(name), ",") }
 func (x *exchange) has(name string) bool      { return len(x.r.Header.Values(name)) > 0 }
 

@@ -53,7 +53,7 @@ func spanOf(actions []action) (int64, error) {
 	return days * day, nil
 }
 
-// actionAfter is the reverse of spanOf. A rule that came by the other door is rounded up.
+// actionAfter is the reverse of spanOf. A rule that came through the HTTP API is rounded up.
 func actionAfter(span int64, describe func(days int64) action) []action {
 	if span == 0 {
 		return nil

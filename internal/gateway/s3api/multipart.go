@@ -9,7 +9,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// An upload's label has the fields of the object to come, after these two if it is to have a checksum.
+// An upload's attributes hold the fields of the object to come. If that is to have a checksum, these two come first.
 const (
 	algorithmField = "x-amz-checksum-algorithm"
 	typeField      = "x-amz-checksum-type"

@@ -17,7 +17,7 @@ func (x *exchange) request(verb catalog.Verb) *files.Request {
 	return &files.Request{Verb: verb, Name: x.name(), IdempotencyKey: x.idempotencyKey()}
 }
 
-// attach makes a body the request's, and has it verified and labelled before it is committed.
+// attach makes a body the request's, and has it verified and given its attributes before the commit.
 func (b *body) attach(request *files.Request, attributes func() *entry.Attributes) {
 	request.Body, request.Length = b, b.length
 	request.Verify = func() (*entry.Attributes, error) {

@@ -39,9 +39,9 @@ function showFacts({ headers, extents, tier, links }) {
     figure('Tier', tier, plural(links, 'name')),
     figure('Expires', expires ? clock(expires) : 'never', expires ? new Date(expires).toDateString() : ''),
   );
-  const tally = kinds.map(() => 0);
-  for (const extent of extents) tally[kindOf(extent)]++;
-  byId('kinds').replaceChildren(...kinds.map(({ colour, label }, kind) => legendEntry(colour, count(tally[kind]), label)));
+  const counts = kinds.map(() => 0);
+  for (const extent of extents) counts[kindOf(extent)]++;
+  byId('kinds').replaceChildren(...kinds.map(({ colour, label }, kind) => legendEntry(colour, count(counts[kind]), label)));
 }
 
 function show(found) {

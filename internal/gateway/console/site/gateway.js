@@ -1,6 +1,6 @@
 // The console's requests, which are those of docs/api.md.
 
-const patience = 30_000;
+const requestTimeout = 30_000;
 
 export class Refusal extends Error {
   constructor(status, message) {
@@ -9,7 +9,7 @@ export class Refusal extends Error {
   }
 }
 
-async function request(method, target, signal = AbortSignal.timeout(patience)) {
+async function request(method, target, signal = AbortSignal.timeout(requestTimeout)) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem('token')}` };
   const response = await fetch(target, { method, headers, signal, cache: 'no-store' });
   if (!response.ok) {
