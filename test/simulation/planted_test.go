@@ -38,7 +38,7 @@ func plantedBugs() []plantedBug {
 			{"base/entry/lifetime.go", "later(padded, (unit-padded%unit)%unit)", "max(padded-padded%unit, expiry/Never*Never)"},
 		}},
 		{"holds not raised with the expiry", `does not cover its file`, []edit{
-			{"metadata/catalog/horizon.go", "s.extendHold(x.Chunk.Slab, until)", ""},
+			{"metadata/catalog/horizon.go", "l.holds.extend(x.Chunk.Slab, until)", ""},
 		}},
 		{"extents dropped from the digest", wrongAnswer + `|wrong verdict`, []edit{
 			{"base/entry/digest.go", "d.extents.Sum(nil)", "nil"},
@@ -47,10 +47,10 @@ func plantedBugs() []plantedBug {
 			{"base/entry/digest.go", "numbers(nil, int64(e.Tier))", "nil"},
 		}},
 		{"deletion without a fence", lostBytes, []edit{
-			{"metadata/catalog/lease.go", "return !s.isOpen(writer, c.Serial)", "return false"},
+			{"metadata/catalog/lease.go", "return !t.isOpen(writer, c.Serial)", "return false"},
 		}},
 		{"an excluded shard names a slab", lostBytes, []edit{
-			{"metadata/catalog/lease.go", "return slices.Contains(c.ExcludedShards, s.Shard)", "return false"},
+			{"metadata/catalog/lease.go", "return slices.Contains(c.ExcludedShards, t.Shard)", "return false"},
 		}},
 		{"a silent shard is taken to hold nothing", lostBytes, []edit{
 			{"metadata/catalog/slabs.go", "fenced := len(slab.UnfencedShards) == 0", "fenced := true"},
@@ -96,7 +96,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/raftgroup/clocks.go", "time.Duration(own-reached).Abs() <= clockTolerance", "true"},
 		}},
 		{"a name forgets its former files", wrongAnswer, []edit{
-			{"metadata/catalog/change.go", "len(binding.GetPreviousShards()) == 0 ||", "true ||"},
+			{"metadata/catalog/names.go", "len(binding.GetPreviousShards()) == 0 ||", "true ||"},
 		}},
 		{"a fragment rebuilt as its neighbour", `disagrees with the others|` + wrongAnswer, []edit{
 			{"storage/store/rebuild.go", "stripe.Recover(r.fragment, at, rest)", "stripe.Recover((r.fragment+1)%len(rest), at, rest)"},
@@ -108,7 +108,7 @@ func plantedBugs() []plantedBug {
 			{"storage/placement/placement.go", "most := perRack(code, ring)", "most := code.Width()"},
 		}},
 		{"cold files forgotten while stores are few", `in the wrong code`, []edit{
-			{"metadata/catalog/tier.go", "s.await(e, code+1)", ""},
+			{"metadata/catalog/tier.go", "q.await(e, code+1)", ""},
 		}},
 		{"a bucket deleted behind its writers", `lost with its bucket`, []edit{
 			{"metadata/catalog/shard.go", "max(s.summary.LeastRoster, c.RequireRoster)", "0"},
@@ -117,7 +117,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/meta/rootreceipts.go", "w.Set(key, rpc.Marshal(command.Receipt))", "_ = rpc.Marshal(command.Receipt)"},
 		}},
 		{"what lay between chosen parts kept", `no file is left`, []edit{
-			{"metadata/catalog/edit.go", "s.dropLayout(e.Id, *e.EditSource)", "if !e.Assembled { s.dropLayout(e.Id, *e.EditSource) }"},
+			{"metadata/catalog/edit.go", "l.drop(e.Id, *e.EditSource)", "if !e.Assembled { l.drop(e.Id, *e.EditSource) }"},
 		}},
 		{"a layout read in the middle of an edit", wrongAnswer + `|is not its parts`, []edit{
 			{"metadata/catalog/filequery.go", "case e.EditPending():", "case false:"},
@@ -126,7 +126,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/catalog/change.go", "e.EditPending() && c.editsLayout()", "false"},
 		}},
 		{"a file grows long, and its holds stay short", `does not cover its file`, []edit{
-			{"metadata/catalog/horizon.go", "e.PermanentHolds = true\n\t\ts.raiseHolds(e, before)", "e.PermanentHolds, _ = true, before"},
+			{"metadata/catalog/horizon.go", "e.PermanentHolds = true\n\t\tl.raiseHolds(e, before)", "e.PermanentHolds, _ = true, before"},
 		}},
 		{"strays never swept", `fsck still finds|no file is left`, []edit{
 			{"maintenance/reclaim/orphans.go", "if len(orphans) == 0 {", "if true {"},
@@ -135,7 +135,7 @@ func plantedBugs() []plantedBug {
 			{"maintenance/reclaim/orphans.go", "return !records.Disowns(held.Slab, held.Copy)", "return len(records.Found) < 0"},
 		}},
 		{"a moved copy not found by its store", `its records put`, []edit{
-			{"metadata/catalog/places.go", "s.w.Set(placeKey(p.store, bin, slab), nil)", "if len(before) == 0 { s.w.Set(placeKey(p.store, bin, slab), nil) }"},
+			{"metadata/catalog/places.go", "x.w.Set(placeKey(p.store, bin, slab), nil)", "if len(before) == 0 { x.w.Set(placeKey(p.store, bin, slab), nil) }"},
 		}},
 		{"a sealed copy still tallied as growing", `tallies of shard`, []edit{
 			{"storage/slab/index.go", "known && old.length == h.length", "known"},

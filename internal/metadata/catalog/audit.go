@@ -6,10 +6,10 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-func (v *View) holdsOn(ids []uint64) *Answer {
-	a, leases := &Answer{}, v.allLeases()
+func (t *holdTable) byIDs(ids []uint64) *Answer {
+	a, leases := &Answer{}, t.leases.all()
 	for _, id := range ids {
-		if hold := v.holds.get(v.r, id); hold != nil {
+		if hold := t.get(id); hold != nil {
 			a.Holds = append(a.Holds, hold)
 			if slices.ContainsFunc(leases, func(l *Lease) bool { return l.pinned(id) }) {
 				a.Pinned = append(a.Pinned, id)
@@ -36,7 +36,7 @@ func (v *View) audit(q *Audit) *Answer {
 		if full(e.Id, from) || e.ExpiresAt() <= v.summary.Now {
 			return !a.More
 		}
-		v.scanExtents(e, from, entry.MaxSize, func(x *entry.Extent) bool {
+		v.pages.scanExtents(e, from, entry.MaxSize, func(x *entry.Extent) bool {
 			if full(e.Id, x.Offset) {
 				return false
 			}
@@ -48,7 +48,7 @@ func (v *View) audit(q *Audit) *Answer {
 			}
 			use.Extents++
 			use.Bytes += x.Length
-			if v.holds.get(v.r, use.Slab).GetUntil() < e.ExpiresAt() {
+			if v.holds.get(use.Slab).GetUntil() < e.ExpiresAt() {
 				use.ShortLived++
 			}
 			return true

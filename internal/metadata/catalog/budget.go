@@ -23,9 +23,9 @@ type Limits struct {
 // defaultLimits allow a few milliseconds of work, and a page holds about a dozen extents.
 var defaultLimits = Limits{Budget: MaxPage, FreeExtents: 32, PageBytes: 512, DecodedRecords: 1024}
 
-func (s *Shard) charge(records int) { s.spent += records }
+func (c *core) charge(records int) { c.spent += records }
 
-func (s *Shard) exhausted() bool { return s.spent >= s.Limits.Budget }
+func (c *core) exhausted() bool { return c.spent >= c.Limits.Budget }
 
 // allowance is how many extents a command may visit next.
-func (s *Shard) allowance() int { return max(s.Limits.Budget-s.spent, s.Limits.FreeExtents) }
+func (c *core) allowance() int { return max(c.Limits.Budget-c.spent, c.Limits.FreeExtents) }

@@ -185,11 +185,11 @@ func TestNoCommandsWorkGrowsWithItsFile(t *testing.T) {
 			return &Result{}
 		},
 		"its slab emptied": func(m *metered) *Result {
-			m.do(&Command_ExpireLease{&ExpireLease{Holder: 1, RenewedAt: m.view().leases.get(m.store, 1).RenewedAt}})
+			m.do(&Command_ExpireLease{&ExpireLease{Holder: 1, RenewedAt: m.view().leases.get(1).RenewedAt}})
 			return m.do(&Command_EvacuateSlab{packedSlab})
 		},
 		"gone cold under a rule": func(m *metered) *Result {
-			return m.do(&Command_AdoptRules{m.view().rules().With("b", []*entry.Rule{{Bucket: "b", ColdAfter: 1}})})
+			return m.do(&Command_AdoptRules{m.view().rules.current().With("b", []*entry.Rule{{Bucket: "b", ColdAfter: 1}})})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -312,7 +312,7 @@ func TestNoCommandsWorkGrowsWithItsShard(t *testing.T) {
 		full.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 2 + i%leases, Sequence: i}, Ticket: new(uint64(0))}})
 		releases = append(releases, &Command{Kind: &Command_ReleaseHold{entry.NewID(2, i)}})
 	}
-	rules := &Command{Kind: &Command_AdoptRules{full.view().rules().With("b", []*entry.Rule{{Bucket: "b", ColdAfter: 1}})}}
+	rules := &Command{Kind: &Command_AdoptRules{full.view().rules.current().With("b", []*entry.Rule{{Bucket: "b", ColdAfter: 1}})}}
 	for name, commands := range map[string][]*Command{"slabs closed": closings, "holds released": releases, "rules changed": {rules}} {
 		m, meter := full.copy()
 		for len(commands) > 0 {

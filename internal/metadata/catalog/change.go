@@ -10,13 +10,13 @@ func (s *Shard) change(c *Change) *Result {
 	if !c.wellFormed() {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
-	if replayed := s.replay(c.Key, c.Fingerprint); replayed != nil {
+	if replayed := s.receipts.replay(c.Key, c.Fingerprint); replayed != nil {
 		return replayed
 	}
-	if refused := s.replayRefusal(c); refused != nil {
+	if refused := s.receipts.replayRefusal(c); refused != nil {
 		return refused
 	}
-	if redirect := s.checkPreviousShards(c.Target); redirect != nil {
+	if redirect := s.names.checkPreviousShards(c.Target); redirect != nil {
 		return redirect
 	}
 	e, link, redirect := s.locate(c.Target)
@@ -24,30 +24,30 @@ func (s *Shard) change(c *Change) *Result {
 		return redirect
 	}
 	if c.Confined && link.GetGuest() && c.Verb != Verb_VERB_DELETE {
-		return s.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
+		return s.receipts.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
 	}
 	if e == nil && c.Verb == Verb_VERB_DELETE && c.MayBeMissing {
-		return s.issueReceipt(c, nil)
+		return s.receipts.issue(c, nil)
 	}
 	if refusal := s.refuse(c, e); refusal != Outcome_OUTCOME_DONE {
-		refused := s.issueRefusal(c, refusal)
+		refused := s.receipts.issueRefusal(c, refusal)
 		if refusal == Outcome_OUTCOME_CONDITION_FAILED {
 			refused.Info = describe(e)
 		}
 		return refused
 	}
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
-		return s.begin(c, e, link)
+		return s.transactions.begin(c, e, link)
 	}
 	if e.EditPending() && c.editsLayout() {
-		return s.issueRefusal(c, Outcome_OUTCOME_EDIT_PENDING).about(e)
+		return s.receipts.issueRefusal(c, Outcome_OUTCOME_EDIT_PENDING).about(e)
 	}
 	if s.exhausted() && s.raisesManyFor(e, c) {
-		return s.issueRefusal(c, Outcome_OUTCOME_BUSY)
+		return s.receipts.issueRefusal(c, Outcome_OUTCOME_BUSY)
 	}
 
 	if e == nil {
-		e = s.create(c.Target.Name, s.expiryOf(c, c.Target.Name))
+		e = s.create(c.Target.Name, s.rules.expiryOf(c, c.Target.Name))
 		e.Attributes = c.newAttributes()
 	}
 	offset := s.alter(e, c)
@@ -57,7 +57,7 @@ func (s *Shard) change(c *Change) *Result {
 	if c.Verb == Verb_VERB_DELETE {
 		s.retire(e, link)
 	}
-	done := s.issueReceipt(c, info)
+	done := s.receipts.issue(c, info)
 	if c.editsLayout() {
 		return done.about(e)
 	}
@@ -78,30 +78,30 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		offset = e.Size
 		s.write(e, offset, c)
 	case Verb_VERB_PUT:
-		s.empty(e)
-		e.CreatedAt, e.Expiry, e.Horizon = s.summary.Now, s.expiryOf(c, c.Target.Name), 0
-		s.markRewritten(e, 0)
+		s.layouts.empty(e)
+		e.CreatedAt, e.Expiry, e.Horizon = s.summary.Now, s.rules.expiryOf(c, c.Target.Name), 0
+		markRewritten(e, 0)
 		s.write(e, 0, c)
 	case Verb_VERB_OVERWRITE:
-		s.markRewritten(e, min(c.Offset, e.Size))
+		markRewritten(e, min(c.Offset, e.Size))
 		s.write(e, c.Offset, c)
 	case Verb_VERB_TRUNCATE:
-		s.markRewritten(e, min(c.Offset, e.Size))
-		s.truncate(e, c.Offset)
+		markRewritten(e, min(c.Offset, e.Size))
+		s.layouts.truncate(e, c.Offset)
 		s.write(e, c.Offset, c)
 	case Verb_VERB_SET_EXPIRY:
-		e.Expiry = s.expiryOf(c, c.Target.Name)
+		e.Expiry = s.rules.expiryOf(c, c.Target.Name)
 		s.coverExpiry(e)
 	case Verb_VERB_SET_TIER:
-		s.setTier(e, c.Tier)
+		s.repacks.setTier(e, c.Tier)
 		e.TierSetAt = s.summary.Now
-		s.planTransition(e)
+		s.rules.planTransition(e)
 	case Verb_VERB_SET_ATTRIBUTES:
 		if e.Attributes = e.Attributes.Amended(c.Attributes); c.Tier != e.Tier {
-			s.setTier(e, c.Tier)
+			s.repacks.setTier(e, c.Tier)
 		}
 		e.TierSetAt = s.summary.Now
-		s.planTransition(e)
+		s.rules.planTransition(e)
 	case Verb_VERB_PUT_PART:
 		s.putPart(e, c)
 	}
@@ -120,22 +120,6 @@ func (c *Change) wellFormed() bool {
 		(c.Verb != Verb_VERB_PUT_PART || entry.IsUpload(c.Target.Name) && c.Offset <= MaxParts)
 }
 
-// checkPreviousShards stops a request to a name that has lately led to other shards,
-// until its sender has seen that none of them carried it out already.
-func (s *Shard) checkPreviousShards(target *Target) *Result {
-	if target.Pointer != nil {
-		return nil
-	}
-	if target.Retired != 0 {
-		s.unbind(target.Name, target.Retired)
-	}
-	binding := s.bindings.get(s.r, target.Name)
-	if len(binding.GetPreviousShards()) == 0 || binding.Revision == target.CheckedRevision {
-		return nil
-	}
-	return &Result{Outcome: Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS, Binding: binding.CloneVT()}
-}
-
 // refuse says why a change to a file, nil if there is none, cannot be made.
 func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 	now := s.summary.Now
@@ -149,7 +133,7 @@ func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 		return Outcome_OUTCOME_NOT_FOUND
 	case e == nil && c.Target.Roster < s.summary.LeastRoster:
 		return Outcome_OUTCOME_STALE_ROSTER
-	case startsAnew && c.Target.Rules > s.rules().GetRevision():
+	case startsAnew && c.Target.Rules > s.rules.current().GetRevision():
 		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
 	case c.Conditions != nil && !c.Conditions.Met(describe(e)):
 		return Outcome_OUTCOME_CONDITION_FAILED
@@ -160,7 +144,7 @@ func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 		return Outcome_OUTCOME_EXPIRY_IN_PAST
 	case start > entry.MaxSize-totalLength(c.Chunks):
 		return Outcome_OUTCOME_TOO_LARGE
-	case !s.admits(c.Writer, c.Chunks):
+	case !s.leases.admits(c.Writer, c.Chunks):
 		return Outcome_OUTCOME_FENCED
 	}
 	return Outcome_OUTCOME_DONE
@@ -168,35 +152,35 @@ func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 
 func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 	id := s.newID()
-	s.bind(name, &Pointer{File: id, Generation: id})
+	s.names.bind(name, &Pointer{File: id, Generation: id})
 	s.summary.Files++
 	e := &entry.Entry{
 		Id: id, CreatedAt: s.summary.Now, ModifiedAt: s.summary.Now, Expiry: expiry,
 		Links:    []*entry.Link{{Name: name, Generation: id, Origin: id}},
 		Progress: &entry.Progress{Round: 1, Marks: 1},
 	}
-	s.planTransition(e)
+	s.rules.planTransition(e)
 	return e
 }
 
 // write records a change of content, and lays its chunks over what was there.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 	e.ContentVersion, e.ModifiedAt, e.Attributes = e.Version, s.summary.Now, e.Attributes.AfterChange()
-	s.prepareToGrow(e, len(c.Chunks))
+	s.layouts.prepareToGrow(e, len(c.Chunks))
 	s.coverExpiry(e)
 	if len(c.Chunks) > 0 {
 		end := offset + totalLength(c.Chunks)
 		if offset >= e.Size {
-			s.layBehind(e, offset, c)
-			s.resize(e, end)
+			s.layouts.layBehind(e, offset, c)
+			s.layouts.resize(e, end)
 		} else {
-			laid := s.lay(e, offset, c.Writer, c.Chunks, s.summary.Now)
-			s.resize(e, max(e.Size, end))
-			s.replace(e, offset, end, laid)
+			laid := s.layouts.lay(e, offset, c.Writer, c.Chunks, s.summary.Now)
+			s.layouts.resize(e, max(e.Size, end))
+			s.layouts.replace(e, offset, end, laid)
 		}
 		s.summary.WrittenBytes += end - offset
 	}
-	s.wantRepack(e)
+	s.repacks.want(e)
 }
 
 // newAttributes is the label of a file that a change creates or replaces.
@@ -210,17 +194,12 @@ func (c *Change) newAttributes() *entry.Attributes {
 // setAttributes replaces a file's label, and its tier too if the change has a whole label.
 func (s *Shard) setAttributes(e *entry.Entry, c *Change) {
 	if e.Attributes = c.newAttributes(); c.Attributes != nil && c.Tier != e.Tier {
-		s.setTier(e, c.Tier)
-		s.planTransition(e)
+		s.repacks.setTier(e, c.Tier)
+		s.rules.planTransition(e)
 	}
 }
 
-func (s *Shard) markRewritten(e *entry.Entry, from int64) {
+func markRewritten(e *entry.Entry, from int64) {
 	e.RewriteVersion = e.Version
 	markDirty(e, from)
-}
-
-func (s *Shard) resize(e *entry.Entry, size int64) {
-	s.summary.LogicalBytes += size - e.Size
-	e.Size = size
 }

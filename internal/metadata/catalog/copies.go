@@ -11,29 +11,29 @@ import (
 
 // reserveCopy gives a new copy its id before its first byte. An earlier
 // reservation lapses, and whatever was made of it is swept.
-func (s *Shard) reserveCopy(c *ReserveCopy) *Result {
-	slab := s.slab(c.Slab)
+func (t *slabTable) reserveCopy(c *ReserveCopy) *Result {
+	slab := t.get(c.Slab)
 	if !slab.Final() {
 		return ended(Outcome_OUTCOME_NOT_FOUND)
 	}
-	if s.cordoned(&Copy{Store: c.Store}) {
+	if t.cordoned(&Copy{Store: c.Store}) {
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	}
 	slab.Pending = &Copy{Store: c.Store, Id: slab.Code.CopyID(entry.FragmentOf(c.Old), slab.NextCopy)}
 	slab.NextCopy++
-	s.saveSlab(slab)
+	t.save(slab)
 	return &Result{Slab: slab}
 }
 
-func (s *Shard) abandonCopy(c *AbandonCopy) {
-	if slab := s.slab(c.Slab); slab.GetPending() != nil && slab.Pending.Id == c.Copy {
+func (t *slabTable) abandonCopy(c *AbandonCopy) {
+	if slab := t.get(c.Slab); slab.GetPending() != nil && slab.Pending.Id == c.Copy {
 		slab.Pending = nil
-		s.saveSlab(slab)
+		t.save(slab)
 	}
 }
 
-func (s *Shard) replaceCopy(c *ReplaceCopy) *Result {
-	slab := s.slab(c.Slab)
+func (t *slabTable) replaceCopy(c *ReplaceCopy) *Result {
+	slab := t.get(c.Slab)
 	if !slab.Final() {
 		return ended(Outcome_OUTCOME_NOT_FOUND)
 	}
@@ -46,6 +46,6 @@ func (s *Shard) replaceCopy(c *ReplaceCopy) *Result {
 		return ended(Outcome_OUTCOME_EXISTS)
 	}
 	slab.Copies[old], slab.Pending = slab.Pending, nil
-	s.saveSlab(slab)
+	t.save(slab)
 	return &Result{Slab: slab}
 }

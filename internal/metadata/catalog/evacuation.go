@@ -18,41 +18,48 @@ const (
 )
 
 // noteUsage follows every change of a hold's bytes.
-func (s *Shard) noteUsage(hold *Hold) {
+func (t *holdTable) noteUsage(hold *Hold) {
 	if !hold.Staged && hold.UsageSample == nil && hold.LiveBytes > 0 && hold.mostlyDead() {
-		s.sampleUsage(hold, 0)
+		t.sampleUsage(hold, 0)
 	}
 }
 
-func (s *Shard) sampleUsage(hold *Hold, extensions uint32) {
+func (t *holdTable) sampleUsage(hold *Hold, extensions uint32) {
 	hold.UsageSample = &UsageSample{LiveBytes: hold.LiveBytes, Extensions: extensions}
-	s.holds.put(hold.Slab, hold)
-	s.w.Set(usageSampleQueue.key(uint64(s.summary.Now+int64(usageSampleInterval)), hold.Slab), nil)
+	t.records.put(hold.Slab, hold)
+	t.w.Set(usageSampleQueue.key(uint64(t.summary.Now+int64(usageSampleInterval)), hold.Slab), nil)
+}
+
+func (t *holdTable) sweepUsageSamples() {
+	for _, key := range t.dueKeys(usageSampleQueue, t.summary.Now, sweepLimit) {
+		t.w.Delete(key)
+		t.judgeUsage(number(key, 1))
+	}
 }
 
 // judgeUsage ends a slab's watch.
-func (s *Shard) judgeUsage(slab uint64) {
-	hold := s.holds.get(s.r, slab)
+func (t *holdTable) judgeUsage(slab uint64) {
+	hold := t.get(slab)
 	if hold == nil {
 		return
 	}
 	switch before := hold.UsageSample; {
 	case hold.LiveBytes == 0 || !hold.mostlyDead(): // Its writer may still add to it.
 		hold.UsageSample = nil
-		s.holds.put(slab, hold)
+		t.records.put(slab, hold)
 	case usageDropShare*(before.LiveBytes-hold.LiveBytes) >= before.LiveBytes && before.Extensions < mostExtensions:
-		s.sampleUsage(hold, before.Extensions+1)
+		t.sampleUsage(hold, before.Extensions+1)
 	default:
-		s.w.Set(sparseQueue.key(slab), nil)
+		t.w.Set(sparseQueue.key(slab), nil)
 	}
 }
 
 // forceEvacuation has a slab emptied that is not sparse.
-func (s *Shard) forceEvacuation(slab uint64) {
-	if hold := s.holds.get(s.r, slab); hold.GetLiveBytes() > 0 && !hold.Staged && !hold.MustEvacuate {
+func (t *holdTable) forceEvacuation(slab uint64) {
+	if hold := t.get(slab); hold.GetLiveBytes() > 0 && !hold.Staged && !hold.MustEvacuate {
 		hold.MustEvacuate = true
-		s.holds.put(slab, hold)
-		s.w.Set(sparseQueue.key(slab), nil)
+		t.records.put(slab, hold)
+		t.w.Set(sparseQueue.key(slab), nil)
 	}
 }
 
@@ -65,9 +72,9 @@ func (h *Hold) wasteful() bool {
 }
 
 // nextWasteful looks at a page of holds, up to the first wasteful one. LastId is zero at their end.
-func (v *View) nextWasteful(page *Page) *Answer {
+func (t *holdTable) nextWasteful(page *Page) *Answer {
 	a, seen := &Answer{}, 0
-	v.r.Scan(holdSpace.key(page.GetAfter()+1), holdSpace.end(), func(key, value []byte) bool {
+	t.r.Scan(holdSpace.key(page.GetAfter()+1), holdSpace.end(), func(key, value []byte) bool {
 		if hold := decode[Hold](key, value); hold.wasteful() {
 			a.Holds = []*Hold{hold}
 		}
@@ -80,43 +87,63 @@ func (v *View) nextWasteful(page *Page) *Answer {
 }
 
 // evacuable reports whether a slab in the sparse queue has all its tenants.
-func (s *state) evacuable(slab uint64) bool {
-	hold := s.holds.get(s.r, slab)
-	return !s.isOpen(hold.Writer, hold.Serial)
+func (t *holdTable) evacuable(slab uint64) bool {
+	hold := t.get(slab)
+	return !t.leases.isOpen(hold.Writer, hold.Serial)
 }
 
-// evacuate queues the files that still live in a mostly dead slab for a repack.
-// It looks at up to limit tenants, and returns how many.
-func (s *Shard) evacuate(slab uint64, limit int) int {
+// evacuableSlabs looks only at the head of the queue. A slab that it passes over is still
+// being written, and holds the others up only until its writer lets go of it.
+func (t *holdTable) evacuableSlabs(limit int) (slabs []uint64) {
+	seen := 0
+	t.r.Scan(sparseQueue.key(), sparseQueue.end(), func(key, _ []byte) bool {
+		if slab := number(key, 0); t.evacuable(slab) {
+			slabs = append(slabs, slab)
+		}
+		seen++
+		return len(slabs) < limit && seen < 4*sweepLimit
+	})
+	return slabs
+}
+
+// nextToEvacuate returns the next back-references of a slab in the sparse queue, up to limit, and moves the queue past them.
+func (t *holdTable) nextToEvacuate(slab uint64, limit int) []*BackRef {
 	key := sparseQueue.key(slab)
-	hold := s.holds.get(s.r, slab)
+	hold := t.get(slab)
 	if hold.LiveBytes == 0 || !hold.mostlyDead() && !hold.MustEvacuate {
 		hold.UsageSample = nil
-		s.holds.put(slab, hold)
-		s.w.Delete(key)
-		return 0
+		t.records.put(slab, hold)
+		t.w.Delete(key)
+		return nil
 	}
 	hold.Sparse = true
-	s.holds.put(slab, hold)
+	t.records.put(slab, hold)
 	var backRefs []*BackRef
-	s.scanBackRefs(slab, s.loadOffset(key), func(_ int64, backRef *BackRef) bool {
+	t.backRefs.scan(slab, t.loadOffset(key), func(_ int64, backRef *BackRef) bool {
 		backRefs = append(backRefs, backRef)
 		return len(backRefs) < limit
 	})
+	if len(backRefs) < limit {
+		t.w.Delete(key)
+	} else {
+		t.saveOffset(key, backRefs[limit-1].End)
+	}
+	return backRefs
+}
+
+// evacuate queues the files that still live in a mostly dead slab for a repack.
+// It looks at up to limit back-references, and returns how many.
+func (s *Shard) evacuate(slab uint64, limit int) int {
+	backRefs := s.holds.nextToEvacuate(slab, limit)
 	for _, backRef := range backRefs {
 		s.evict(slab, backRef)
-	}
-	if len(backRefs) < limit {
-		s.w.Delete(key)
-	} else {
-		s.saveOffset(key, backRefs[limit-1].End)
 	}
 	return len(backRefs)
 }
 
 // evict queues a tenant's file for a repack, unless it has certainly left the slab.
 func (s *Shard) evict(slab uint64, backRef *BackRef) {
-	e := s.liveEntry(backRef.File)
+	e := s.entries.live(backRef.File)
 	switch {
 	case e == nil:
 		return
@@ -128,7 +155,7 @@ func (s *Shard) evict(slab uint64, backRef *BackRef) {
 		return
 	}
 	if e.Progress.Due == 0 {
-		s.scheduleRepack(e, s.summary.Now) // The watch was its time to gather.
+		s.repacks.schedule(e, s.summary.Now) // The watch was its time to gather.
 	}
 	s.entries.put(e.Id, e)
 }
@@ -137,24 +164,10 @@ func (s *Shard) evict(slab uint64, backRef *BackRef) {
 // have cut the range into many, it leaves the search to the repacker.
 func (s *state) mayBeIn(slab uint64, e *entry.Entry, backRef *BackRef) (may bool) {
 	seen := 0
-	s.scanExtents(e, backRef.FileOffset, backRef.FileOffset+backRef.Length, func(x *entry.Extent) bool {
+	s.pages.scanExtents(e, backRef.FileOffset, backRef.FileOffset+backRef.Length, func(x *entry.Extent) bool {
 		seen++
 		may = x.Chunk.Slab == slab || seen > s.Limits.FreeExtents
 		return !may
 	})
 	return may
-}
-
-// evacuableSlabs looks only at the head of the queue. A slab that it passes over is still
-// being written, and holds the others up only until its writer lets go of it.
-func (s *state) evacuableSlabs(limit int) (slabs []uint64) {
-	seen := 0
-	s.r.Scan(sparseQueue.key(), sparseQueue.end(), func(key, _ []byte) bool {
-		if slab := number(key, 0); s.evacuable(slab) {
-			slabs = append(slabs, slab)
-		}
-		seen++
-		return len(slabs) < limit && seen < 4*sweepLimit
-	})
-	return slabs
 }

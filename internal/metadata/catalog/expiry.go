@@ -6,23 +6,23 @@ import "fernhill.example/quarry/internal/base/entry"
 func (s *Shard) coverExpiry(e *entry.Entry) {
 	expiry := e.ExpiresAt()
 	if expiry > e.Horizon {
-		s.moveHorizon(e)
+		s.layouts.moveHorizon(e)
 	}
 	// A check that comes too early only schedules the next, so an expiry that
 	// slides away costs its writes nothing.
 	if e.ExpiryCheck == 0 || expiry < e.ExpiryCheck {
-		s.scheduleExpiry(e, expiry)
+		s.entries.scheduleExpiry(e, expiry)
 	}
 }
 
-func (s *Shard) scheduleExpiry(e *entry.Entry, at int64) {
-	s.reschedule(expiryQueue, e.Id, &e.ExpiryCheck, max(at, s.summary.Now+1)) // Past what has been swept.
+func (t *entryTable) scheduleExpiry(e *entry.Entry, at int64) {
+	t.reschedule(expiryQueue, e.Id, &e.ExpiryCheck, max(at, t.summary.Now+1)) // Past what has been swept.
 }
 
 // dueExpiries begins where the last sweep ended. From the queue's start, each scan
 // would step over the deleted keys of all files that have just expired.
-func (s *state) dueExpiries(now int64, limit int) [][]byte {
-	return firstKeys(s.r, append(expiryQueue.key(), s.summary.ExpiriesFrom...), expiryQueue.key(uint64(now)+1), limit)
+func (t *entryTable) dueExpiries(now int64, limit int) [][]byte {
+	return firstKeys(t.r, append(expiryQueue.key(), t.summary.ExpiriesFrom...), expiryQueue.key(uint64(now)+1), limit)
 }
 
 // expiriesPerSweep is small because an expired file's entry and name are seldom in
@@ -30,30 +30,18 @@ func (s *state) dueExpiries(now int64, limit int) [][]byte {
 const expiriesPerSweep = 16
 
 func (s *Shard) sweepExpiries() {
-	for _, key := range s.dueExpiries(s.summary.Now, expiriesPerSweep) {
+	for _, key := range s.entries.dueExpiries(s.summary.Now, expiriesPerSweep) {
 		s.checkExpiry(number(key, 1))
 		s.summary.ExpiriesFrom = key[1:]
-	}
-}
-
-// reschedule moves a file from its place in a queue; Never takes it out.
-func (s *Shard) reschedule(queue space, file uint64, place *int64, at int64) {
-	if *place != 0 {
-		s.w.Delete(queue.key(uint64(*place), file))
-		*place = 0
-	}
-	if at != entry.Never {
-		*place = at
-		s.w.Set(queue.key(uint64(at), file), nil)
 	}
 }
 
 // checkExpiry removes a file if it has expired. Requests have found it gone ever
 // since the log's time passed its expiry; this frees what it held.
 func (s *Shard) checkExpiry(file uint64) {
-	e := s.entries.get(s.r, file)
+	e := s.entries.get(file)
 	if expiry := e.ExpiresAt(); expiry > s.summary.Now {
-		s.scheduleExpiry(e, expiry)
+		s.entries.scheduleExpiry(e, expiry)
 		s.entries.put(file, e)
 		return
 	}

@@ -19,7 +19,7 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 	}
 	limit := min(int(q.Limit), MaxPage)
 	if limit > 0 {
-		v.scanExtents(e, a.From, a.To, func(x *entry.Extent) bool {
+		v.pages.scanExtents(e, a.From, a.To, func(x *entry.Extent) bool {
 			if a.More = len(a.Extents) == limit || bytes <= 0; !a.More {
 				a.Extents, bytes = append(a.Extents, x), bytes-x.SizeVT()
 			}
@@ -29,7 +29,7 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 	if q.Detail {
 		a.Entry, a.Now = e, v.now
 		for _, slab := range entry.Slabs(a.Extents) {
-			a.Holds = append(a.Holds, v.holds.load(v.r, slab)) // The table would grow with each page of a scan.
+			a.Holds = append(a.Holds, v.holds.records.load(v.r, slab)) // The table would grow with each page of a scan.
 		}
 	}
 	return a, !a.More || len(a.Extents) == limit
@@ -56,7 +56,7 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 		return answered(Outcome_OUTCOME_OTHER_BUCKET), nil
 	case e.EditPending():
 		return &Answer{Result: ended(Outcome_OUTCOME_EDIT_PENDING).about(e)}, nil
-	case q.Limit > 0 && v.leases.get(v.r, q.Reader) == nil:
+	case q.Limit > 0 && v.leases.get(q.Reader) == nil:
 		return answered(Outcome_OUTCOME_NO_LEASE), nil
 	}
 	a := &Answer{Result: &Result{Info: describe(e)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}

@@ -93,7 +93,7 @@ func (h *harness) file(name string) (*entry.Entry, []*entry.Extent) {
 }
 
 func (s *state) extentsIn(e *entry.Entry, from, to int64) (extents []*entry.Extent) {
-	s.scanExtents(e, from, to, func(x *entry.Extent) bool {
+	s.pages.scanExtents(e, from, to, func(x *entry.Extent) bool {
 		extents = append(extents, x)
 		return true
 	})

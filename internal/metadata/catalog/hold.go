@@ -6,58 +6,68 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-// takeHold counts a new chunk of a file into the hold on its slab.
-func (s *Shard) takeHold(writer uint64, c *NewChunk, e *entry.Entry, fileOffset int64) {
+// holdTable keeps a hold on each slab that this shard's files use: a reference count, in bytes.
+// It also queues the slabs that are dead, or mostly so (evacuation.go).
+type holdTable struct {
+	*core
+	records  table[uint64, Hold, *Hold]
+	leases   *leaseTable
+	backRefs *backRefTable
+}
+
+func (t *holdTable) get(slab uint64) *Hold { return t.records.get(t.r, slab) }
+
+// take counts a new chunk of a file into the hold on its slab.
+func (t *holdTable) take(writer uint64, c *NewChunk, e *entry.Entry, fileOffset int64) {
 	chunk := c.Chunk
-	hold := s.holds.get(s.r, chunk.Slab)
+	hold := t.get(chunk.Slab)
 	if hold == nil {
 		hold = &Hold{Slab: chunk.Slab, Writer: writer, Serial: c.Serial}
 	} else if hold.LiveBytes == 0 {
-		s.w.Delete(deadQueue.key(chunk.Slab))
+		t.w.Delete(deadQueue.key(chunk.Slab))
 	}
 	hold.LiveBytes += chunk.PlainLength()
 	hold.SavedBytes += chunk.PlainLength() - chunk.Length
-	s.summary.SavedBytes += chunk.PlainLength() - chunk.Length
+	t.summary.SavedBytes += chunk.PlainLength() - chunk.Length
 	hold.WrittenBytes += chunk.Length
 	hold.StoredBytes += c.End - chunk.Offset
 	hold.End = max(hold.End, c.End)
 	hold.Until = max(hold.Until, heldUntil(e))
 	hold.Staged, hold.Code = chunk.Staged, chunk.Code
 	if hold.Code.Striped() {
-		s.summary.StripedBytes += chunk.Length
+		t.summary.StripedBytes += chunk.Length
 	}
-	s.holds.put(chunk.Slab, hold)
+	t.records.put(chunk.Slab, hold)
 	if !chunk.Staged {
-		save(s.w, backRefSpace.key(chunk.Slab, uint64(chunk.Offset)),
-			&BackRef{File: e.Id, FileOffset: fileOffset, Length: chunk.PlainLength(), End: c.End})
+		t.backRefs.add(chunk, &BackRef{File: e.Id, FileOffset: fileOffset, Length: chunk.PlainLength(), End: c.End})
 	}
-	s.noteUsage(hold) // All that it had may have died, and then nobody was watching.
+	t.noteUsage(hold) // All that it had may have died, and then nobody was watching.
 }
 
-func (s *Shard) extendHold(slab uint64, until int64) {
-	if hold := s.holds.get(s.r, slab); hold.Until < until {
+func (t *holdTable) extend(slab uint64, until int64) {
+	if hold := t.get(slab); hold.Until < until {
 		hold.Until = until
-		s.holds.put(slab, hold)
+		t.records.put(slab, hold)
 	}
 }
 
 // loseBytes records garbage, in the commit that made it.
-func (s *Shard) loseBytes(x *entry.Extent) {
+func (t *holdTable) loseBytes(x *entry.Extent) {
 	slab, saved := x.Chunk.Slab, x.SavedBytes()
-	hold := s.holds.get(s.r, slab)
+	hold := t.get(slab)
 	hold.LiveBytes -= x.Length
 	hold.SavedBytes -= saved
-	s.summary.SavedBytes -= saved
-	s.summary.GarbageBytes += x.Length - saved
+	t.summary.SavedBytes -= saved
+	t.summary.GarbageBytes += x.Length - saved
 	if hold.Code.Striped() {
-		s.summary.StripedBytes -= x.Length - saved
+		t.summary.StripedBytes -= x.Length - saved
 	}
-	s.holds.put(slab, hold)
+	t.records.put(slab, hold)
 	if hold.LiveBytes == 0 {
-		hold.DiedAt, s.summary.LastHoldDiedAt = s.index, s.index
-		s.w.Set(deadQueue.key(slab), nil)
+		hold.DiedAt, t.summary.LastHoldDiedAt = t.index, t.index
+		t.w.Set(deadQueue.key(slab), nil)
 	}
-	s.noteUsage(hold)
+	t.noteUsage(hold)
 }
 
 // DeadBytes is the room that the hold's chunks take and no file needs.
@@ -67,23 +77,39 @@ func (h *Hold) mostlyDead() bool { return 2*h.DeadBytes() > h.WrittenBytes }
 
 // releasable reports whether no file, no commit to come and no reader can need
 // the slab. No clock has a say in it.
-func (s *state) releasable(hold *Hold, leases []*Lease) bool {
+func (t *holdTable) releasable(hold *Hold, leases []*Lease) bool {
 	mayRead := func(l *Lease) bool { return l.Watermark < hold.DiedAt || l.pinned(hold.Slab) }
-	return hold != nil && hold.LiveBytes == 0 && !s.isOpen(hold.Writer, hold.Serial) &&
+	return hold != nil && hold.LiveBytes == 0 && !t.leases.isOpen(hold.Writer, hold.Serial) &&
 		!slices.ContainsFunc(leases, mayRead)
 }
 
-func (s *Shard) releaseHold(slab uint64) {
-	hold := s.holds.get(s.r, slab)
-	if !s.releasable(hold, s.allLeases()) {
-		return
+// release ends a hold if it is releasable, and reports whether it did.
+func (t *holdTable) release(slab uint64) bool {
+	hold := t.get(slab)
+	if !t.releasable(hold, t.leases.all()) {
+		return false
 	}
-	s.holds.put(slab, nil)
-	s.summary.GarbageBytes -= hold.WrittenBytes
-	s.w.Delete(deadQueue.key(slab))
+	t.records.put(slab, nil)
+	t.summary.GarbageBytes -= hold.WrittenBytes
+	t.w.Delete(deadQueue.key(slab))
 	if !hold.Staged {
-		s.w.Delete(sparseQueue.key(slab))
-		s.w.Set(vacatedQueue.key(slab), nil)
+		t.w.Delete(sparseQueue.key(slab))
+		t.w.Set(vacatedQueue.key(slab), nil)
 	}
-	s.notify(entry.ShardOf(slab), &Command{Kind: &Command_Released{&Released{Slab: slab, Shard: s.Shard}}})
+	return true
+}
+
+// releaseHold tells the slab's home when this shard has let go of the slab.
+func (s *Shard) releaseHold(slab uint64) {
+	if s.holds.release(slab) {
+		s.notify(entry.ShardOf(slab), &Command{Kind: &Command_Released{&Released{Slab: slab, Shard: s.Shard}}})
+	}
+}
+
+// fence answers with the hold on a slab, once no further commit can add to it.
+func (s *Shard) fence(c *Fence) *Result {
+	if !s.leases.fence(c.Writer, c.Serial) {
+		return ended(Outcome_OUTCOME_STILL_OPEN)
+	}
+	return &Result{Hold: s.holds.get(c.Slab).CloneVT()}
 }

@@ -18,51 +18,51 @@ func heldUntil(e *entry.Entry) int64 {
 
 // moveHorizon puts the horizon behind the expiry again. Where that visits more than a few extents, it
 // goes twice as far as it must, so that an expiry which is put off again and again seldom repeats the work.
-func (s *Shard) moveHorizon(e *entry.Entry) {
+func (l *layoutEditor) moveHorizon(e *entry.Entry) {
 	expiry, before := e.ExpiresAt(), heldUntil(e)
-	if s.hasMany(e) {
-		expiry = entry.Doubled(expiry, s.summary.Now)
+	if l.hasMany(e) {
+		expiry = entry.Doubled(expiry, l.summary.Now)
 	}
-	e.Horizon = e.Expiry.NextHorizon(expiry, s.Granularity)
-	s.raiseHolds(e, before)
+	e.Horizon = e.Expiry.NextHorizon(expiry, l.Granularity)
+	l.raiseHolds(e, before)
 }
 
 // prepareToGrow makes a file's holds permanent before some more extents make it long.
-func (s *Shard) prepareToGrow(e *entry.Entry, added int) {
-	if before := heldUntil(e); s.growsLong(e, added) {
+func (l *layoutEditor) prepareToGrow(e *entry.Entry, added int) {
+	if before := heldUntil(e); l.growsLong(e, added) {
 		e.PermanentHolds = true
-		s.raiseHolds(e, before)
+		l.raiseHolds(e, before)
 	}
 }
 
-func (s *Shard) growsLong(e *entry.Entry, added int) bool {
-	return e.Extents+int64(added) >= int64(s.Limits.Budget)
+func (l *layoutEditor) growsLong(e *entry.Entry, added int) bool {
+	return e.Extents+int64(added) >= int64(l.Limits.Budget)
 }
 
-func (s *Shard) hasMany(e *entry.Entry) bool {
-	return e.Extents > int64(s.Limits.FreeExtents) || e.EditPending()
+func (l *layoutEditor) hasMany(e *entry.Entry) bool {
+	return e.Extents > int64(l.Limits.FreeExtents) || e.EditPending()
 }
 
 // raiseHolds makes a file's holds last as long as they now must, if that is longer than before.
-func (s *Shard) raiseHolds(e *entry.Entry, before int64) {
+func (l *layoutEditor) raiseHolds(e *entry.Entry, before int64) {
 	until := heldUntil(e)
 	if until <= before {
 		return
 	}
 	raise := func(x *entry.Extent) bool {
-		s.extendHold(x.Chunk.Slab, until)
-		s.charge(1)
+		l.holds.extend(x.Chunk.Slab, until)
+		l.charge(1)
 		return true
 	}
-	s.scanExtents(e, 0, entry.MaxSize, raise)
+	l.pages.scanExtents(e, 0, entry.MaxSize, raise)
 	if e.EditPending() {
-		s.scanExtents(detached(e.Id, *e.EditSource), 0, entry.MaxSize, raise)
+		l.pages.scanExtents(detached(e.Id, *e.EditSource), 0, entry.MaxSize, raise)
 	}
 }
 
 // raisesMany reports whether a new expiry, or some more extents, would raise the holds of more than a few.
-func (s *Shard) raisesMany(e *entry.Entry, expiry int64, added int) bool {
-	return heldUntil(e) != entry.Never && s.hasMany(e) && (expiry > e.Horizon || s.growsLong(e, added))
+func (l *layoutEditor) raisesMany(e *entry.Entry, expiry int64, added int) bool {
+	return heldUntil(e) != entry.Never && l.hasMany(e) && (expiry > e.Horizon || l.growsLong(e, added))
 }
 
 // raisesManyFor is raisesMany for a change. Its answer is the same for all appends of a batch to
@@ -72,10 +72,10 @@ func (s *Shard) raisesManyFor(e *entry.Entry, c *Change) bool {
 	case e == nil:
 		return false
 	case c.Verb == Verb_VERB_SET_EXPIRY:
-		expiry := s.expiryOf(c, c.Target.Name).Deadline(e.CreatedAt, e.ModifiedAt)
-		return expiry > e.Horizon && s.raisesMany(e, expiry, 0)
+		expiry := s.rules.expiryOf(c, c.Target.Name).Deadline(e.CreatedAt, e.ModifiedAt)
+		return expiry > e.Horizon && s.layouts.raisesMany(e, expiry, 0)
 	case c.editsLayout():
-		return s.raisesMany(e, e.Expiry.Deadline(e.CreatedAt, s.summary.Now), max(len(c.Chunks), 1))
+		return s.layouts.raisesMany(e, e.Expiry.Deadline(e.CreatedAt, s.summary.Now), max(len(c.Chunks), 1))
 	}
 	return false
 }

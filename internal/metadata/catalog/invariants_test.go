@@ -77,11 +77,11 @@ func checkInvariants(t rapid.TB, v *View, slabs []*Slab) {
 	v.r.Scan(pageSpace.key(), pageSpace.end(), func(key, value []byte) bool { return count(decode[ExtentPage](key, value).Extents) })
 	v.r.Scan(entrySpace.key(), entrySpace.end(), func(key, value []byte) bool { return count(lastPage(decode[entry.Entry](key, value))) })
 	for _, slab := range slabs {
-		if got := v.holds.get(v.r, slab.Id).GetLiveBytes(); got != live[slab.Id] {
+		if got := v.holds.get(slab.Id).GetLiveBytes(); got != live[slab.Id] {
 			t.Fatalf("slab %x is held for %d bytes, and has %d", slab.Id, got, live[slab.Id])
 		}
-		want.GarbageBytes += v.holds.get(v.r, slab.Id).GetWrittenBytes() - live[slab.Id] + saved[slab.Id]
-		if got := v.holds.get(v.r, slab.Id).GetSavedBytes(); got != saved[slab.Id] {
+		want.GarbageBytes += v.holds.get(slab.Id).GetWrittenBytes() - live[slab.Id] + saved[slab.Id]
+		if got := v.holds.get(slab.Id).GetSavedBytes(); got != saved[slab.Id] {
 			t.Fatalf("slab %x is said to save %d bytes, and saves %d", slab.Id, got, saved[slab.Id])
 		}
 	}
@@ -90,7 +90,7 @@ func checkInvariants(t rapid.TB, v *View, slabs []*Slab) {
 		want.Files, want.LogicalBytes = want.Files+1, want.LogicalBytes+e.Size
 		extents, end := v.extentsIn(e, 0, entry.MaxSize), int64(0)
 		for _, x := range extents {
-			if until := v.holds.get(v.r, x.Chunk.Slab).Until; until < heldUntil(e) || e.Horizon < e.ExpiresAt() {
+			if until := v.holds.get(x.Chunk.Slab).Until; until < heldUntil(e) || e.Horizon < e.ExpiresAt() {
 				t.Fatalf("expiry %d, horizon %d, hold until %d", e.ExpiresAt(), e.Horizon, until)
 			}
 			if x.Offset < end || x.End() > e.Size && !awaitsClearing(v, e, x) {
@@ -106,8 +106,8 @@ func checkInvariants(t rapid.TB, v *View, slabs []*Slab) {
 		return true
 	})
 	checkOwners(t, v)
-	queued := len(firstKeys(v.r, v.repackQueueStart(), repackQueue.end(), MaxPage))
-	if hidden := firstKeys(v.r, repackQueue.key(), v.repackQueueStart(), 1); len(hidden) > 0 {
+	queued := len(firstKeys(v.r, v.repacks.start(), repackQueue.end(), MaxPage))
+	if hidden := firstKeys(v.r, repackQueue.key(), v.repacks.start(), 1); len(hidden) > 0 {
 		t.Fatalf("no repacker will ever see %x", hidden[0])
 	}
 	if got := v.summary; got.Files != want.Files || got.LogicalBytes != want.LogicalBytes || got.GarbageBytes != want.GarbageBytes ||
@@ -129,7 +129,7 @@ func checkEdit(t rapid.TB, v *View, e *entry.Entry) {
 	}
 	if e.EditPending() {
 		for _, x := range v.extentsIn(detached(e.Id, *e.EditSource), 0, entry.MaxSize) {
-			if until := v.holds.get(v.r, x.Chunk.Slab).Until; until < heldUntil(e) {
+			if until := v.holds.get(x.Chunk.Slab).Until; until < heldUntil(e) {
 				t.Fatalf("horizon %d, hold in the edit's source until %d", e.Horizon, until)
 			}
 		}
@@ -140,7 +140,7 @@ func checkEdit(t rapid.TB, v *View, e *entry.Entry) {
 func checkOwners(t rapid.TB, v *View) {
 	v.r.Scan(pageSpace.key(), pageSpace.end(), func(key, _ []byte) bool {
 		file, layout, owners := number(key, 0), number(key, 1), 0
-		e := v.entries.get(v.r, file)
+		e := v.entries.get(file)
 		for _, owns := range []bool{e != nil && e.Layout == layout, e.EditPending() && *e.EditSource == layout, v.r.Get(droppedQueue.key(file, layout), func([]byte) {})} {
 			if owns {
 				owners++

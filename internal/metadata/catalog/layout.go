@@ -7,6 +7,15 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
+// layoutEditor changes which extents a file consists of, and keeps the holds on their slabs in step.
+// It queues the work that one log entry cannot afford (edit.go, cut.go). Its callers save the entry.
+type layoutEditor struct {
+	*core
+	pages   *pageTable
+	holds   *holdTable
+	repacks *repackScheduler
+}
+
 func totalLength(chunks []*NewChunk) (length int64) {
 	for _, c := range chunks {
 		length += c.Chunk.PlainLength()
@@ -29,10 +38,10 @@ func chunksWellFormed(chunks []*NewChunk) bool {
 
 // lay turns new chunks into extents, one after another from an offset on, and takes
 // holds for them. The caller stores them.
-func (s *Shard) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewChunk, writtenAt int64) []*entry.Extent {
+func (l *layoutEditor) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewChunk, writtenAt int64) []*entry.Extent {
 	extents := make([]*entry.Extent, len(chunks))
 	for i, c := range chunks {
-		s.takeHold(writer, c, e, offset)
+		l.holds.take(writer, c, e, offset)
 		extents[i] = &entry.Extent{Offset: offset, Length: c.Chunk.PlainLength(), Chunk: c.Chunk, WrittenAt: writtenAt}
 		offset += extents[i].Length
 	}
@@ -40,12 +49,12 @@ func (s *Shard) lay(e *entry.Entry, offset int64, writer uint64, chunks []*NewCh
 }
 
 // layBehind is lay for chunks that come behind all of a file's extents. It stores them too, and allocates nothing.
-func (s *Shard) layBehind(e *entry.Entry, offset int64, change *Change) {
+func (l *layoutEditor) layBehind(e *entry.Entry, offset int64, change *Change) {
 	for _, c := range change.Chunks {
-		s.takeHold(change.Writer, c, e, offset)
-		x := &entry.Extent{Offset: offset, Length: c.Chunk.PlainLength(), Chunk: c.Chunk, WrittenAt: s.summary.Now}
+		l.holds.take(change.Writer, c, e, offset)
+		x := &entry.Extent{Offset: offset, Length: c.Chunk.PlainLength(), Chunk: c.Chunk, WrittenAt: l.summary.Now}
 		countExtent(e, x, +1)
-		s.extend(e, []*entry.Extent{x})
+		l.pages.extend(e, []*entry.Extent{x})
 		offset += x.Length
 	}
 }
@@ -53,15 +62,15 @@ func (s *Shard) layBehind(e *entry.Entry, offset int64, change *Change) {
 // splice makes laid extents, or a gap, of a window's range. What an old extent has
 // outside the range stays, so the garbage is exactly the old references minus the
 // remaining ones.
-func (s *Shard) splice(e *entry.Entry, w window, laid []*entry.Extent) {
+func (l *layoutEditor) splice(e *entry.Entry, w window, laid []*entry.Extent) {
 	for _, x := range w.inside {
 		countExtent(e, x, -1)
-		s.loseBytes(x.Clip(w.from, w.to))
+		l.holds.loseBytes(x.Clip(w.from, w.to))
 	}
 	left, right := w.overhangs()
 	inside := slices.Concat(left, laid, right)
 	countExtents(e, inside, +1)
-	s.rewrite(e, w, inside)
+	l.pages.rewrite(e, w, inside)
 }
 
 // clipped returns the parts of some extents that lie in [from, to).

@@ -32,7 +32,7 @@ func TestEmptyingALongFileLeavesItsExtentsToSweeps(t *testing.T) {
 	add := func() {
 		h.change(&Change{Target: &Target{Name: "log"}, Writer: 1, Chunks: []*NewChunk{h.chunk(slab, 1)}})
 	}
-	live := func() int64 { return h.view().holds.get(h.store, slab.Id).LiveBytes }
+	live := func() int64 { return h.view().holds.get(slab.Id).LiveBytes }
 	for range pieces {
 		add()
 	}

@@ -77,7 +77,7 @@ func (v *View) list(q *List) *Answer {
 
 // describeName returns nil for a name that is free.
 func (v *View) describeName(name string, binding *Binding) *Listed {
-	v.bindings.remember(name, decoded[*Binding]{record: binding})
+	v.names.records.remember(name, decoded[*Binding]{record: binding})
 	switch e, _, redirect := v.locate(&Target{Name: name}); {
 	case redirect != nil || e != nil && e.ExpiresAt() <= v.latest:
 		return &Listed{Name: name}

@@ -10,17 +10,18 @@ import (
 	"fernhill.example/quarry/internal/base/protocol"
 )
 
-// A layout is stored in pages of a few extents, and the last page lies inside the
-// entry. So an append changes one record, the millionth as the first, and a small
+// pageTable stores each file's layout in pages of a few extents. The last page lies inside the
+// entry. So an append changes one record however long the file is, and a small
 // file is read, repacked and deleted without a scan.
+type pageTable struct{ *core }
 
-// scanPages visits a layout's closed pages that reach past an offset, in order. The scan ends with
+// scan visits a layout's closed pages that reach past an offset, in order. The scan ends with
 // the last of them, so that it does not step over the deleted keys that a truncation has left.
-func (s *state) scanPages(e *entry.Entry, from int64, visit func(end int64, extents []*entry.Extent) bool) {
+func (t *pageTable) scan(e *entry.Entry, from int64, visit func(end int64, extents []*entry.Extent) bool) {
 	if from >= e.LastPageFrom {
 		return
 	}
-	s.r.Scan(pageKey(e.Id, e.Layout, from+1), pageKey(e.Id, e.Layout, e.LastPageFrom+1), func(key, value []byte) bool {
+	t.r.Scan(pageKey(e.Id, e.Layout, from+1), pageKey(e.Id, e.Layout, e.LastPageFrom+1), func(key, value []byte) bool {
 		return visit(int64(number(key, 2)), decodePage(key, value))
 	})
 }
@@ -35,7 +36,7 @@ func lastPage(e *entry.Entry) []*entry.Extent {
 }
 
 // scanExtents visits the extents that overlap [from, to), in order.
-func (s *state) scanExtents(e *entry.Entry, from, to int64, visit func(*entry.Extent) bool) {
+func (t *pageTable) scanExtents(e *entry.Entry, from, to int64, visit func(*entry.Extent) bool) {
 	more := from < to
 	visitPage := func(_ int64, extents []*entry.Extent) bool {
 		for _, x := range extents {
@@ -46,7 +47,7 @@ func (s *state) scanExtents(e *entry.Entry, from, to int64, visit func(*entry.Ex
 		return more
 	}
 	if more {
-		s.scanPages(e, from, visitPage)
+		t.scan(e, from, visitPage)
 	}
 	if more && to > e.LastPageFrom {
 		visitPage(entry.MaxSize, lastPage(e))
@@ -64,7 +65,7 @@ type window struct {
 
 // window reads the pages that a change to [from, to) would rewrite. It stops after the page
 // in which it has found more than limit extents of that range. The window may then end before to.
-func (s *state) window(e *entry.Entry, from, to int64, limit int) window {
+func (t *pageTable) window(e *entry.Entry, from, to int64, limit int) window {
 	w := window{from: from, to: to}
 	var extents []*entry.Extent
 	first := 0
@@ -73,7 +74,7 @@ func (s *state) window(e *entry.Entry, from, to int64, limit int) window {
 			first++
 		}
 	}
-	s.scanPages(e, from, func(end int64, page []*entry.Extent) bool {
+	t.scan(e, from, func(end int64, page []*entry.Extent) bool {
 		w.pageEnds = append(w.pageEnds, end)
 		if add(page); len(extents)-first > limit {
 			w.to = min(to, end)
@@ -97,9 +98,9 @@ func (w window) overhangs() (left, right []*entry.Extent) {
 }
 
 // rewrite stores a window again, with other extents in place of those inside it.
-func (s *Shard) rewrite(e *entry.Entry, w window, inside []*entry.Extent) {
+func (t *pageTable) rewrite(e *entry.Entry, w window, inside []*entry.Extent) {
 	for _, end := range w.pageEnds {
-		s.w.Delete(pageKey(e.Id, e.Layout, end))
+		t.w.Delete(pageKey(e.Id, e.Layout, end))
 	}
 	extents := slices.Concat(w.before, inside, w.after)
 	if w.to > e.LastPageFrom {
@@ -107,30 +108,30 @@ func (s *Shard) rewrite(e *entry.Entry, w window, inside []*entry.Extent) {
 		if len(extents) > 0 {
 			e.LastPageFrom = min(e.LastPageFrom, extents[0].Offset)
 		}
-		s.extend(e, extents)
+		t.extend(e, extents)
 		return
 	}
 	var page []byte
 	for i, x := range extents {
-		if page = appendExtent(page, x); len(page) >= s.Limits.PageBytes || i == len(extents)-1 {
-			s.w.Set(pageKey(e.Id, e.Layout, x.End()), page)
+		if page = appendExtent(page, x); len(page) >= t.Limits.PageBytes || i == len(extents)-1 {
+			t.w.Set(pageKey(e.Id, e.Layout, x.End()), page)
 			page = page[:0]
 		}
 	}
 }
 
 // extend adds extents behind all others.
-func (s *Shard) extend(e *entry.Entry, extents []*entry.Extent) {
+func (t *pageTable) extend(e *entry.Entry, extents []*entry.Extent) {
 	for _, x := range extents {
-		if e.LastPage = appendExtent(e.LastPage, x); len(e.LastPage) >= s.Limits.PageBytes {
-			s.closeLastPage(e, x.End())
+		if e.LastPage = appendExtent(e.LastPage, x); len(e.LastPage) >= t.Limits.PageBytes {
+			t.closeLast(e, x.End())
 		}
 	}
 }
 
-// closeLastPage moves the last page, whose extents stop at or before end, out of the entry.
-func (s *Shard) closeLastPage(e *entry.Entry, end int64) {
-	s.w.Set(pageKey(e.Id, e.Layout, end), e.LastPage)
+// closeLast moves the last page, whose extents stop at or before end, out of the entry.
+func (t *pageTable) closeLast(e *entry.Entry, end int64) {
+	t.w.Set(pageKey(e.Id, e.Layout, end), e.LastPage)
 	e.LastPage, e.LastPageFrom = e.LastPage[:0], end
 }
 
@@ -141,10 +142,10 @@ func readyLastPage(e *entry.Entry) {
 	}
 }
 
-// closePages leaves all of a layout in closed pages, so that it can be detached.
-func (s *Shard) closePages(e *entry.Entry) {
+// closeAll leaves all of a layout in closed pages, so that it can be detached.
+func (t *pageTable) closeAll(e *entry.Entry) {
 	if len(e.LastPage) > 0 {
-		s.closeLastPage(e, entry.MaxSize)
+		t.closeLast(e, entry.MaxSize)
 	}
 }
 

@@ -62,7 +62,7 @@ func TestPagesReadAsOneList(t *testing.T) {
 				for _, span := range [][2]int64{{0, e.Size}, {min(offset(t), e.Size), min(offset(t), e.Size)}} {
 					from, to := min(span[0], span[1]), max(span[0], span[1])
 					got := make([]int64, len(want))
-					h.view().scanExtents(e, from, to, func(x *entry.Extent) bool {
+					h.view().pages.scanExtents(e, from, to, func(x *entry.Extent) bool {
 						for i := range x.Length {
 							got[x.Offset+i] += x.Chunk.Offset + x.Skip + i
 						}

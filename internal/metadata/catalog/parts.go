@@ -9,37 +9,34 @@ import "fernhill.example/quarry/internal/base/entry"
 // MaxParts is the highest number of a part.
 const MaxParts = 10_000
 
+// partTable records where each part of an unfinished upload lies in its file.
+type partTable struct{ *core }
+
 func partKey(e *entry.Entry, number int64) []byte { return partSpace.key(e.Id, uint64(number)) }
 
-func (s *Shard) putPart(e *entry.Entry, c *Change) {
-	old := load[Part](s.r, partKey(e, c.Offset))
-	part := &Part{Number: c.Offset, Offset: e.Size, Length: totalLength(c.Chunks), WrittenAt: s.summary.Now, Attributes: c.Attributes}
-	save(s.w, partKey(e, part.Number), part)
-	s.write(e, part.Offset, c)
-	if old != nil {
-		s.markRewritten(e, old.Offset)
-	}
-	if old.GetLength() > 0 {
-		s.replace(e, old.Offset, old.Offset+old.Length, nil)
-	}
+// put records a part, and returns the one of that number which it replaces, if any.
+func (t *partTable) put(e *entry.Entry, part *Part) (old *Part) {
+	old = load[Part](t.r, partKey(e, part.Number))
+	save(t.w, partKey(e, part.Number), part)
+	return old
 }
 
 // endUpload forgets the first few parts of a file that is no upload any more, and leaves the others to sweeps.
-func (s *Shard) endUpload(e *entry.Entry) {
-	s.charge(s.forgetParts(uploadQueue.key(e.Id), s.Limits.FreeExtents))
+func (t *partTable) endUpload(e *entry.Entry) {
+	t.charge(t.forget(uploadQueue.key(e.Id), t.Limits.FreeExtents))
 }
 
-// forgetParts deletes up to limit parts of an upload that has ended, and returns how many.
-func (s *Shard) forgetParts(queued []byte, limit int) int {
-	return s.deleteInSteps(partSpace, queued, limit)
+// forget deletes up to limit parts of an upload that has ended, and returns how many.
+func (t *partTable) forget(queued []byte, limit int) int {
+	return t.deleteInSteps(partSpace, queued, limit)
 }
 
-// chosenParts returns the parts of an assembly, if there is one, and whether it can be made.
+// chosen returns the parts of an assembly, if there is one, and whether it can be made.
 // It seeks past those that were not chosen, so its work is in proportion to the command.
-func (s *state) chosenParts(e *entry.Entry, a *Assembly) (parts []*Part, complete bool) {
+func (t *partTable) chosen(e *entry.Entry, a *Assembly) (parts []*Part, complete bool) {
 	for wanted := a.GetParts(); len(wanted) > 0; {
 		found := len(parts)
-		s.r.Scan(partKey(e, wanted[0].Number), partSpace.key(e.Id+1), func(key, value []byte) bool {
+		t.r.Scan(partKey(e, wanted[0].Number), partSpace.key(e.Id+1), func(key, value []byte) bool {
 			part := decode[Part](key, value)
 			if part.Number != wanted[0].Number || part.Attributes.GetTag() != wanted[0].Tag {
 				return false
@@ -52,6 +49,18 @@ func (s *state) chosenParts(e *entry.Entry, a *Assembly) (parts []*Part, complet
 		}
 	}
 	return parts, true
+}
+
+func (s *Shard) putPart(e *entry.Entry, c *Change) {
+	part := &Part{Number: c.Offset, Offset: e.Size, Length: totalLength(c.Chunks), WrittenAt: s.summary.Now, Attributes: c.Attributes}
+	old := s.parts.put(e, part)
+	s.write(e, part.Offset, c)
+	if old != nil {
+		markRewritten(e, old.Offset)
+	}
+	if old.GetLength() > 0 {
+		s.layouts.replace(e, old.Offset, old.Offset+old.Length, nil)
+	}
 }
 
 // assemble leaves a file with just these parts, in order. No byte moves. What is left in the
@@ -69,19 +78,19 @@ func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string
 		}
 		size += part.Length
 	}
-	s.prepareToGrow(e, 2*len(edit.Moves)) // A repack may have joined a part with both its neighbours.
-	e.CreatedAt, e.Expiry, e.Assembled = s.summary.Now, s.rules().DefaultExpiry(name), true
+	s.layouts.prepareToGrow(e, 2*len(edit.Moves)) // A repack may have joined a part with both its neighbours.
+	e.CreatedAt, e.Expiry, e.Assembled = s.summary.Now, s.rules.current().DefaultExpiry(name), true
 	if a.Inherited != nil {
 		e.CreatedAt, e.Expiry = a.Inherited.CreatedAt, a.Inherited.Expiry
 	}
-	s.markRewritten(e, 0)
+	markRewritten(e, 0)
 	s.write(e, e.Size, &Change{})
 	if e.Attributes = a.Attributes; a.Inherited != nil {
 		e.ModifiedAt, e.TierSetAt = a.Inherited.ModifiedAt, s.summary.Now
 		s.coverExpiry(e)
 	}
-	s.resize(e, size)
-	s.beginEdit(e, s.detachLayout(e), edit)
+	s.layouts.resize(e, size)
+	s.layouts.beginEdit(e, s.layouts.detach(e), edit)
 }
 
 func (v *View) listParts(q *ListParts) *Answer {

@@ -75,7 +75,7 @@ func TestAnUploadBecomesItsChosenParts(t *testing.T) {
 		file := h.finishEdit(h.do(&Command_Decide{&Decide{Transaction: id, Assembly: assembly}})).Info.File
 		h.sweepAfter(0)
 		v := h.view()
-		e := v.liveEntry(file)
+		e := v.entries.live(file)
 		extents := v.extentsIn(e, 0, entry.MaxSize)
 		if got := content(extents, 0, e.Size); !slices.Equal(got, want) {
 			t.Fatalf("the file is %v, want %v", got, want)
@@ -84,7 +84,7 @@ func TestAnUploadBecomesItsChosenParts(t *testing.T) {
 			if x.Chunk.Staged {
 				continue
 			}
-			evicted, batch := h.shard.liveEntry(file), h.store.NewBatch()
+			evicted, batch := h.shard.entries.live(file), h.store.NewBatch()
 			evicted.Progress.DirtyFrom, h.shard.r, h.shard.w = entry.MaxSize, batch, batch
 			backRef := load[BackRef](v.r, backRefSpace.key(x.Chunk.Slab, uint64(x.Chunk.Offset)))
 			if h.shard.evict(x.Chunk.Slab, backRef); evicted.Progress.DirtyFrom > x.Offset {

@@ -8,18 +8,18 @@ const pendingGCPage = 1024
 // pendingGC lists what reclamation could do now. It is advice: each command that
 // follows from it is checked again as it is applied.
 func (v *View) pendingGC(page *Page) *Answer {
-	a := v.slabPage(slabQueue, page)
+	a := v.slabs.page(slabQueue, page)
 	a.Slabs = slices.DeleteFunc(a.Slabs, func(slab *Slab) bool {
-		return slab.State == SlabState_SLAB_STATE_OPEN && v.isOpen(slab.Writer, slab.Serial)
+		return slab.State == SlabState_SLAB_STATE_OPEN && v.leases.isOpen(slab.Writer, slab.Serial)
 	})
-	leases := v.allLeases()
-	pendingGC := &PendingGC{Sweep: v.sweepDue(v.now), RulesRevision: v.rules().GetRevision(), AwaitedCode: v.awaitedCode()}
+	leases := v.leases.all()
+	pendingGC := &PendingGC{Sweep: v.sweepDue(v.now), RulesRevision: v.rules.current().GetRevision(), AwaitedCode: v.repacks.awaitedCode()}
 	for _, lease := range leases {
 		pendingGC.Leases = append(pendingGC.Leases, &Lease{Holder: lease.Holder, RenewedAt: lease.RenewedAt})
 	}
 	dead := firstKeys(v.r, deadQueue.key(page.GetAfterHold()+1), deadQueue.end(), pendingGCPage)
 	for _, key := range dead {
-		if slab := number(key, 0); v.releasable(v.holds.get(v.r, slab), leases) {
+		if slab := number(key, 0); v.holds.releasable(v.holds.get(slab), leases) {
 			pendingGC.ReleasableHolds = append(pendingGC.ReleasableHolds, slab)
 		}
 	}

@@ -7,9 +7,10 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-// A shard can find its slabs by store, and keeps a tally of what each store should
-// have. So the loss of a store costs in proportion to its copies, and the return
+// inventoryIndex finds a shard's slabs by store, and keeps an inventory digest of what each store should
+// have, for anti-entropy. So the loss of a store costs in proportion to its copies, and the return
 // of one that lacks nothing costs one comparison.
+type inventoryIndex struct{ *core }
 
 // place is what one copy adds to its store's tally.
 type place struct {
@@ -44,42 +45,42 @@ func (slab *Slab) Stores() (stores []string) {
 }
 
 // movePlaces follows a change of a slab's record.
-func (s *Shard) movePlaces(slab uint64, before, after []place) {
+func (x *inventoryIndex) movePlaces(slab uint64, before, after []place) {
 	bin := entry.BinOf(slab)
 	for _, p := range before {
 		if !slices.Contains(after, p) {
-			s.addToInventoryDigest(p.store, bin, -p.hash)
+			x.addToDigest(p.store, bin, -p.hash)
 		}
 		if !slices.ContainsFunc(after, func(kept place) bool { return kept.store == p.store }) {
-			s.w.Delete(placeKey(p.store, bin, slab))
+			x.w.Delete(placeKey(p.store, bin, slab))
 		}
 	}
 	for _, p := range after {
 		if !slices.Contains(before, p) {
-			s.addToInventoryDigest(p.store, bin, p.hash)
-			s.w.Set(placeKey(p.store, bin, slab), nil)
+			x.addToDigest(p.store, bin, p.hash)
+			x.w.Set(placeKey(p.store, bin, slab), nil)
 		}
 	}
 }
 
-func (s *Shard) addToInventoryDigest(store string, bin int, mark uint64) {
-	inventoryDigest := entry.InventoryDigestOf(s.inventoryDigest(store).GetSums())
-	if inventoryDigest[bin] += mark; inventoryDigest.Empty() {
-		s.w.Delete(inventoryDigestKey(store))
+func (x *inventoryIndex) addToDigest(store string, bin int, hash uint64) {
+	inventoryDigest := entry.InventoryDigestOf(x.digest(store).GetSums())
+	if inventoryDigest[bin] += hash; inventoryDigest.Empty() {
+		x.w.Delete(inventoryDigestKey(store))
 	} else {
-		save(s.w, inventoryDigestKey(store), &InventoryDigest{Sums: inventoryDigest[:]})
+		save(x.w, inventoryDigestKey(store), &InventoryDigest{Sums: inventoryDigest[:]})
 	}
 }
 
-func (s *state) inventoryDigest(store string) *InventoryDigest {
-	return load[InventoryDigest](s.r, inventoryDigestKey(store))
+func (x *inventoryIndex) digest(store string) *InventoryDigest {
+	return load[InventoryDigest](x.r, inventoryDigestKey(store))
 }
 
 // InventoryDigestQuery asks what a shard has on a store.
 func InventoryDigestQuery(store string) *Query { return &Query{Kind: &Query_InventoryDigest{store}} }
 
-// slabsOn returns a page of the records of a store's slabs, bin after bin.
-func (v *View) slabsOn(q *SlabsOn) *Answer {
+// onStore returns a page of the records of a store's slabs, bin after bin.
+func (t *slabTable) onStore(q *SlabsOn) *Answer {
 	a, bin, from := &Answer{}, 0, uint64(0)
 	if q.GetAfter() != 0 {
 		bin, from = entry.BinOf(q.After), q.After+1
@@ -88,9 +89,9 @@ func (v *View) slabsOn(q *SlabsOn) *Answer {
 		if !q.Bins[bin] {
 			continue
 		}
-		for _, key := range firstKeys(v.r, placeKey(q.Store, bin, from), placeKey(q.Store, bin+1, 0), pendingGCPage-len(a.Slabs)) {
+		for _, key := range firstKeys(t.r, placeKey(q.Store, bin, from), placeKey(q.Store, bin+1, 0), pendingGCPage-len(a.Slabs)) {
 			a.LastId = binary.BigEndian.Uint64(key[len(key)-8:])
-			a.Slabs = append(a.Slabs, v.slab(a.LastId))
+			a.Slabs = append(a.Slabs, t.get(a.LastId))
 		}
 		a.More = len(a.Slabs) == pendingGCPage
 	}

@@ -24,6 +24,10 @@ const (
 	mostRefusals      = 6
 )
 
+// repackScheduler keeps the queue of files that await a repack, by the time at which they are due, and
+// the queue of cold files that await a wider erasure code (tier.go). Its callers save the entry.
+type repackScheduler struct{ *core }
+
 // markDirty has the repacker look at a file again from an offset on, and from far
 // enough before it to see the small pieces that a cut there may leave side by side.
 func markDirty(e *entry.Entry, offset int64) {
@@ -31,65 +35,75 @@ func markDirty(e *entry.Entry, offset int64) {
 	e.Progress.DirtyFrom = min(e.Progress.DirtyFrom, max(offset-2*LargeExtent, 0))
 }
 
-// wantRepack queues a file that has changed, or moves it up if it is urgent.
-func (s *Shard) wantRepack(e *entry.Entry) {
-	p, due := e.Progress, s.summary.Now
+// want queues a file that has changed, or moves it up if it is urgent.
+func (q *repackScheduler) want(e *entry.Entry) {
+	p, due := e.Progress, q.summary.Now
 	if urgent := p.StagedExtents >= urgentExtents || p.StagedBytes >= urgentBytes; !urgent || p.Refusals > 0 {
 		due += int64(RepackDelay)
 	}
 	if e.Extents > 0 && (p.Due == 0 || due < p.Due) {
-		s.scheduleRepack(e, due)
+		q.schedule(e, due)
 	}
 }
 
-// scheduleRepack moves a file in the queue; zero takes it out.
-func (s *Shard) scheduleRepack(e *entry.Entry, due int64) {
+// schedule moves a file in the queue; zero takes it out.
+func (q *repackScheduler) schedule(e *entry.Entry, due int64) {
 	p := e.Progress
 	if p.Due != 0 {
-		s.w.Delete(repackQueue.key(uint64(p.Due), e.Id))
-		s.summary.BacklogFiles--
+		q.w.Delete(repackQueue.key(uint64(p.Due), e.Id))
+		q.summary.BacklogFiles--
 	}
 	if p.Due = 0; due != 0 {
-		p.Due = max(due, s.summary.RepacksFrom)
-		s.w.Set(repackQueue.key(uint64(p.Due), e.Id), binary.AppendUvarint(nil, p.Round))
-		s.summary.BacklogFiles++
+		p.Due = max(due, q.summary.RepacksFrom)
+		q.w.Set(repackQueue.key(uint64(p.Due), e.Id), binary.AppendUvarint(nil, p.Round))
+		q.summary.BacklogFiles++
 	}
 }
 
-// repackQueueStart spares scans the deleted keys of all that has been repacked lately.
-func (s *state) repackQueueStart() []byte { return repackQueue.key(uint64(s.summary.RepacksFrom)) }
+// start spares scans the deleted keys of all that has been repacked lately.
+func (q *repackScheduler) start() []byte { return repackQueue.key(uint64(q.summary.RepacksFrom)) }
 
-// oldestRepack returns when the longest overdue repack was due, or else now.
-func (s *state) oldestRepack(now int64) int64 {
-	for _, key := range firstKeys(s.r, s.repackQueueStart(), repackQueue.key(uint64(now)), 1) {
+// oldest returns when the longest overdue repack was due, or else now.
+func (q *repackScheduler) oldest(now int64) int64 {
+	for _, key := range firstKeys(q.r, q.start(), repackQueue.key(uint64(now)), 1) {
 		return int64(number(key, 0))
 	}
 	return now
 }
 
+func (q *repackScheduler) countRefusal(input uint32) {
+	if q.summary.Refusals == nil {
+		q.summary.Refusals = make([]int64, entry.InputExtents+1)
+	}
+	if int(input) < len(q.summary.Refusals) {
+		q.summary.Refusals[input]++
+	}
+}
+
 func (s *Shard) applyRepackReport(c *RepackReport) {
 	for _, input := range c.Refusals {
-		s.countRefusal(input)
+		s.repacks.countRefusal(input)
 	}
-	e := s.entries.get(s.r, c.File)
-	switch {
+	switch e := s.entries.get(c.File); {
 	case e == nil:
-		return
 	case e.ExpiresAt() <= s.summary.Now:
 		s.checkExpiry(e.Id) // Sweeps may be minutes behind, and it would block the queue's head until then.
-		return
-	case c.Round != e.Progress.Round:
-		return
+	case c.Round == e.Progress.Round:
+		s.repacks.endRound(e, c)
+		s.entries.put(e.Id, e)
 	}
-	defer s.entries.put(e.Id, e)
-	p, now := e.Progress, s.summary.Now
+}
+
+// endRound records how far a repacker has come with a file, and decides when the file is due again.
+func (q *repackScheduler) endRound(e *entry.Entry, c *RepackReport) {
+	p, now := e.Progress, q.summary.Now
 	p.Round++
 	if c.PostponeUntil != 0 {
 		p.PostponedUntil = cmp.Or(p.PostponedUntil, c.PostponeUntil)
-		s.scheduleRepack(e, max(c.PostponeUntil, now))
+		q.schedule(e, max(c.PostponeUntil, now))
 		return
 	}
-	s.noteCode(e, c.Code)
+	q.noteCode(e, c.Code)
 	if p.Cursor == 0 {
 		p.PassMarks = c.Marks
 	}
@@ -100,15 +114,15 @@ func (s *Shard) applyRepackReport(c *RepackReport) {
 	if c.Failed {
 		// The pass goes on past the trouble, so that one contested range starves no other.
 		p.PassMarks, p.Refusals = 0, min(p.Refusals+1, mostRefusals)
-		s.scheduleRepack(e, now+int64(firstRefusalPause)<<(p.Refusals-1))
+		q.schedule(e, now+int64(firstRefusalPause)<<(p.Refusals-1))
 		return
 	}
 	p.Refusals /= 2
 	if p.Cursor != 0 {
-		s.scheduleRepack(e, now)
+		q.schedule(e, now)
 		return
 	}
-	s.scheduleRepack(e, 0)
+	q.schedule(e, 0)
 	complete := p.PassMarks == p.Marks
 	if complete {
 		p.DirtyFrom = max(min(c.Tail, e.Size), 0)
@@ -117,7 +131,7 @@ func (s *Shard) applyRepackReport(c *RepackReport) {
 		p.DirtyFrom = 0 // Nothing else would ever move these pieces out of their slab.
 	}
 	if !complete || p.StagedExtents > 0 || e.ContentVersion != c.ContentVersion {
-		s.wantRepack(e)
+		q.want(e)
 	}
 }
 
@@ -127,7 +141,7 @@ func (v *View) Due(visit func(file, round uint64) bool) {
 	if v.summary.RepackPaused {
 		return
 	}
-	v.r.Scan(v.repackQueueStart(), repackQueue.key(uint64(v.now)+1), func(key, value []byte) bool {
+	v.r.Scan(v.repacks.start(), repackQueue.key(uint64(v.now)+1), func(key, value []byte) bool {
 		round, _ := binary.Uvarint(value)
 		return visit(number(key, 1), round)
 	})
@@ -135,6 +149,6 @@ func (v *View) Due(visit func(file, round uint64) bool) {
 
 // Queued returns the round of a file that awaits a repack and may have it now, due or not.
 func (v *View) Queued(file uint64) (round uint64, ok bool) {
-	p := v.liveEntry(file).GetProgress()
+	p := v.entries.live(file).GetProgress()
 	return p.GetRound(), p.GetDue() != 0 && p.Refusals == 0 && !v.summary.RepackPaused
 }

@@ -27,6 +27,17 @@ const (
 	_ = uint64(receiptsKeptAtLeast - IdempotencyWindow - time.Minute) // Asserts a minute of slack.
 )
 
+// receiptLog remembers the answer to each change under its idempotency key, so that a repeat gets the same answer.
+type receiptLog struct {
+	*core
+	byKey receiptIndex
+	// sections are the page of the log entry that is being applied.
+	sections [1 << sectionBits][]byte
+	// These are buffers.
+	wholePage        []byte
+	attemptKeyBuffer [KeyBytes]byte
+}
+
 func receiptPeriod(now int64) uint32 { return uint32(now / int64(receiptPeriodLength)) }
 
 func oldestReceiptPeriod(now int64) uint32 {
@@ -55,8 +66,8 @@ func (p receiptPage) section(key []byte) byte {
 	return byte((xxhash.Sum64(key) ^ p.index*odd) * odd >> (64 - sectionBits))
 }
 
-func (s *Shard) openReceiptPage() receiptPage {
-	return receiptPage{receiptPeriod(s.summary.Now), s.index}
+func (l *receiptLog) openPage() receiptPage {
+	return receiptPage{receiptPeriod(l.summary.Now), l.index}
 }
 
 // receiptsIn yields each key of a page, with its encoded record.
@@ -73,37 +84,37 @@ func receiptsIn(page []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func (s *Shard) indexReceipts() {
-	s.r.Scan(receiptSpace.key(uint64(oldestReceiptPeriod(s.summary.Now))), receiptSpace.end(), func(key, value []byte) bool {
+func (l *receiptLog) buildIndex() {
+	l.r.Scan(receiptSpace.key(uint64(oldestReceiptPeriod(l.summary.Now))), receiptSpace.end(), func(key, value []byte) bool {
 		page := receiptPage{uint32(number(key, 0)), number(key, 1)}
 		for key := range receiptsIn(value) {
-			s.receipts.add(key, page)
+			l.byKey.add(key, page)
 		}
 		return true
 	})
 }
 
-// prefetchReceipts brings into the CPU's cache the parts of the index that a log entry will probe.
-func (s *Shard) prefetchReceipts(batch *Batch) {
+// prefetch brings into the CPU's cache the parts of the index that a log entry will probe.
+func (l *receiptLog) prefetch(batch *Batch) {
 	for _, command := range batch.Commands {
 		if c := command.GetChange(); len(c.GetKey()) == KeyBytes {
-			if s.receipts.prefetch(c.Key); c.Attempt != 0 {
-				s.receipts.prefetch(s.attemptKey(c))
+			if l.byKey.prefetch(c.Key); c.Attempt != 0 {
+				l.byKey.prefetch(l.attemptKey(c))
 			}
 		}
 	}
 }
 
-func (s *Shard) findReceipt(key []byte) *Receipt {
-	for page := range s.receipts.pages(key) {
-		if receipt := s.searchPage(page, key); receipt != nil {
+func (l *receiptLog) find(key []byte) *Receipt {
+	for page := range l.byKey.pages(key) {
+		if receipt := l.searchPage(page, key); receipt != nil {
 			return receipt
 		}
 	}
 	return nil
 }
 
-func (s *Shard) searchPage(page receiptPage, key []byte) (receipt *Receipt) {
+func (l *receiptLog) searchPage(page receiptPage, key []byte) (receipt *Receipt) {
 	search := func(page []byte) {
 		for other, record := range receiptsIn(page) {
 			if bytes.Equal(other, key) {
@@ -112,17 +123,17 @@ func (s *Shard) searchPage(page receiptPage, key []byte) (receipt *Receipt) {
 		}
 	}
 	switch {
-	case page == s.openReceiptPage():
-		search(s.newReceipts[page.section(key)])
-	case page.period >= oldestReceiptPeriod(s.summary.Now) && !s.r.Get(page.key(), search):
-		s.r.Get(append(page.key(), page.section(key)), search)
+	case page == l.openPage():
+		search(l.sections[page.section(key)])
+	case page.period >= oldestReceiptPeriod(l.summary.Now) && !l.r.Get(page.key(), search):
+		l.r.Get(append(page.key(), page.section(key)), search)
 	}
 	return receipt
 }
 
 // replay returns the answer that a key got before, or nil.
-func (s *Shard) replay(key []byte, fingerprint uint64) *Result {
-	switch receipt := s.findReceipt(key); {
+func (l *receiptLog) replay(key []byte, fingerprint uint64) *Result {
+	switch receipt := l.find(key); {
 	case receipt == nil:
 		return nil
 	case receipt.Fingerprint != fingerprint && !slices.Contains(receipt.OtherFingerprints, fingerprint):
@@ -139,75 +150,75 @@ type keyed interface {
 	GetOtherFingerprints() []uint64
 }
 
-func (s *Shard) issueReceipt(request keyed, info *Info) *Result {
-	s.saveReceipt(request.GetKey(), &Receipt{Fingerprint: request.GetFingerprint(), OtherFingerprints: request.GetOtherFingerprints(), Info: info})
+func (l *receiptLog) issue(request keyed, info *Info) *Result {
+	l.save(request.GetKey(), &Receipt{Fingerprint: request.GetFingerprint(), OtherFingerprints: request.GetOtherFingerprints(), Info: info})
 	return &Result{Info: info}
 }
 
-func (s *Shard) remember(c *Remember) *Result {
+func (l *receiptLog) remember(c *Remember) *Result {
 	if len(c.GetKey()) != KeyBytes {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
-	if replayed := s.replay(c.Key, c.Fingerprint); replayed != nil {
+	if replayed := l.replay(c.Key, c.Fingerprint); replayed != nil {
 		return replayed
 	}
-	return s.issueReceipt(&Change{Key: c.Key, Fingerprint: c.Fingerprint}, &Info{Tag: c.Note})
+	return l.issue(&Change{Key: c.Key, Fingerprint: c.Fingerprint}, &Info{Tag: c.Note})
 }
 
-func (s *Shard) saveReceipt(key []byte, receipt *Receipt) {
-	page := s.openReceiptPage()
-	section := &s.newReceipts[page.section(key)]
+func (l *receiptLog) save(key []byte, receipt *Receipt) {
+	page := l.openPage()
+	section := &l.sections[page.section(key)]
 	var room []byte
 	*section, room = appendSized(append(*section, key...), receipt.SizeVT())
 	mustEncode(receipt.MarshalToSizedBufferVT(room))
-	s.receipts.add(key, page)
+	l.byKey.add(key, page)
 }
 
-func (s *Shard) closeReceiptPage() {
-	s.wholePage = s.wholePage[:0]
-	for _, section := range s.newReceipts {
-		s.wholePage = append(s.wholePage, section...)
+func (l *receiptLog) closePage() {
+	l.wholePage = l.wholePage[:0]
+	for _, section := range l.sections {
+		l.wholePage = append(l.wholePage, section...)
 	}
-	for i, section := range s.newReceipts {
-		if len(s.wholePage) > wholePageBytes {
-			s.w.Set(append(s.openReceiptPage().key(), byte(i)), section)
+	for i, section := range l.sections {
+		if len(l.wholePage) > wholePageBytes {
+			l.w.Set(append(l.openPage().key(), byte(i)), section)
 		}
-		s.newReceipts[i] = section[:0]
+		l.sections[i] = section[:0]
 	}
-	if 0 < len(s.wholePage) && len(s.wholePage) <= wholePageBytes {
-		s.w.Set(s.openReceiptPage().key(), s.wholePage)
+	if 0 < len(l.wholePage) && len(l.wholePage) <= wholePageBytes {
+		l.w.Set(l.openPage().key(), l.wholePage)
 	}
 }
 
 // attemptKey is the key of one attempt at a change. The next attempt is judged anew.
 // The result is valid until the next call.
-func (s *Shard) attemptKey(c *Change) []byte {
-	return append(binary.LittleEndian.AppendUint64(s.attemptKeyBuffer[:0], binary.LittleEndian.Uint64(c.Key)^c.Attempt), c.Key[8:]...)
+func (l *receiptLog) attemptKey(c *Change) []byte {
+	return append(binary.LittleEndian.AppendUint64(l.attemptKeyBuffer[:0], binary.LittleEndian.Uint64(c.Key)^c.Attempt), c.Key[8:]...)
 }
 
-func (s *Shard) replayRefusal(c *Change) *Result {
+func (l *receiptLog) replayRefusal(c *Change) *Result {
 	if c.Attempt == 0 {
 		return nil
 	}
-	return s.replay(s.attemptKey(c), c.Fingerprint)
+	return l.replay(l.attemptKey(c), c.Fingerprint)
 }
 
-func (s *Shard) issueRefusal(c *Change, refusal Outcome) *Result {
+func (l *receiptLog) issueRefusal(c *Change, refusal Outcome) *Result {
 	if c.Attempt != 0 {
-		s.saveReceipt(s.attemptKey(c), &Receipt{Fingerprint: c.Fingerprint, Refusal: int32(refusal)})
+		l.save(l.attemptKey(c), &Receipt{Fingerprint: c.Fingerprint, Refusal: int32(refusal)})
 	}
 	return ended(refusal)
 }
 
-func (s *state) hasOldReceipts() bool {
-	return s.summary.FirstReceiptPeriod < oldestReceiptPeriod(s.summary.Now)
+func (c *core) hasOldReceipts() bool {
+	return c.summary.FirstReceiptPeriod < oldestReceiptPeriod(c.summary.Now)
 }
 
-func (s *Shard) dropOldReceipts() {
-	if s.hasOldReceipts() {
-		oldest := oldestReceiptPeriod(s.summary.Now)
-		s.w.DeleteRange(receiptSpace.key(uint64(s.summary.FirstReceiptPeriod)), receiptSpace.key(uint64(oldest)))
-		s.receipts.dropBefore(oldest)
-		s.summary.FirstReceiptPeriod = oldest
+func (l *receiptLog) dropOld() {
+	if l.hasOldReceipts() {
+		oldest := oldestReceiptPeriod(l.summary.Now)
+		l.w.DeleteRange(receiptSpace.key(uint64(l.summary.FirstReceiptPeriod)), receiptSpace.key(uint64(oldest)))
+		l.byKey.dropBefore(oldest)
+		l.summary.FirstReceiptPeriod = oldest
 	}
 }

@@ -43,8 +43,8 @@ func TestEveryReceiptIsFound(t *testing.T) {
 
 	h.now = h.now.Add(receiptsKeptAtMost)
 	h.do(&Command_Sweep{&Sweep{}})
-	if pages := firstKeys(h.store, receiptSpace.key(), receiptSpace.end(), 1); len(pages) > 0 || len(h.shard.receipts.layers) > 0 {
-		t.Fatalf("%d layers of the index are left, and the pages %x", len(h.shard.receipts.layers), pages)
+	if pages := firstKeys(h.store, receiptSpace.key(), receiptSpace.end(), 1); len(pages) > 0 || len(h.shard.receipts.byKey.layers) > 0 {
+		t.Fatalf("%d layers of the index are left, and the pages %x", len(h.shard.receipts.byKey.layers), pages)
 	}
 }
 

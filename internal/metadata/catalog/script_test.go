@@ -117,7 +117,7 @@ func (s *script) play(verb, subject string, o options) string {
 		return s.playRenew(parseNumber(subject), o)
 	case "lapse":
 		holder := parseNumber(subject)
-		s.do(&Command_ExpireLease{&ExpireLease{Holder: holder, RenewedAt: s.view().leases.get(s.store, holder).RenewedAt}})
+		s.do(&Command_ExpireLease{&ExpireLease{Holder: holder, RenewedAt: s.view().leases.get(holder).RenewedAt}})
 	case "slab":
 		kind := SlabKind(SlabKind_value["SLAB_KIND_"+strings.ToUpper(o["kind"])])
 		result := s.do(&Command_CreateSlab{&Slab{Kind: kind, Writer: o.number("writer"), Serial: o.number("serial")}})
@@ -138,7 +138,7 @@ func (s *script) play(verb, subject string, o options) string {
 		return outcome(s.do(&Command_Fence{&Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial}}))
 	case "close":
 		closing := &CloseSlab{Slab: slab.Id}
-		if hold := s.view().holds.get(s.store, slab.Id); hold != nil {
+		if hold := s.view().holds.get(slab.Id); hold != nil {
 			closing.Length, closing.Holders = hold.End, []uint32{1}
 		}
 		closed := s.do(&Command_CloseSlab{closing}).Slab
@@ -149,12 +149,12 @@ func (s *script) play(verb, subject string, o options) string {
 		return text
 	case "release":
 		s.do(&Command_ReleaseHold{slab.Id})
-		if s.view().holds.get(s.store, slab.Id) != nil {
+		if s.view().holds.get(slab.Id) != nil {
 			return "held"
 		}
-		return strings.ToLower(strings.TrimPrefix(s.view().slab(slab.Id).State.String(), "SLAB_STATE_"))
+		return strings.ToLower(strings.TrimPrefix(s.view().slabs.get(slab.Id).State.String(), "SLAB_STATE_"))
 	case "hold":
-		hold := s.view().holds.get(s.store, slab.Id)
+		hold := s.view().holds.get(slab.Id)
 		if hold.GetUntil() == entry.Never {
 			return fmt.Sprintf("%d live for ever", hold.LiveBytes)
 		}
@@ -166,7 +166,7 @@ func (s *script) play(verb, subject string, o options) string {
 	case "rule": // It replaces the bucket's rules.
 		bucket, prefix, _ := strings.Cut(subject, "/")
 		after, _ := time.ParseDuration(o["cold"])
-		s.do(&Command_AdoptRules{s.view().rules().With(bucket, []*entry.Rule{{Bucket: bucket, Prefix: prefix, ColdAfter: int64(after)}})})
+		s.do(&Command_AdoptRules{s.view().rules.current().With(bucket, []*entry.Rule{{Bucket: bucket, Prefix: prefix, ColdAfter: int64(after)}})})
 	case "tiered":
 		e, _ := s.file(subject)
 		return strings.ToLower(strings.TrimPrefix(e.Tier.String(), "TIER_"))

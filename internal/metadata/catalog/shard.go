@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"time"
 
-	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
 )
 
@@ -22,57 +21,23 @@ type Settings struct {
 	Limits Limits
 }
 
-// state reads a shard's records. Commands and queries share it.
-type state struct {
-	Settings
-	r       kv.Reader
-	summary *Summary
-	// ruleSet is nil until it is first needed.
-	ruleSet *entry.RuleSet
-	// holders are those that have a lease, or nil if they must be looked up.
-	holders  []uint64
-	bindings table[string, Binding, *Binding]
-	entries  table[uint64, entry.Entry, *entry.Entry]
-	holds    table[uint64, Hold, *Hold]
-	leases   table[uint64, Lease, *Lease]
-}
-
-func newState(settings Settings, r kv.Reader) state {
-	settings.Limits = cmp.Or(settings.Limits, defaultLimits)
-	s := state{Settings: settings, r: r, summary: load[Summary](r, summarySpace.key())}
-	if s.summary == nil {
-		s.summary = &Summary{}
-	}
-	s.bindings.appendKey, s.entries.appendKey = appendBindingKey, entrySpace.appendKey
-	s.holds.appendKey, s.leases.appendKey = holdSpace.appendKey, leaseSpace.appendKey
-	return s
-}
-
-// readThrough leaves the leases out, because Recover changes them outside any log entry.
-func (s *state) readThrough(user *cacheUser) {
-	s.bindings.cached, s.entries.cached, s.holds.cached = user, user, user
-}
-
 // Shard applies a shard's log. It is not safe for concurrent use.
+//
+// It hands a command that concerns one part of its state to that part. Its own
+// methods carry out those that concern several, such as a user's change or a swap.
 type Shard struct {
 	state
-	w        kv.Writer
-	index    uint64
+	receipts receiptLog
 	cached   cacheUser
-	receipts receiptIndex
-	// newReceipts is the page of the log entry that is being applied, in sections.
-	newReceipts      [1 << sectionBits][]byte
-	wholePage        []byte // A buffer, to join them in.
-	attemptKeyBuffer [KeyBytes]byte
-	// spent is how much of its budget that log entry has used.
-	spent int
 }
 
 // NewShard resumes from a shard's stored state, which may be empty.
 func NewShard(settings Settings, stored kv.Reader) *Shard {
-	s := &Shard{state: newState(settings, stored), cached: cacheUser{cache: newRecordCache(settings.Shards), isShard: true}}
+	s := &Shard{cached: cacheUser{cache: newRecordCache(settings.Shards), isShard: true}}
+	s.open(settings, stored)
 	s.readThrough(&s.cached)
-	s.indexReceipts()
+	s.receipts.core = &s.core
+	s.receipts.buildIndex()
 	return s
 }
 
@@ -82,9 +47,9 @@ func (s *Shard) Cache() *RecordCache { return s.cached.cache }
 // Apply carries out one log entry. Its time is zero if the leader could not tell it.
 func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []*Result {
 	s.r, s.w, s.index, s.cached.index, s.spent = w, w, index, index, 0
-	s.prefetchReceipts(batch)
+	s.receipts.prefetch(batch)
 	if now.Unix() > s.summary.Now/int64(time.Second) {
-		s.summary.RepacksFrom = s.oldestRepack(now.UnixNano())
+		s.summary.RepacksFrom = s.repacks.oldest(now.UnixNano())
 	}
 	if !now.IsZero() {
 		s.summary.Now = max(s.summary.Now, now.UnixNano())
@@ -97,7 +62,7 @@ func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []
 			results[i] = s.apply(command)
 		}
 	}
-	s.closeReceiptPage()
+	s.receipts.closePage()
 	return results
 }
 
@@ -118,40 +83,38 @@ func (s *Shard) Recover(w kv.Writer, floor uint64) {
 	s.r, s.w = w, w
 	s.summary.Ids = max(s.summary.Ids, floor)
 	s.summary.Ticket = max(s.summary.Ticket, floor)
-	for _, lease := range s.allLeases() {
-		s.leases.put(lease.Holder, nil)
-	}
+	s.leases.endAll()
 }
 
 // Flush writes back what the entries applied since the last Flush have changed.
 func (s *Shard) Flush(w kv.Writer) {
-	s.bindings.flush(w, s.Limits.DecodedRecords)
-	s.entries.flush(w, s.Limits.DecodedRecords)
-	s.holds.flush(w, s.Limits.DecodedRecords)
-	s.leases.flush(w, s.Limits.DecodedRecords)
+	s.names.records.flush(w, s.Limits.DecodedRecords)
+	s.entries.records.flush(w, s.Limits.DecodedRecords)
+	s.holds.records.flush(w, s.Limits.DecodedRecords)
+	s.leases.records.flush(w, s.Limits.DecodedRecords)
 	s.cached.cache.complete(s.index)
 	save(w, summarySpace.key(), s.summary)
 }
 
 // UnflushedFiles returns the files that have changed since the last Flush. The result is valid until the next call of a method.
-func (s *Shard) UnflushedFiles() []uint64 { return s.entries.changed }
+func (s *Shard) UnflushedFiles() []uint64 { return s.entries.records.changed }
 
 func (s *Shard) apply(command *Command) *Result {
 	switch c := command.GetKind().(type) {
 	case *Command_Change:
 		return s.change(c.Change)
 	case *Command_Replay:
-		return cmp.Or(s.replay(c.Replay.GetKey(), c.Replay.GetFingerprint()), ended(Outcome_OUTCOME_NOT_FOUND))
+		return cmp.Or(s.receipts.replay(c.Replay.GetKey(), c.Replay.GetFingerprint()), ended(Outcome_OUTCOME_NOT_FOUND))
 	case *Command_Remember:
-		return s.remember(c.Remember)
+		return s.receipts.remember(c.Remember)
 	case *Command_Lock:
-		return s.lock(c.Lock)
+		return s.names.lock(c.Lock)
 	case *Command_Freeze:
 		return s.freeze(c.Freeze)
 	case *Command_Decide:
 		return s.decide(c.Decide)
 	case *Command_Resolve:
-		return s.resolve(c.Resolve)
+		return s.transactions.resolve(c.Resolve)
 	case *Command_Thaw:
 		s.thaw(c.Thaw)
 	case *Command_Unlock:
@@ -159,7 +122,7 @@ func (s *Shard) apply(command *Command) *Result {
 	case *Command_ForgetTransaction:
 		s.forgetTransaction(c.ForgetTransaction)
 	case *Command_Unbind:
-		s.unbind(c.Unbind.Name, c.Unbind.Generation)
+		s.names.unbind(c.Unbind.Name, c.Unbind.Generation)
 	case *Command_RequireRoster:
 		s.summary.LeastRoster = max(s.summary.LeastRoster, c.RequireRoster)
 	case *Command_Swap:
@@ -167,49 +130,49 @@ func (s *Shard) apply(command *Command) *Result {
 	case *Command_RepackReport:
 		s.applyRepackReport(c.RepackReport)
 	case *Command_EvacuateSlab:
-		s.forceEvacuation(c.EvacuateSlab)
+		s.holds.forceEvacuation(c.EvacuateSlab)
 	case *Command_OfferCode:
 		s.offerCode(c.OfferCode)
 	case *Command_PauseRepack:
 		s.summary.RepackPaused = c.PauseRepack
 	case *Command_Renew:
-		return s.renew(c.Renew)
+		return s.leases.renew(c.Renew)
 	case *Command_ExpireLease:
-		s.expireLease(c.ExpireLease)
+		s.leases.expire(c.ExpireLease)
 	case *Command_Fence:
 		return s.fence(c.Fence)
 	case *Command_ReleaseHold:
 		s.releaseHold(c.ReleaseHold)
 	case *Command_CreateSlab:
-		return s.createSlab(c.CreateSlab)
+		return s.slabs.create(c.CreateSlab)
 	case *Command_LeaveSlab:
-		s.leaveSlab(c.LeaveSlab)
+		s.slabs.leave(c.LeaveSlab)
 	case *Command_CloseSlab:
-		return s.closeSlab(c.CloseSlab)
+		return s.slabs.close(c.CloseSlab)
 	case *Command_MarkSealed:
-		s.markSealed(c.MarkSealed)
+		s.slabs.markSealed(c.MarkSealed)
 	case *Command_Released:
-		s.released(c.Released)
+		s.slabs.released(c.Released)
 	case *Command_ForgetSlab:
-		s.forgetSlab(c.ForgetSlab)
+		s.slabs.forget(c.ForgetSlab)
 	case *Command_SuspectSlab:
-		s.suspectSlab(c.SuspectSlab)
+		s.slabs.suspect(c.SuspectSlab)
 	case *Command_ClearSuspect:
-		s.w.Delete(suspectQueue.key(c.ClearSuspect))
+		s.slabs.clearSuspect(c.ClearSuspect)
 	case *Command_ReserveCopy:
-		return s.reserveCopy(c.ReserveCopy)
+		return s.slabs.reserveCopy(c.ReserveCopy)
 	case *Command_ReplaceCopy:
-		return s.replaceCopy(c.ReplaceCopy)
+		return s.slabs.replaceCopy(c.ReplaceCopy)
 	case *Command_AbandonCopy:
-		s.abandonCopy(c.AbandonCopy)
+		s.slabs.abandonCopy(c.AbandonCopy)
 	case *Command_CordonStores:
-		s.cordonStores(c.CordonStores)
+		s.slabs.cordonStores(c.CordonStores)
 	case *Command_ScrubbedTo:
-		s.scrubbedTo(c.ScrubbedTo)
+		s.slabs.scrubbedTo(c.ScrubbedTo)
 	case *Command_AdoptRules:
-		s.adoptRules(c.AdoptRules)
+		s.rules.adopt(c.AdoptRules)
 	case *Command_RecheckRules:
-		s.w.Set(recheckQueue.key(c.RecheckRules.Revision, c.RecheckRules.File), nil)
+		s.rules.queueRecheck(c.RecheckRules)
 	case *Command_ContinueEdit:
 		return s.continueEdit(c.ContinueEdit)
 	case *Command_Sweep:
@@ -223,12 +186,6 @@ func (s *Shard) apply(command *Command) *Result {
 }
 
 func ended(outcome Outcome) *Result { return &Result{Outcome: outcome} }
-
-// newID returns an id that was never given out before, by any shard.
-func (s *Shard) newID() uint64 {
-	s.summary.Ids++
-	return entry.NewID(s.Shard, s.summary.Ids)
-}
 
 // notify has a shard carry out a command: this one now, another one soon.
 func (s *Shard) notify(shard uint32, command *Command) {

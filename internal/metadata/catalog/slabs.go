@@ -41,60 +41,69 @@ func (slab *Slab) Wants(copyID uint32) bool {
 	return slab.State != SlabState_SLAB_STATE_CONDEMNED && (listed || making || entry.CopyCount(copyID) >= slab.NextCopy)
 }
 
-func (s *state) slab(id uint64) *Slab { return load[Slab](s.r, slabSpace.key(id)) }
+// slabTable keeps the records of the slabs whose home is this shard: their state, and where their copies are.
+// A slab goes from open to closed, sealed and condemned, and then its record is forgotten.
+type slabTable struct {
+	*core
+	leases      *leaseTable
+	backRefs    *backRefTable
+	inventories *inventoryIndex
+}
+
+func (t *slabTable) get(id uint64) *Slab { return load[Slab](t.r, slabSpace.key(id)) }
 
 // deleted reports whether a slab without a record once had one. A record is made
 // before the slab's first byte and goes only after its verdict, so this is that verdict.
-func (s *state) deleted(id uint64) bool {
-	return entry.ShardOf(id) == s.Shard && id <= entry.NewID(s.Shard, s.summary.Ids)
+func (t *slabTable) deleted(id uint64) bool {
+	return entry.ShardOf(id) == t.Shard && id <= entry.NewID(t.Shard, t.summary.Ids)
 }
 
-func (s *Shard) saveSlab(slab *Slab) {
+func (t *slabTable) save(slab *Slab) {
 	held := func(shard uint32) bool { return !slices.Contains(slab.Released, shard) }
 	fenced := len(slab.UnfencedShards) == 0
 	if slab.Final() && fenced && !slices.ContainsFunc(slab.Holders, held) {
 		slab.State = SlabState_SLAB_STATE_CONDEMNED
 	}
-	s.movePlaces(slab.Id, s.slab(slab.Id).places(), slab.places())
-	save(s.w, slabSpace.key(slab.Id), slab)
+	t.inventories.movePlaces(slab.Id, t.get(slab.Id).places(), slab.places())
+	save(t.w, slabSpace.key(slab.Id), slab)
 	if slab.State == SlabState_SLAB_STATE_SEALED && fenced {
-		s.w.Delete(slabQueue.key(slab.Id))
+		t.w.Delete(slabQueue.key(slab.Id))
 	} else {
-		s.w.Set(slabQueue.key(slab.Id), nil)
+		t.w.Set(slabQueue.key(slab.Id), nil)
 	}
 }
 
-func (s *Shard) createSlab(c *Slab) *Result {
-	if !s.isOpen(c.Writer, c.Serial) {
+func (t *slabTable) create(c *Slab) *Result {
+	if !t.leases.isOpen(c.Writer, c.Serial) {
 		return ended(Outcome_OUTCOME_FENCED)
 	}
-	if s.cordoned(c.Copies...) {
+	if t.cordoned(c.Copies...) {
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	}
 	if !c.Code.Known() || c.Code.Striped() && (c.Kind != SlabKind_SLAB_KIND_PACK || len(c.Copies) != c.Code.Width()) {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
-	slab := &Slab{Id: s.newID(), Kind: c.Kind, Code: c.Code, Writer: c.Writer, Serial: c.Serial, ExcludedShards: c.ExcludedShards}
+	slab := &Slab{Id: t.newID(), Kind: c.Kind, Code: c.Code, Writer: c.Writer, Serial: c.Serial, ExcludedShards: c.ExcludedShards}
 	for i, place := range c.Copies {
 		slab.Copies = append(slab.Copies, &Copy{Store: place.GetStore(), Id: slab.Code.CopyID(i, slab.NextCopy)})
 		slab.NextCopy++
 	}
-	s.saveSlab(slab)
+	t.save(slab)
 	return &Result{Slab: slab}
 }
 
-func (s *Shard) leaveSlab(c *LeaveSlab) {
-	if slab := s.slab(c.Slab); slab != nil && slab.State == SlabState_SLAB_STATE_OPEN && slab.Writer == c.Writer {
+func (t *slabTable) leave(c *LeaveSlab) {
+	if slab := t.get(c.Slab); slab != nil && slab.State == SlabState_SLAB_STATE_OPEN && slab.Writer == c.Writer {
 		slab.WrittenLength = new(c.Length)
-		s.saveSlab(slab)
+		t.save(slab)
 	}
 }
 
-// closeSlab gives a slab its length, so that it can be sealed and repaired. That is the end
+// close gives a slab its length, so that it can be sealed and repaired. That is the end
 // of the last committed chunk. A silent shard cannot say what it has committed, so then it
 // is all that the writer wrote, and a later command brings that shard's fence and hold.
-func (s *Shard) closeSlab(c *CloseSlab) *Result {
-	slab := s.slab(c.Slab)
+func (t *slabTable) close(c *CloseSlab) *Result {
+	slab := t.get(c.Slab)
 	switch {
 	case slab == nil:
 		return ended(Outcome_OUTCOME_NOT_FOUND)
@@ -106,16 +115,16 @@ func (s *Shard) closeSlab(c *CloseSlab) *Result {
 		}
 		slab.State, slab.Length = SlabState_SLAB_STATE_CLOSED, max(c.Length, *slab.WrittenLength)
 		slab.Holders, slab.UnfencedShards = c.Holders, c.SilentShards
-	case slab.Kind == SlabKind_SLAB_KIND_PACK && s.exhausted():
+	case slab.Kind == SlabKind_SLAB_KIND_PACK && t.exhausted():
 		return ended(Outcome_OUTCOME_BUSY) // Finding its gaps takes a look at each chunk, of some thousands at most.
 	default:
 		slab.State, slab.Length, slab.Holders = SlabState_SLAB_STATE_CLOSED, c.Length, c.Holders
 		if slab.Kind == SlabKind_SLAB_KIND_PACK {
-			slab.Gaps = s.gaps(slab.Id)
+			slab.Gaps = t.backRefs.gaps(slab.Id)
 		}
 	}
 	slab.WrittenLength = nil
-	s.saveSlab(slab)
+	t.save(slab)
 	return &Result{Slab: slab}
 }
 
@@ -130,51 +139,53 @@ func (slab *Slab) addLateFences(c *CloseSlab) {
 	})
 }
 
-func (s *Shard) markSealed(c *MarkSealed) {
-	if slab := s.slab(c.Slab); slab.GetState() == SlabState_SLAB_STATE_CLOSED {
+func (t *slabTable) markSealed(c *MarkSealed) {
+	if slab := t.get(c.Slab); slab.GetState() == SlabState_SLAB_STATE_CLOSED {
 		slab.State = SlabState_SLAB_STATE_SEALED
-		s.saveSlab(slab)
+		t.save(slab)
 	}
 }
 
-func (s *Shard) released(c *Released) {
-	if slab := s.slab(c.Slab); slab != nil && !slices.Contains(slab.Released, c.Shard) {
+func (t *slabTable) released(c *Released) {
+	if slab := t.get(c.Slab); slab != nil && !slices.Contains(slab.Released, c.Shard) {
 		slab.Released = append(slab.Released, c.Shard)
-		s.saveSlab(slab)
+		t.save(slab)
 	}
 }
 
-func (s *Shard) forgetSlab(id uint64) {
-	if s.slab(id).GetState() == SlabState_SLAB_STATE_CONDEMNED {
-		s.w.Delete(slabSpace.key(id))
-		s.w.Delete(slabQueue.key(id))
-		s.w.Delete(suspectQueue.key(id))
+func (t *slabTable) forget(id uint64) {
+	if t.get(id).GetState() == SlabState_SLAB_STATE_CONDEMNED {
+		t.w.Delete(slabSpace.key(id))
+		t.w.Delete(slabQueue.key(id))
+		t.w.Delete(suspectQueue.key(id))
 	}
 }
 
-func (s *Shard) suspectSlab(id uint64) {
-	if s.slab(id) != nil {
-		s.w.Set(suspectQueue.key(id), nil)
+func (t *slabTable) suspect(id uint64) {
+	if t.get(id) != nil {
+		t.w.Set(suspectQueue.key(id), nil)
 	}
 }
 
-// slabPage returns the records of the next slabs that have a key in a space.
-func (v *View) slabPage(of space, page *Page) *Answer {
-	keys := firstKeys(v.r, of.key(page.GetAfter()+1), of.end(), pendingGCPage)
+func (t *slabTable) clearSuspect(id uint64) { t.w.Delete(suspectQueue.key(id)) }
+
+// page returns the records of the next slabs that have a key in a space.
+func (t *slabTable) page(of space, page *Page) *Answer {
+	keys := firstKeys(t.r, of.key(page.GetAfter()+1), of.end(), pendingGCPage)
 	a := &Answer{More: len(keys) == pendingGCPage}
 	for _, key := range keys {
 		a.LastId = number(key, 0)
-		a.Slabs = append(a.Slabs, v.slab(a.LastId))
+		a.Slabs = append(a.Slabs, t.get(a.LastId))
 	}
 	return a
 }
 
-func (v *View) slabs(ids []uint64) *Answer {
+func (t *slabTable) byIDs(ids []uint64) *Answer {
 	a := &Answer{}
 	for _, id := range ids {
-		if slab := v.slab(id); slab != nil {
+		if slab := t.get(id); slab != nil {
 			a.Slabs = append(a.Slabs, slab)
-		} else if v.deleted(id) {
+		} else if t.deleted(id) {
 			a.Deleted = append(a.Deleted, id)
 		}
 	}

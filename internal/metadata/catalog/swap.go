@@ -9,14 +9,14 @@ import (
 // compare recomputes a swap's digest. It returns the entry and the window on the
 // range, and a refusal if any input has changed, or if the range has over limit extents.
 func (s *state) compare(c *Swap, limit int) (*entry.Entry, window, *Result) {
-	e := s.liveEntry(c.File)
+	e := s.entries.live(c.File)
 	if e == nil {
 		return nil, window{}, inputsChanged(entry.InputFile)
 	}
 	if e.EditPending() {
 		return e, window{}, inputsChanged(entry.InputExtents) // No repacker has seen this version.
 	}
-	w := s.window(e, max(c.From, 0), c.To, limit)
+	w := s.pages.window(e, max(c.From, 0), c.To, limit)
 	if w.to < c.To && limit < MaxPage {
 		return e, w, ended(Outcome_OUTCOME_BUSY)
 	}
@@ -56,14 +56,14 @@ func (s *Shard) swap(c *Swap) *Result {
 		return &Result{} // A repeat of a swap that was made.
 	case refusal != nil:
 		if refusal.Outcome == Outcome_OUTCOME_INPUTS_CHANGED {
-			s.countRefusal(refusal.ChangedInput)
+			s.repacks.countRefusal(refusal.ChangedInput)
 		}
 		return refusal
 	case len(extents) == 0 || extents[0].Offset != c.From || extents[len(extents)-1].End() != c.To:
 		return ended(Outcome_OUTCOME_MALFORMED)
 	case c.Until < e.Horizon:
 		return ended(Outcome_OUTCOME_SHORT_LIVED)
-	case !s.admits(c.Writer, c.Chunks):
+	case !s.leases.admits(c.Writer, c.Chunks):
 		return ended(Outcome_OUTCOME_FENCED)
 	case s.summary.RepackPaused && !c.Requested:
 		return ended(Outcome_OUTCOME_PAUSED)
@@ -72,21 +72,12 @@ func (s *Shard) swap(c *Swap) *Result {
 	for _, x := range extents {
 		writtenAt = max(writtenAt, x.WrittenAt)
 	}
-	s.splice(e, w, s.lay(e, c.From, c.Writer, c.Chunks, writtenAt))
-	s.noteCode(e, c.Chunks[0].Chunk.Code)
+	s.layouts.splice(e, w, s.layouts.lay(e, c.From, c.Writer, c.Chunks, writtenAt))
+	s.repacks.noteCode(e, c.Chunks[0].Chunk.Code)
 	s.entries.put(e.Id, e)
 	s.summary.Swaps++
 	s.summary.RepackedBytes += c.To - c.From
 	return &Result{}
-}
-
-func (s *Shard) countRefusal(input uint32) {
-	if s.summary.Refusals == nil {
-		s.summary.Refusals = make([]int64, entry.InputExtents+1)
-	}
-	if int(input) < len(s.summary.Refusals) {
-		s.summary.Refusals[input]++
-	}
 }
 
 // check is the swap's comparison made ahead of time. It walks the extents only
@@ -101,7 +92,7 @@ func (v *View) check(c *Swap) *Answer {
 
 // untouched reports whether a swap's inputs are known to be unchanged, without a look at its extents.
 func (v *View) untouched(c *Swap) bool {
-	e := v.liveEntry(c.GetFile())
+	e := v.entries.live(c.GetFile())
 	if e == nil || e.RewriteVersion != c.RewriteVersion {
 		return false
 	}

@@ -18,7 +18,7 @@ func packed(files int, expiry *entry.Expiry) (*harness, uint64) {
 		e, _ := h.file(fmt.Sprint(i))
 		h.do(&Command_RepackReport{&RepackReport{File: e.Id, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion}})
 	}
-	h.do(&Command_ExpireLease{&ExpireLease{Holder: 1, RenewedAt: h.view().leases.get(h.store, 1).RenewedAt}})
+	h.do(&Command_ExpireLease{&ExpireLease{Holder: 1, RenewedAt: h.view().leases.get(1).RenewedAt}})
 	return h, slab.Id
 }
 
@@ -83,9 +83,9 @@ func TestASlabThatDiedAndGotALittleMoreIsEmptied(t *testing.T) {
 	h.change(&Change{Target: &Target{Name: "large"}, Writer: 1, Chunks: []*NewChunk{h.chunk(slab, 1000)}})
 	h.change(&Change{Verb: Verb_VERB_DELETE, Target: &Target{Name: "large"}})
 	h.change(&Change{Target: &Target{Name: "small"}, Writer: 1, Chunks: []*NewChunk{h.chunk(slab, 1)}})
-	h.do(&Command_ExpireLease{&ExpireLease{Holder: 1, RenewedAt: h.view().leases.get(h.store, 1).RenewedAt}})
+	h.do(&Command_ExpireLease{&ExpireLease{Holder: 1, RenewedAt: h.view().leases.get(1).RenewedAt}})
 	h.sweepAfter(usageSampleInterval)
-	if hold := h.view().holds.get(h.store, slab.Id); !hold.Sparse {
+	if hold := h.view().holds.get(slab.Id); !hold.Sparse {
 		t.Errorf("one byte keeps the slab for ever: %v", hold)
 	}
 }

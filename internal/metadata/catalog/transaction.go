@@ -19,31 +19,56 @@ import (
 // transactionTimeout is how long a transaction is safe from those that it blocks.
 const transactionTimeout = 2 * time.Second
 
-func (s *Shard) begin(c *Change, e *entry.Entry, link *entry.Link) *Result {
+// transactionTable keeps the transactions that this shard coordinates, which are those on its own files.
+type transactionTable struct{ *core }
+
+func (tt *transactionTable) get(id uint64) *Transaction {
+	return load[Transaction](tt.r, transactionSpace.key(id))
+}
+
+func (tt *transactionTable) save(t *Transaction) { save(tt.w, transactionSpace.key(t.Id), t) }
+
+func (tt *transactionTable) delete(id uint64) { tt.w.Delete(transactionSpace.key(id)) }
+
+func (tt *transactionTable) begin(c *Change, e *entry.Entry, link *entry.Link) *Result {
 	t := &Transaction{
-		Id: s.newID(), Source: &Pointer{File: e.Id, Generation: link.Generation}, Destination: c.Destination,
-		KeepsSource: c.Verb == Verb_VERB_LINK, Conditions: c.Conditions, BeganAt: s.summary.Now,
+		Id: tt.newID(), Source: &Pointer{File: e.Id, Generation: link.Generation}, Destination: c.Destination,
+		KeepsSource: c.Verb == Verb_VERB_LINK, Conditions: c.Conditions, BeganAt: tt.summary.Now,
 		Key: c.Key, Fingerprint: c.Fingerprint, OtherFingerprints: c.OtherFingerprints,
 	}
-	save(s.w, transactionSpace.key(t.Id), t)
+	tt.save(t)
 	return &Result{Transaction: t}
 }
 
-func (s *Shard) lock(c *Lock) *Result {
-	if c.Roster < s.summary.LeastRoster {
+func (tt *transactionTable) resolve(c *Resolve) *Result {
+	switch t := tt.get(c.Transaction); {
+	case t.GetCommitted():
+		return &Result{Transaction: t}
+	case t != nil && !c.Abandon && !t.stalled(tt.summary.Now):
+		return ended(Outcome_OUTCOME_BLOCKED)
+	default:
+		tt.delete(c.Transaction)
+		return ended(Outcome_OUTCOME_ABORTED)
+	}
+}
+
+func (t *Transaction) stalled(now int64) bool { return now-t.BeganAt > int64(transactionTimeout) }
+
+func (t *nameTable) lock(c *Lock) *Result {
+	if c.Roster < t.summary.LeastRoster {
 		return ended(Outcome_OUTCOME_STALE_ROSTER)
 	}
-	binding := s.binding(c.Name)
+	binding := t.getOrNew(c.Name)
 	if binding.LockedBy != 0 && binding.LockedBy != c.Transaction {
 		return blocked(&Blocker{Transaction: binding.LockedBy, Name: c.Name})
 	}
 	binding.LockedBy = c.Transaction
-	s.saveBinding(c.Name, binding)
+	t.save(c.Name, binding)
 	return &Result{Pointer: binding.Pointer}
 }
 
 func (s *Shard) freeze(c *Freeze) *Result {
-	e := s.liveEntry(c.Pointer.GetFile())
+	e := s.entries.live(c.Pointer.GetFile())
 	if e == nil || e.Link(c.Pointer.GetGeneration()) == nil {
 		return ended(Outcome_OUTCOME_RETIRED)
 	}
@@ -56,19 +81,18 @@ func (s *Shard) freeze(c *Freeze) *Result {
 }
 
 func (s *Shard) decide(c *Decide) *Result {
-	key := transactionSpace.key(c.Transaction)
-	t := load[Transaction](s.r, key)
+	t := s.transactions.get(c.Transaction)
 	if t == nil {
 		return ended(Outcome_OUTCOME_ABORTED)
 	}
-	result := s.replay(t.Key, t.Fingerprint)
+	result := s.receipts.replay(t.Key, t.Fingerprint)
 	if result == nil {
 		result = s.commit(t, c)
 	}
 	if t.Committed {
-		save(s.w, key, t)
+		s.transactions.save(t)
 	} else {
-		s.w.Delete(key)
+		s.transactions.delete(t.Id)
 	}
 	if result == nil {
 		return ended(Outcome_OUTCOME_ABORTED)
@@ -79,12 +103,12 @@ func (s *Shard) decide(c *Decide) *Result {
 // commit makes the transaction's link, or says why not. It returns nil where only
 // a new attempt can tell.
 func (s *Shard) commit(t *Transaction, c *Decide) *Result {
-	e := s.liveEntry(t.Source.File)
+	e := s.entries.live(t.Source.File)
 	if t.Committed || e == nil {
 		return nil
 	}
 	source, redirect := e.Link(t.Source.Generation), frozen(e, t.Id)
-	parts, hasParts := s.chosenParts(e, c.Assembly)
+	parts, hasParts := s.parts.chosen(e, c.Assembly)
 	switch {
 	case source == nil:
 		return nil
@@ -92,14 +116,14 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return redirect
 	case c.Assembly != nil && e.EditPending():
 		return ended(Outcome_OUTCOME_EDIT_PENDING).about(e)
-	case c.Assembly != nil && s.exhausted() && s.raisesMany(e, entry.Never, 0):
+	case c.Assembly != nil && s.exhausted() && s.layouts.raisesMany(e, entry.Never, 0):
 		return ended(Outcome_OUTCOME_BUSY)
 	case c.Unmet || !t.Conditions.Met(describe(e)):
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	case c.Replaced != nil && !c.MayReplace:
 		return ended(Outcome_OUTCOME_EXISTS)
 	case source.Name == t.Destination:
-		return s.issueReceipt(t, describe(e)) // A rename onto itself changes nothing.
+		return s.receipts.issue(t, describe(e)) // A rename onto itself changes nothing.
 	case t.KeepsSource && len(e.Links) >= entry.MaxLinks:
 		return ended(Outcome_OUTCOME_TOO_MANY_LINKS)
 	case !hasParts:
@@ -125,26 +149,11 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	if own := e.Bucket(); own == "" || own == entry.BucketOf(link.Name) {
 		link.Guest = false
 	}
-	return s.issueReceipt(t, describe(e)).about(e)
+	return s.receipts.issue(t, describe(e)).about(e)
 }
-
-func (s *Shard) resolve(c *Resolve) *Result {
-	key := transactionSpace.key(c.Transaction)
-	switch t := load[Transaction](s.r, key); {
-	case t.GetCommitted():
-		return &Result{Transaction: t}
-	case t != nil && !c.Abandon && !t.stalled(s.summary.Now):
-		return ended(Outcome_OUTCOME_BLOCKED)
-	default:
-		s.w.Delete(key)
-		return ended(Outcome_OUTCOME_ABORTED)
-	}
-}
-
-func (t *Transaction) stalled(now int64) bool { return now-t.BeganAt > int64(transactionTimeout) }
 
 func (s *Shard) thaw(c *Thaw) {
-	e := s.entries.get(s.r, c.Pointer.GetFile())
+	e := s.entries.get(c.Pointer.GetFile())
 	if e == nil {
 		return
 	}
@@ -161,15 +170,15 @@ func (s *Shard) thaw(c *Thaw) {
 }
 
 func (s *Shard) unlock(c *Unlock) {
-	binding := s.binding(c.Name)
+	binding := s.names.getOrNew(c.Name)
 	if binding.LockedBy != c.Transaction {
 		return
 	}
 	binding.LockedBy = 0
-	s.saveBinding(c.Name, binding)
+	s.names.save(c.Name, binding)
 	// The lock may be a late copy of one that is long over, and the name another file's by now.
 	if c.File != 0 && (binding.Pointer == nil || binding.Pointer.Generation == c.Displaced) {
-		s.bind(c.Name, &Pointer{File: c.File, Generation: c.Transaction})
+		s.names.bind(c.Name, &Pointer{File: c.File, Generation: c.Transaction})
 		s.announceName(c.Name)
 	}
 }
@@ -177,12 +186,12 @@ func (s *Shard) unlock(c *Unlock) {
 // forgetTransaction also unbinds a link that ended before its name was bound, as
 // the notice of that end came too early.
 func (s *Shard) forgetTransaction(id uint64) {
-	t := load[Transaction](s.r, transactionSpace.key(id))
-	s.w.Delete(transactionSpace.key(id))
+	t := s.transactions.get(id)
+	s.transactions.delete(id)
 	if !t.GetCommitted() {
 		return
 	}
-	if e := s.entries.get(s.r, t.Source.File); e == nil || e.Link(id) == nil {
+	if e := s.entries.get(t.Source.File); e == nil || e.Link(id) == nil {
 		s.notify(entry.ShardOfName(t.Destination, s.Shards), &Command{Kind: &Command_Unbind{&Unbind{Name: t.Destination, Generation: id}}})
 	}
 }

@@ -22,7 +22,8 @@ type View struct {
 
 // NewView reads a snapshot of a shard's stored state.
 func NewView(settings Settings, snapshot kv.Reader, now, latest time.Time) *View {
-	v := &View{state: newState(settings, snapshot)}
+	v := &View{}
+	v.open(settings, snapshot)
 	v.now = max(now.UnixNano(), v.summary.Now)
 	v.latest = min(max(latest.UnixNano(), v.now), entry.Never-1)
 	return v
@@ -47,21 +48,21 @@ func (v *View) Ask(query *Query) *Answer {
 	case *Query_Check:
 		return v.check(q.Check)
 	case *Query_Slabs:
-		return v.slabs(q.Slabs.GetIds())
+		return v.slabs.byIDs(q.Slabs.GetIds())
 	case *Query_Holds:
-		return v.holdsOn(q.Holds.GetIds())
+		return v.holds.byIDs(q.Holds.GetIds())
 	case *Query_AllSlabs:
-		return v.slabPage(slabSpace, q.AllSlabs)
+		return v.slabs.page(slabSpace, q.AllSlabs)
 	case *Query_SlabsOn:
-		return v.slabsOn(q.SlabsOn)
+		return v.slabs.onStore(q.SlabsOn)
 	case *Query_InventoryDigest:
-		return &Answer{InventoryDigest: v.inventoryDigest(q.InventoryDigest)}
+		return &Answer{InventoryDigest: v.inventories.digest(q.InventoryDigest)}
 	case *Query_Unscrubbed:
-		return v.unscrubbed()
+		return v.slabs.unscrubbed()
 	case *Query_Suspects:
-		return v.slabPage(suspectQueue, q.Suspects)
+		return v.slabs.page(suspectQueue, q.Suspects)
 	case *Query_Wasteful:
-		return v.nextWasteful(q.Wasteful)
+		return v.holds.nextWasteful(q.Wasteful)
 	case *Query_PendingGc:
 		return v.pendingGC(q.PendingGc)
 	case *Query_Audit:
@@ -79,10 +80,10 @@ func answered(outcome Outcome) *Answer { return &Answer{Result: ended(outcome)} 
 func (a *Answer) Outcome() Outcome { return a.GetResult().GetOutcome() }
 
 // Version returns a file's version, or zero if it is gone.
-func (v *View) Version(file uint64) uint64 { return v.liveEntry(file).GetVersion() }
+func (v *View) Version(file uint64) uint64 { return v.entries.live(file).GetVersion() }
 
 func (v *View) summarize() *Answer {
-	return &Answer{Summary: v.summary, Overdue: v.now - v.oldestRepack(v.now)}
+	return &Answer{Summary: v.summary, Overdue: v.now - v.repacks.oldest(v.now)}
 }
 
 // SummaryQuery asks for a shard's summary, and how late its repacks are.

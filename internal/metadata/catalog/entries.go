@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// entryTable keeps the entries of the shard's files, and the queue of their expiries (expiry.go).
+type entryTable struct {
+	*core
+	records table[uint64, entry.Entry, *entry.Entry]
+}
+
+func (t *entryTable) get(file uint64) *entry.Entry { return t.records.get(t.r, file) }
+
+// put notes a new or changed entry; nil deletes it.
+func (t *entryTable) put(file uint64, e *entry.Entry) { t.records.put(file, e) }
+
+// live returns a file that exists and has not expired by the log's time.
+func (t *entryTable) live(file uint64) *entry.Entry {
+	if e := t.get(file); e != nil && e.ExpiresAt() > t.summary.Now {
+		return e
+	}
+	return nil
+}
+
+func (t *entryTable) follow(pointer *Pointer) (*entry.Entry, *entry.Link, *Result) {
+	e := t.live(pointer.File)
+	if e == nil || pointer.Generation == 0 {
+		return e, nil, nil
+	}
+	link := e.Link(pointer.Generation)
+	if link == nil {
+		return nil, nil, nil
+	}
+	if redirect := frozen(e, 0); redirect != nil {
+		return nil, nil, redirect
+	}
+	return e, link, nil
+}
+
+// frozen stops all but one transaction at a file that may have lost a name. That
+// loss is a version of the file, so it holds the file's other names still as well.
+func frozen(e *entry.Entry, except uint64) *Result {
+	for _, link := range e.Links {
+		if link.FrozenBy != 0 && link.FrozenBy != except {
+			return blocked(&Blocker{Transaction: link.FrozenBy, Pointer: &Pointer{File: e.Id, Generation: link.Generation}})
+		}
+	}
+	return nil
+}
+
+func blocked(by *Blocker) *Result { return &Result{Outcome: Outcome_OUTCOME_BLOCKED, Blocker: by} }
+
+// retire ends one name of a file, and with the last name the file.
+func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
+	e.Links = slices.DeleteFunc(e.Links, func(l *entry.Link) bool { return l == link })
+	if entry.IsUpload(link.Name) {
+		s.parts.endUpload(e)
+	}
+	s.notify(entry.ShardOfName(link.Name, s.Shards),
+		&Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation}}})
+	if len(e.Links) == 1 {
+		e.Links[0].Guest = false // The file has moved.
+	}
+	if len(e.Links) > 0 {
+		s.entries.put(e.Id, e)
+		return
+	}
+	s.layouts.empty(e)
+	s.repacks.schedule(e, 0)
+	s.repacks.await(e, entry.Code_CODE_COPIES)
+	s.entries.scheduleExpiry(e, entry.Never)
+	s.rules.planTransition(e)
+	s.summary.Files--
+	s.entries.put(e.Id, nil)
+}
