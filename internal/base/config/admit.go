@@ -56,7 +56,12 @@ func (a *Authority) hostFor(n NodeSpec) (Host, error) {
 			return Host{}, fmt.Errorf("the cluster has several hosts: say on which the %s node will run", n.Role)
 		}
 	}
-	if i := slices.IndexFunc(a.Members, func(m Member) bool { return m.Host == host.Host }); i >= 0 {
+	// A node of the same role is the better example: "quarry up" may open only its gateways to the network.
+	i := slices.IndexFunc(a.Members, func(m Member) bool { return m.Host == host.Host && m.Role == n.Role })
+	if i < 0 {
+		i = slices.IndexFunc(a.Members, func(m Member) bool { return m.Host == host.Host })
+	}
+	if i >= 0 {
 		host.Bind = a.Members[i].Bind
 	}
 	return host, host.validate()
