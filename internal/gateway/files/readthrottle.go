@@ -3,6 +3,8 @@ package files
 import (
 	"sync"
 	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
 )
 
 const (
@@ -28,7 +30,7 @@ type readThrottle struct {
 	// Small writes are counted by the second.
 	second          int64
 	current, before int
-	first, later    schedule
+	first, later    flow.Rate
 }
 
 func (r *readThrottle) advance(now time.Duration) {
@@ -49,36 +51,25 @@ func (r *readThrottle) noteWrites(now time.Duration, count int) {
 
 // reserve gives so many bytes of a long read their turn, and returns how long they must wait for it.
 func (r *readThrottle) reserve(now time.Duration, bytes int) time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.later.reserve(now, r.gap(now, bytes), longestWindowWait)
+	return r.later.ReserveWithin(now, r.gap(now, bytes), windowCredit, longestWindowWait)
 }
 
-// reserveFirst is book for the window with which a read begins. Hundreds of files of a MiB
+// reserveFirst is reserve for the window with which a read begins. Hundreds of files of a MiB
 // cost as much as one long file, so these count too. But they wait only for each other,
 // and the later windows of long reads wait for them.
 func (r *readThrottle) reserveFirst(now time.Duration, bytes int) time.Duration {
 	if bytes <= promptBytes {
 		return 0
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	gap := r.gap(now, bytes)
-	r.later.reserve(now, gap, longestWindowWait)
-	return r.first.reserve(now, gap, longestFirstWait)
+	r.later.ReserveWithin(now, gap, windowCredit, longestWindowWait)
+	return r.first.ReserveWithin(now, gap, windowCredit, longestFirstWait)
 }
 
 // gap is how long so many bytes keep the next window waiting.
 func (r *readThrottle) gap(now time.Duration, bytes int) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.advance(now)
 	return min(time.Duration(max(r.before, r.current))*windowGapPerWrite, longestWindowGap) * time.Duration(bytes) / windowBytes
-}
-
-// schedule is a queue of windows, kept as the time of the next free turn.
-type schedule struct{ next time.Duration }
-
-func (s *schedule) reserve(now, gap, longestWait time.Duration) (wait time.Duration) {
-	turn := min(max(s.next, now-windowCredit), now+longestWait)
-	s.next = turn + gap
-	return max(turn-now, 0)
 }

@@ -3,6 +3,8 @@ package repack
 import (
 	"sync"
 	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
 )
 
 // Files that are started together come due together. Repacked at the disk's full speed, each such
@@ -25,8 +27,7 @@ type pacer struct {
 	// recentBytes were written by users. They fade, so that they settle at rateMemory's worth.
 	recentBytes float64
 	notedAt     time.Duration
-	// freeAt is when the writes booked so far will have had their time.
-	freeAt time.Duration
+	writes      flow.Rate
 }
 
 // note counts bytes that users have written, and that this repacker will have to move.
@@ -37,13 +38,10 @@ func (p *pacer) note(now time.Duration, bytes int64) {
 	p.recentBytes, p.notedAt = p.recentBytes*kept+float64(bytes), now
 }
 
-// book returns how long a write must wait, for a shard that is so late.
-func (p *pacer) book(now time.Duration, bytes int, overdue time.Duration) time.Duration {
+// reserve returns how long a write must wait, for a shard that is so late.
+func (p *pacer) reserve(now time.Duration, bytes int, overdue time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	factor := onTimeFactor + float64(overdue)/float64(lateStep)
-	pace := max(factor*p.recentBytes/rateMemory.Seconds(), slowestPace)
-	start := max(now, p.freeAt)
-	p.freeAt = start + time.Duration(float64(bytes)/pace*float64(time.Second))
-	return start - now
+	return p.writes.Reserve(now, flow.Cost(int64(bytes), max(factor*p.recentBytes/rateMemory.Seconds(), slowestPace)))
 }

@@ -82,7 +82,7 @@ func (t *throttle) delay(now time.Duration, shard uint32, bytes int) time.Durati
 	if !usersWrite || t.overdue(shard) > unthrottledAfter {
 		return 0
 	}
-	return t.pacer.book(now, bytes, t.overdue(shard))
+	return t.pacer.reserve(now, bytes, t.overdue(shard))
 }
 
 // allowance returns the limit that a write for a shard counts against, and its pace.

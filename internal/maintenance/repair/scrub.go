@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -49,7 +50,7 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
 			commands = append(commands, &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: slab.Id}})
 			break
 		}
-		pause := time.Duration(float64(slab.Length) * float64(len(slab.Copies)) / float64(perSecond) * float64(time.Second))
+		pause := flow.Cost(slab.Length*int64(len(slab.Copies)), float64(perSecond))
 		if !task.Sleep(ctx, r.Runtime, max(pause, leastScrubPause)) || r.Runtime.Elapsed()-began > scrubRoundPause {
 			break
 		}

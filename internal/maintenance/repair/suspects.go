@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -39,17 +40,17 @@ func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *sus
 		return false
 	}
 	before, end, page := queue.unrepaired(), r.Runtime.Elapsed()+suspectsTurn, answer.Slabs
-	var rest time.Duration
-	for ; len(page) > 0 && rest < troubledScanPause && r.Runtime.Elapsed() < end; page = page[1:] {
+	var pause time.Duration
+	for ; len(page) > 0 && pause < troubledScanPause && r.Runtime.Elapsed() < end; page = page[1:] {
 		if queue.after = page[0].Id; !r.clear(ctx, shard, page[0]) {
 			queue.left++
-			rest += time.Duration(page[0].Length) * time.Second / scrubBytesPerSecond
+			pause += flow.Cost(page[0].Length, scrubBytesPerSecond)
 		}
 	}
 	if len(page) == 0 && !answer.More {
 		*queue = suspectQueue{leftBefore: queue.left}
 	}
-	queue.pausedUntil = r.Runtime.Elapsed() + rest
+	queue.pausedUntil = r.Runtime.Elapsed() + pause
 	return queue.unrepaired() != before
 }
 

@@ -70,7 +70,7 @@ func (s *Server) verify(ctx context.Context, request *ShapeRequest) error {
 	if err != nil {
 		return err
 	}
-	err = s.engine.Verify(ctx, id, shape, func(bytes int64) error { return s.pacer.take(ctx, bytes) })
+	err = s.engine.Verify(ctx, id, shape, s.pace(ctx))
 	if errors.Is(err, ErrDamaged) {
 		s.logger.Warn("a copy failed verification", "file", id.FileName(), "error", err)
 	}

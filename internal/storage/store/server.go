@@ -25,7 +25,7 @@ type Server struct {
 	peers   Client
 	logger  *slog.Logger
 	buffers rpc.BufferPool
-	pacer   *pacer
+	pacer   flow.Rate
 	coder   *slab.ErasureCoder
 	grants  grants
 
@@ -53,7 +53,6 @@ func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logge
 	)
 	return &Server{
 		rt: rt, engine: engine, witness: witness, peers: Client{Network: network}, logger: logger,
-		pacer:          &pacer{rt: rt},
 		coder:          slab.NewErasureCoder(),
 		appends:        flow.NewLimit(rt, flow.Config{Capacity: 256, Queue: queue, Wait: timeout}),
 		reads:          flow.NewLimit(rt, flow.Config{Capacity: 128, Queue: queue, Wait: timeout}),
