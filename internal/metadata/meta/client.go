@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -18,6 +20,9 @@ import (
 const (
 	// attemptTimeout is about the longest that the others take to replace a silent leader.
 	attemptTimeout = 1500 * time.Millisecond
+	// A node's circuit breaker opens if an attempt times out there, and it has answered nothing for
+	// silentAfter. avoidFor outlasts the election that follows, and a second one.
+	silentAfter, avoidFor = time.Second, 5 * time.Second
 	// retryTimeout is how long new attempts at one request are made.
 	retryTimeout = 10 * time.Second
 	// A group that has not answered for longer than any election is asked less often,
@@ -40,10 +45,10 @@ type Client struct {
 	rt       task.Runtime
 	network  rpc.Network
 	groups   []groupClient
-	breakers circuitBreakers
-	outliers *latencyOutliers
-	// inquiries are the waits for a successor, by the node that is silent.
-	inquiries *task.Jobs[uint64]
+	breakers *health.Breakers[uint64]
+	outliers *health.Outliers
+	// successorWaits are the waits for a successor, by the node that is silent.
+	successorWaits *task.Jobs[uint64]
 
 	adopting sync.Mutex
 	roster   atomic.Pointer[roster.Roster]
@@ -70,8 +75,9 @@ type groupClient struct {
 
 // NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
 func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Client {
-	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), outliers: newLatencyOutliers()}
-	c.informed, c.inquiries = make(chan struct{}), task.NewJobs[uint64](rt)
+	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), outliers: health.NewOutliers()}
+	c.breakers = health.NewBreakers[uint64](rt, avoidFor, avoidFor)
+	c.informed, c.successorWaits = make(chan struct{}), task.NewJobs[uint64](rt)
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
 		g := &c.groups[shard]
@@ -93,7 +99,7 @@ func (c *Client) Informed() <-chan struct{} { return c.informed }
 func (c *Client) Shards() int { return len(c.groups) - 1 }
 
 // LateCommit is a time that few of this process's commits have lately exceeded.
-func (c *Client) LateCommit() time.Duration { return c.outliers.threshold.Value() }
+func (c *Client) LateCommit() time.Duration { return c.outliers.Threshold() }
 
 // EachShard calls work for all shards at once, and joins their errors.
 func (c *Client) EachShard(work func(shard uint32) error) error {
@@ -119,13 +125,23 @@ func (c *Client) call(ctx context.Context, group uint32, route rpc.Route, reques
 	return c.callAfter(ctx, nil, group, route, request, timeout)
 }
 
-// choose returns the node to try next. It passes over a silent one, unless a replica has just named that as its leader.
-func (c *Client) choose(group uint32, vouchedFor uint64) uint64 {
+// choose returns the node to try next: the believed leader if a replica has just named it,
+// and otherwise the first from there on whose circuit breaker is closed.
+func (c *Client) choose(group uint32, named uint64) uint64 {
 	replicas := c.Roster().Groups[group].Holders()
-	if node := cmp.Or(c.groups[group].leader.Load(), replicas[0]); node != vouchedFor {
-		return c.breakers.avoid(node, replicas, c.rt.Elapsed())
+	believed := cmp.Or(c.groups[group].leader.Load(), replicas[0])
+	node := believed
+	for range len(replicas) + 1 {
+		if believed == named || !c.breakers.IsOpen(node) {
+			return node
+		}
+		node = after(node, replicas)
 	}
-	return vouchedFor
+	return believed
+}
+
+func after(node uint64, replicas []uint64) uint64 {
+	return replicas[(slices.Index(replicas, node)+1)%len(replicas)]
 }
 
 // callAfter is call for a request whose first attempt may have been made already.
@@ -136,10 +152,10 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 	}
 	deadline := began + retryTimeout
 	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
-	for vouchedFor := uint64(0); first != nil || ctx.Err() == nil && c.rt.Elapsed() < deadline; first, vouchedFor = nil, response.Leader {
+	for named := uint64(0); first != nil || ctx.Err() == nil && c.rt.Elapsed() < deadline; first, named = nil, response.Leader {
 		believed := leader.Load()
 		if first == nil {
-			first = new(c.attempt(ctx, c.choose(group, vouchedFor), route, request, timeout))
+			first = new(c.attempt(ctx, c.choose(group, named), route, request, timeout))
 		} else if believed != first.node && believed != 0 && first.response.Status != Status_STATUS_ANSWERED {
 			believed = first.node // Another request has moved on from that node, and may have found the leader.
 		}
@@ -198,15 +214,12 @@ func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, requ
 	sent, response := c.rt.Elapsed(), &Response{}
 	limited, cancel := c.withProbes(ctx, node, request, timeout)
 	defer cancel()
-	begun := c.breakers.begin(node, cancel)
+	begun := c.breakers.Begin(node, cancel)
 	err := c.network.Call(limited, c.address(node), route, request, response)
-	switch {
-	case err == nil:
-		begun.answered(c.rt.Elapsed())
-	case limited.Err() != nil && ctx.Err() == nil:
-		begun.timedOut(c.rt.Elapsed())
-	default:
-		begun.failed()
+	if err == nil {
+		begun.Answered(c.rt.Elapsed())
+	} else if cancelled := begun.Failed(); !cancelled && limited.Err() != nil && ctx.Err() == nil {
+		c.breakers.TripIfSilent(node, silentAfter) // The attempt has timed out.
 	}
 	return attempt{node, sent, response, err}
 }

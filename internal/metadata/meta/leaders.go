@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -14,10 +15,10 @@ import (
 // can compare it with the other leaders. A node that they often find late says so
 // in its heartbeat, and leads nothing for a while.
 const (
-	// A check is bad if there were complaints of one commit in lateOdds. That takes fewestCommits to tell,
+	// A check is bad if there were complaints of one commit in health.LateOdds. That takes fewestCommits to tell,
 	// and enoughCommits to rule out; until either, the commits gather from check to check. Several bad
 	// ones with no good one in between tell a sick machine from a collection or a change of leader.
-	fewestCommits, enoughCommits, badChecks = lateOdds, 5 * lateOdds, 3
+	fewestCommits, enoughCommits, badChecks = health.LateOdds, 5 * health.LateOdds, 3
 	// cooldownChecks is how long the node then leaves the leading to others.
 	cooldownChecks = 120
 	// At a peak the whole queue forms at one leader, however sound, and its rest would cost a share
@@ -44,7 +45,7 @@ func (s *slowLeader) check() (restBegins bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch s.cooldown = max(s.cooldown-1, 0); {
-	case s.commits >= fewestCommits && s.late*lateOdds >= s.commits:
+	case s.commits >= fewestCommits && s.late*health.LateOdds >= s.commits:
 		s.bad++
 	case s.commits >= enoughCommits:
 		s.bad = 0

@@ -71,7 +71,7 @@ func (c *Client) probe(ctx context.Context, node, call uint64, timeout time.Dura
 	if c.network.Call(ctx, c.address(node), probeRoute, &ProbeRequest{Call: call}, response) != nil {
 		return false
 	}
-	c.breakers.heard(node, c.rt.Elapsed())
+	c.breakers.Heard(node)
 	return response.Status == Status_STATUS_ANSWERED
 }
 

@@ -60,7 +60,7 @@ func (c *Client) send(r round) {
 		}
 		r.commits[i].request = requests[i]
 	}
-	requests[0].Late = c.outliers.takeLateReports(r.node)
+	requests[0].Late = c.outliers.TakeLateReports(r.node)
 	if len(requests) == 1 {
 		c.dispatch(c.settle(r.commits[0], nil))
 		return
@@ -100,7 +100,7 @@ func (c *Client) await(first attempt, call uint64) attempt {
 func (c *Client) settle(m commit, first *attempt) *commandQueue {
 	response, repeated, err := c.callAfter(context.Background(), first, m.shard, proposeRoute, m.request, attemptTimeout)
 	if now := c.rt.Elapsed(); err == nil {
-		c.outliers.note(c.groups[m.shard].leader.Load(), now-m.began, now)
+		c.outliers.Note(c.groups[m.shard].leader.Load(), now-m.began, now)
 	}
 	m.finish(Reply[*catalog.Result]{response.GetResults(), repeated, err})
 	return m.queue

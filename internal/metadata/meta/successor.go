@@ -23,14 +23,14 @@ const (
 
 // awaitSuccessor ends all attempts at a node if it stays silent until another leads one of its groups.
 func (c *Client) awaitSuccessor(node uint64) {
-	if !c.breakers.unheard(node, c.rt.Elapsed()) {
+	if !c.breakers.IsSilent(node, unheardFor) {
 		return
 	}
-	c.inquiries.Start(node, func() {
+	c.successorWaits.Start(node, func() {
 		ctx, cancel := c.rt.WithTimeout(context.Background(), probeTime)
 		defer cancel()
 		group, leads := c.anyGroupOf(node)
-		if task.Sleep(ctx, c.rt, probeGrace); !leads || !c.breakers.unheard(node, c.rt.Elapsed()) {
+		if task.Sleep(ctx, c.rt, probeGrace); !leads || !c.breakers.IsSilent(node, unheardFor) {
 			return
 		}
 		others := slices.DeleteFunc(slices.Clone(c.Roster().Groups[group].Holders()), func(id uint64) bool { return id == node })
@@ -38,7 +38,7 @@ func (c *Client) awaitSuccessor(node uint64) {
 			response := &Response{}
 			err := c.network.Call(ctx, c.address(others[i]), successorRoute, &SuccessorRequest{Group: group, Leader: node}, response)
 			if err == nil && response.Leader != 0 {
-				c.breakers.replaced(node, c.rt.Elapsed())
+				c.breakers.TripIfSilent(node, unheardFor)
 				cancel()
 			}
 		})

@@ -18,6 +18,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -35,49 +36,29 @@ const (
 
 // Picker knows the stores, and how they have lately treated this process.
 type Picker struct {
-	rt     task.Runtime
-	roster func() *roster.Roster
+	rt       task.Runtime
+	roster   func() *roster.Roster
+	breakers *health.Breakers[string]
 
 	mu      sync.Mutex
 	ringsOf *roster.Roster
 	rings   [ringCount][]*roster.Node
 	// copiesPerRack goes with the rings.
 	copiesPerRack int
-	avoided       map[string]circuitBreaker
 }
-
-type circuitBreaker struct{ until, length time.Duration }
 
 // NewPicker returns a Picker over whatever roster is current.
 func NewPicker(rt task.Runtime, current func() *roster.Roster) *Picker {
-	return &Picker{rt: rt, roster: current, avoided: map[string]circuitBreaker{}}
+	return &Picker{rt: rt, roster: current, breakers: health.NewBreakers[string](rt, shortestAvoidance, longestAvoidance)}
 }
 
-// Avoid notes that a store was slow, or failed.
-func (p *Picker) Avoid(store string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now, last := p.rt.Elapsed(), p.avoided[store]
-	if now < last.until {
-		return
-	}
-	length := shortestAvoidance
-	if now < last.until+last.length {
-		length = min(2*last.length, longestAvoidance)
-	}
-	p.avoided[store] = circuitBreaker{until: now + length, length: length}
-}
+// Avoid opens the circuit breaker of a store that was slow, or failed.
+func (p *Picker) Avoid(store string) { p.breakers.Trip(store) }
 
 // Responsive reports whether a store is expected to answer promptly.
-func (p *Picker) Responsive(store string) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.responsive(p.roster().Node(store))
-}
+func (p *Picker) Responsive(store string) bool { return p.responsive(p.roster().Node(store)) }
 
-func (p *Picker) responsive(n *roster.Node) bool {
-	return n.Serving() && p.rt.Elapsed() >= p.avoided[n.Name].until
-}
+func (p *Picker) responsive(n *roster.Node) bool { return n.Serving() && !p.breakers.IsOpen(n.Name) }
 
 // Pick returns count responsive stores with room, to stand beside the kept ones
 // in a slab of that code; or nil if there are not that many.

@@ -1,4 +1,4 @@
-package meta
+package health
 
 import (
 	"math/rand/v2"
@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestOnlyALeaderThatStandsOutIsComplainedOf(t *testing.T) {
+func TestOnlyALeaderThatStandsOutIsReported(t *testing.T) {
 	for name, c := range map[string]struct {
 		usual, extra time.Duration
 		want         bool
@@ -16,16 +16,16 @@ func TestOnlyALeaderThatStandsOutIsComplainedOf(t *testing.T) {
 		"slower, but prompt": {time.Millisecond, 5 * time.Millisecond, false},
 		"all are slow":       {time.Second, 0, false},
 	} {
-		random, l := rand.New(rand.NewPCG(1, 2)), newLatencyOutliers()
+		random, l := rand.New(rand.NewPCG(1, 2)), NewOutliers()
 		for i := range 9000 {
 			leader, took := uint64(i%3+1), c.usual+time.Duration(random.Int64N(int64(c.usual/4)))
 			if leader == 1 {
 				took += c.extra
 			}
-			l.note(leader, took, time.Duration(i)*time.Millisecond)
+			l.Note(leader, took, time.Duration(i)*time.Millisecond)
 		}
-		if first, others := l.takeLateReports(1), l.takeLateReports(2)+l.takeLateReports(3); (first > 0) != c.want || others > 0 {
-			t.Errorf("%s: %d complaints of that leader, and %d of the others", name, first, others)
+		if first, others := l.TakeLateReports(1), l.TakeLateReports(2)+l.TakeLateReports(3); (first > 0) != c.want || others > 0 {
+			t.Errorf("%s: %d late reports for that leader, and %d of the others", name, first, others)
 		}
 	}
 }
