@@ -11,7 +11,7 @@ import (
 // ConnLimit bounds the connections of a server. A Limit cannot do that: nobody knows whose a
 // new connection is until it has been let in, so refusing it might refuse the operator.
 // A ConnLimit therefore admits every connection, and makes room by closing another: the one
-// that has been idle longest, of the party whose idle connections weigh the most. A party
+// that has been idle longest, of the group whose idle connections weigh the most. A group
 // is the connections of one key that weigh about the same. So a flood of heavy connections
 // pushes out only its own kind, even if all clients have one address.
 //
@@ -23,20 +23,20 @@ type ConnLimit struct {
 	mu     sync.Mutex
 	held   int64
 	groups map[groupID]*connGroup
-	// heaviest is a heap of the parties.
+	// heaviest is a heap of the groups.
 	heaviest groupHeap
 }
 
 type groupID struct {
 	key Key
-	// sizeClass is the logarithm of the seats' weight.
+	// sizeClass is the logarithm of the slots' weight.
 	sizeClass int
 }
 
 type connGroup struct {
 	id    groupID
 	slots int
-	// idle is the weight of the seats that are not pinned. They form a ring around
+	// idle is the weight of the slots that are not pinned. They form a ring around
 	// root, in which the oldest comes next after it.
 	idle      int64
 	root      ConnSlot
@@ -49,7 +49,7 @@ type ConnSlot struct {
 	connLimit *ConnLimit
 	conn      io.Closer
 	weight    int64
-	// group is nil once the seat is gone, and previous and next are nil while it is pinned.
+	// group is nil once the slot is gone, and previous and next are nil while it is pinned.
 	group          *connGroup
 	previous, next *ConnSlot
 }
@@ -67,7 +67,7 @@ func AddressKey(hostPort string) Key {
 	return Key(network.String())
 }
 
-// Enter seats an idle connection.
+// Enter gives an idle connection a slot.
 func (l *ConnLimit) Enter(key Key, weight int64, conn io.Closer) *ConnSlot {
 	s := &ConnSlot{connLimit: l, conn: conn}
 	l.mu.Lock()
@@ -78,8 +78,8 @@ func (l *ConnLimit) Enter(key Key, weight int64, conn io.Closer) *ConnSlot {
 	return s
 }
 
-// Resize changes a seat's weight, and closes connections until the ConnLimit is within its
-// capacity. The seat's own may be among them.
+// Resize changes a slot's weight, and closes connections until the ConnLimit is within its
+// capacity. The slot's own may be among them.
 func (s *ConnSlot) Resize(weight int64) {
 	l := s.connLimit
 	l.mu.Lock()
@@ -117,7 +117,7 @@ func (s *ConnSlot) Pin(key Key) bool {
 	return true
 }
 
-// Unpin makes a connection the youngest of its party's idle ones.
+// Unpin makes a connection the youngest of its group's idle ones.
 func (s *ConnSlot) Unpin() {
 	s.connLimit.mu.Lock()
 	defer s.connLimit.mu.Unlock()
@@ -126,7 +126,7 @@ func (s *ConnSlot) Unpin() {
 	}
 }
 
-// Leave gives the seat up. It does not close the connection.
+// Leave gives the slot up. It does not close the connection.
 func (s *ConnSlot) Leave() {
 	s.connLimit.mu.Lock()
 	defer s.connLimit.mu.Unlock()
@@ -141,7 +141,7 @@ func (s *ConnSlot) remove() {
 	s.connLimit.held -= s.weight
 }
 
-// move takes a seat that is not linked to another party.
+// move takes a slot that is not linked to another group.
 func (s *ConnSlot) move(id groupID) {
 	if s.group.id != id {
 		s.part()
@@ -190,7 +190,7 @@ func (l *ConnLimit) weigh(p *connGroup, change int64) {
 	heap.Fix(&l.heaviest, p.heapIndex)
 }
 
-// groupHeap is a heap.Interface with the heaviest idle seats on top.
+// groupHeap is a heap.Interface with the heaviest idle slots on top.
 type groupHeap []*connGroup
 
 func (h groupHeap) Len() int           { return len(h) }

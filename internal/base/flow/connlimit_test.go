@@ -8,7 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 )
 
-// guests seats connections by name, and notes the order in which they are closed.
+// guests admits connections by name, and notes the order in which they are closed.
 type guests struct {
 	connLimit *flow.ConnLimit
 	closed    []string

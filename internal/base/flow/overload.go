@@ -15,7 +15,7 @@ const (
 	// A request is slow if it takes longer than targetLatency, and twice as long as one
 	// that meets no queue. The latter counts where disks are slow or nodes far apart.
 	targetLatency = 25 * time.Millisecond
-	// Shedding begins when a queue has stood for patience, and came with surgeFactor times the usual rate.
+	// Shedding begins when a queue has stood for shedAfter, and came with surgeFactor times the usual rate.
 	shedAfter   = 100 * time.Millisecond
 	surgeFactor = 1.1
 	// A load that starts from rest is slow at first, while connections are opened and heaps grow.

@@ -1,6 +1,6 @@
 // Package health tells a client which of its peers to avoid, from the client's own calls.
 // Breakers are circuit breakers, for peers that fail or do not answer. Outliers is latency
-// outlier detection, for leaders that answer later than the others. Both only steer calls
+// outlier detection, for leaders that answer later than the others. Both only send calls
 // elsewhere: a wrong verdict costs time, and never a right answer.
 package health
 
@@ -42,12 +42,14 @@ func (b *Breakers[Peer]) IsOpen(peer Peer) bool {
 	return p != nil && b.rt.Elapsed() < p.openUntil
 }
 
-// Trip opens a peer's breaker, unless it is open: calls that fail together count once.
-func (b *Breakers[Peer]) Trip(peer Peer) {
+// Trip opens the peers' breakers, except those that are open: calls that fail together count once.
+func (b *Breakers[Peer]) Trip(peers ...Peer) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if p := b.of(peer); b.rt.Elapsed() >= p.openUntil {
-		b.open(p)
+	for _, peer := range peers {
+		if p := b.of(peer); b.rt.Elapsed() >= p.openUntil {
+			b.open(p)
+		}
 	}
 }
 

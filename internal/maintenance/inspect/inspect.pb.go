@@ -327,7 +327,7 @@ type GroupReport struct {
 	ScannedEpoch         uint64   `protobuf:"varint,7,opt,name=scanned_epoch,json=scannedEpoch,proto3" json:"scanned_epoch,omitempty"`
 	UnderReplicatedSlabs int64    `protobuf:"varint,8,opt,name=under_replicated_slabs,json=underReplicatedSlabs,proto3" json:"under_replicated_slabs,omitempty"`
 	UnreadableSlabs      int64    `protobuf:"varint,9,opt,name=unreadable_slabs,json=unreadableSlabs,proto3" json:"unreadable_slabs,omitempty"`
-	// One for each store that the shard has barred and that is being drained.
+	// One for each store that the shard has cordoned and that is being drained.
 	Remainders []*Remainder `protobuf:"bytes,10,rep,name=remainders,proto3" json:"remainders,omitempty"`
 	// The last round of rebalancing of which the shard has done its part.
 	RebalancedRound uint64 `protobuf:"varint,11,opt,name=rebalanced_round,json=rebalancedRound,proto3" json:"rebalanced_round,omitempty"`

@@ -84,7 +84,7 @@ func TestStatusIsPromptWithoutAShardAndSaysWhatItLeavesOut(t *testing.T) {
 		c.Check(c.Runtime.Elapsed()-began < 4*time.Second, "it took %v", c.Runtime.Elapsed()-began)
 		c.Check(seen.Files == 1 && seen.SilentShards == 1 && says(seen, "take no requests (1 of 3)") && says(seen, "meta-2 does not answer"), "%+v", seen)
 		_, err := c.Inspector.Fsck(context.Background())
-		c.Check(err != nil, "fsck vouched for a shard that it could not ask")
+		c.Check(err != nil, "fsck passed a shard that it could not ask")
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A slab is lost if its record is gone while a file still needs it, which takes faults
-// beyond those that are promised for. No survey sees that, as surveys walk the records.
+// beyond those that are promised for. No scan sees that, as scans walk the records.
 // Whoever wants the slab does, and says so in its report.
 
 // UnusedSlabs remembers the reported slabs that no file needed, as nodes go on reporting

@@ -35,7 +35,7 @@ func TestEachTroubleIsNamedOnce(t *testing.T) {
 		says []string
 	}{
 		"none":             {func(observation) {}, nil},
-		"a fresh boot":     {func(o observation) { o.reports[2].Incarnation = 7 }, []string{"store-1 has not yet reported"}},
+		"a new start":      {func(o observation) { o.reports[2].Incarnation = 7 }, []string{"store-1 has not yet reported"}},
 		"a replica lags":   {func(o observation) { o.reports[0].Groups[1].CaughtUp = []uint64{1} }, []string{"meta-2 is behind in 1 groups"}},
 		"a shard waits":    {func(o observation) { o.reports[0].Groups[1].Waiting = "for meta-2" }, []string{"for meta-2"}},
 		"a full store":     {func(o observation) { o.roster.Nodes[2].Disk = roster.Disk_DISK_FULL }, []string{"store-1 is full"}},
@@ -44,7 +44,7 @@ func TestEachTroubleIsNamedOnce(t *testing.T) {
 			handOver(o)
 			o.reports[0].Groups[1].UnreadableSlabs = 4
 		}, []string{"4 slabs have no copy"}},
-		"a disk failed since the survey": {func(o observation) { o.roster.Nodes[2].Disk = roster.Disk_DISK_FAILED },
+		"a disk failed since the scan": {func(o observation) { o.roster.Nodes[2].Disk = roster.Disk_DISK_FAILED },
 			[]string{"1 shards have not checked", "store-1's disk failed"}},
 		"no root to report to": {func(o observation) { o.reports[0].Groups[0].Leads, o.reports[2].Incarnation = false, 7 },
 			[]string{"take no requests (1 of 2)"}},

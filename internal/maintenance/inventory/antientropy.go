@@ -13,7 +13,7 @@ import (
 // inventoryDigestsAtOnce is how many stores are compared with a shard at a time.
 const inventoryDigestsAtOnce = 128
 
-// Comparison is how a store stands to a shard's records.
+// Comparison is how a store differs from a shard's records.
 type Comparison struct {
 	// DifferingBins holds the bins in which it may lack something. In the others it has
 	// each copy that the records list, at its length.
@@ -22,7 +22,7 @@ type Comparison struct {
 	LowOnDisk bool
 }
 
-// Compare sets a shard's tallies against those of the stores on which it has
+// Compare checks a shard's inventory digests against those of the stores on which it has
 // something. A store that does not answer is taken to have nothing.
 func (t Checker) Compare(ctx context.Context, shard uint32, stores []*roster.Node) (comparisons []Comparison, err error) {
 	for stores := range slices.Chunk(stores, inventoryDigestsAtOnce) {

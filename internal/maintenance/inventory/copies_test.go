@@ -22,7 +22,7 @@ func TestSilentStoresHideNoOthersCopies(t *testing.T) {
 		}
 		for i, infos := range c.Inspector.Copies(context.Background(), slabs) {
 			name := slabs[i].Copies[0].Store
-			c.Check((infos[0] != nil) == (name == sound), "of the copy on %s the census says %v", name, infos[0])
+			c.Check((infos[0] != nil) == (name == sound), "of the copy on %s the inventory says %v", name, infos[0])
 		}
 	})
 }

@@ -1,4 +1,4 @@
-// Package inventory compares slab records with what shards and stores really hold.
+// Package inventory is anti-entropy: it compares slab records with what shards and stores really hold.
 // It changes nothing: reclaim, repair and fsck draw the conclusions.
 package inventory
 

@@ -14,11 +14,11 @@ import (
 const (
 	planPause = 500 * time.Millisecond
 	// graceChecks is how many checks, about a minute's worth, a meta node may be down
-	// before its replicas go elsewhere. Counting checks forgives the steward's own pauses.
+	// before its replicas go elsewhere. Counting checks forgives the balancer's own pauses.
 	graceChecks = 140
 
 	weighPause = 5 * time.Second
-	// unevenLooks in a row begin a rebalancing. A few large writes tilt a young cluster for a moment.
+	// unevenLooks in a row begin a rebalancing. A few large writes unbalance a young cluster for a moment.
 	unevenLooks = 3
 	// Rounds of rebalancing that achieve nothing come ever more rarely.
 	shortestRoundPause = 10 * time.Second

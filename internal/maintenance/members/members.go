@@ -1,5 +1,5 @@
 // Package members changes who is in the cluster, and who holds what. The operator's
-// commands and the steward's plans only ever change the roster; the leaders of the
+// commands and the balancer's plans only ever change the roster; the leaders of the
 // groups then bring replicas and slabs into line with it, whoever leads by then.
 package members
 

@@ -129,7 +129,7 @@ func TestADrainThatIsCalledOffAtOnceLeavesNoCordon(t *testing.T) {
 			c.Sleep(pause)
 			c.Must(c.Operator().Undrain(context.Background(), "store-4"))
 			c.Sleep(3 * time.Second)
-			c.Check(createSlab(c) == catalog.Outcome_OUTCOME_DONE, "the bar outlasts a drain of %v", pause)
+			c.Check(createSlab(c) == catalog.Outcome_OUTCOME_DONE, "the cordon outlasts a drain of %v", pause)
 		}
 	})
 }
@@ -186,7 +186,7 @@ func TestADrainThatEndsTheStripesNeedsRoomForTheirCopies(t *testing.T) {
 	})
 }
 
-// The attempts at lost slabs together take longer than the pause between surveys.
+// The attempts at lost slabs together take longer than the pause between scans.
 func TestSlabsThatCannotBeRepairedHoldUpNoOthersMoves(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 5}, func(c *rig.Cluster) {
 		ctx := context.Background()

@@ -18,23 +18,23 @@ import (
 )
 
 const (
-	// A store's round asks every shard. So the more stores there are, the longer each rests.
+	// A store's round asks every shard. So the more stores there are, the longer each pauses.
 	shortestOrphanPause = 20 * time.Second
 	orphanPausePerStore = 200 * time.Millisecond
 	longestOrphanPause  = 80 * time.Second
-	// orphanSweepTimeout bounds the comparing of tallies, and each question about a page of copies.
+	// orphanSweepTimeout bounds the comparing of inventory digests, and each question about a page of copies.
 	orphanSweepTimeout = 20 * time.Second
 
 	// longestOrphanCopyLife holds for any number of copies: a round that a fault spoils, a
-	// pause, and one that finds the stray. Only the strays themselves take longer.
+	// pause, and one that finds the orphan. Only the orphans themselves take longer.
 	longestOrphanCopyLife = 2*orphanSweepTimeout + longestOrphanPause + time.Second + 2*orphanSweepTimeout
 
 	_ = uint64(10*time.Minute/3 - longestOrphanCopyLife) // Asserts that the promised ten minutes have slack.
 )
 
-// StoreSweeper finds a store's strays: copies whose deletion it missed, that an
+// StoreSweeper finds a store's orphans: copies whose deletion it missed, that an
 // old disk brought back, or that a paused writer made too late. Each shows in a
-// bin in which the store's tally is not the shard's, and only those are asked about.
+// bin in which the store's inventory digest is not the shard's, and only those are asked about.
 type StoreSweeper struct {
 	Runtime task.Runtime
 	Meta    *meta.Client
@@ -104,7 +104,7 @@ func (s StoreSweeper) compare(ctx context.Context) (map[uint32]*entry.BinSet, er
 }
 
 // sweep deletes a copy only on its home shard's word. Silence deletes nothing, and
-// neither does a tally.
+// neither does a digest that differs.
 func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
 	asking, cancel := s.Runtime.WithTimeout(ctx, orphanSweepTimeout)
 	defer cancel()

@@ -33,9 +33,9 @@ func TestAStoreFindsAnOrphanWithoutAskingAboutItsOtherCopies(t *testing.T) {
 			}
 		}
 		c.Start("store-1")
-		c.Until("the stray to go", time.Minute, func() bool { return len(c.Copies("store-1")) < len(slabs) })
+		c.Until("the orphan to go", time.Minute, func() bool { return len(c.Copies("store-1")) < len(slabs) })
 		c.Sleep(time.Minute)
-		c.Check(len(c.Copies("store-1")) == len(slabs)-1, "more than the stray went")
+		c.Check(len(c.Copies("store-1")) == len(slabs)-1, "more than the orphan went")
 	})
 }
 

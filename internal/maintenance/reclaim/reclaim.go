@@ -1,4 +1,4 @@
-// Package reclaim returns space to the disks. It only carries messages: every
+// Package reclaim is garbage collection: it returns space to the disks. It only carries messages: every
 // step is decided by a shard as it applies a command, so a reclaimer that is
 // late, repeated or one of two can waste work but not lose a byte.
 //
@@ -28,7 +28,7 @@ import (
 const (
 	passPause   = time.Second
 	passTimeout = 5 * time.Second
-	// A shard without chores is passed over once for each shardsPerSkip that there are, so
+	// A shard without pending work is passed over once for each shardsPerSkip that there are, so
 	// that looking for work costs little more with many shards than with few.
 	shardsPerSkip = 64
 	mostSkips     = 3
@@ -40,7 +40,7 @@ const (
 	_ = uint64(10*time.Minute/3 - longestOrphanLife) // Asserts that the promised ten minutes have slack.
 )
 
-// Reclaimer does the chores of the shards that a meta node leads.
+// Reclaimer collects the garbage of the shards that a meta node leads.
 type Reclaimer struct {
 	Runtime task.Runtime
 	Meta    *meta.Client
@@ -95,7 +95,7 @@ type shardGC struct {
 type workList struct {
 	*catalog.PendingGC
 	slabs []*catalog.Slab
-	// localWork are the chores that concern this shard alone.
+	// localWork is the work that concerns this shard alone.
 	localWork []*catalog.Command
 }
 
@@ -124,7 +124,7 @@ func (s *shardGC) look() *workList {
 	return a
 }
 
-// pass does one round of chores, and reports whether the next should follow at once.
+// pass does one round of the work, and reports whether the next should follow at once.
 func (s *shardGC) pass(ctx context.Context, work *workList) (again bool) {
 	ctx, cancel := s.Runtime.WithTimeout(ctx, passTimeout)
 	defer cancel()
@@ -171,7 +171,7 @@ func (s *shardGC) localWork(term uint64, pendingGC *catalog.PendingGC) (commands
 	return commands
 }
 
-// deliver carries this shard's notices to the others, and then forgets them.
+// deliver carries this shard's outbox messages to the others, and then forgets them.
 func (s *shardGC) deliver(ctx context.Context, messages []*catalog.OutboxMessage) error {
 	byShard := map[uint32][]*catalog.OutboxMessage{}
 	for _, message := range messages {

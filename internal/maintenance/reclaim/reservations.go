@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	// restorePause is too short for writers to use up a reserve.
+	// restorePause is too short for writers to use up the emergency space.
 	restorePause = 10 * time.Second
 	restorePage  = 256
 )
 
-// ReservationRestorer has a store that has restarted book the room for repacking its staged
-// bytes again. Only the records tell which copies those are.
+// ReservationRestorer runs after a restart of a store. It reserves the room for repacking the
+// staged copies again. Only the records tell which copies those are.
 type ReservationRestorer struct {
 	Runtime   task.Runtime
 	Meta      *meta.Client

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// After a sweep, the shard is its users' for sweepIdleFactor times as long as the commit took.
+	// After a sweep, the shard is left to its users for sweepIdleFactor times as long as the commit took.
 	sweepIdleFactor    = 6
 	shortestSweepPause = 40 * time.Millisecond
 	longestSweepPause  = 100 * time.Millisecond
@@ -20,7 +20,7 @@ const (
 	mostSweepsAtOnce    = 32
 )
 
-// sweep works off what has come due in the shard, in short commits with rests
+// sweep works off what has come due in the shard, in short commits with pauses
 // between them, for about as long as a pause between passes.
 func (s *shardGC) sweep(ctx context.Context, pendingGC *catalog.PendingGC) error {
 	one := []*catalog.Command{{Kind: &catalog.Command_Sweep{Sweep: &catalog.Sweep{}}}}

@@ -23,7 +23,7 @@ type output struct {
 func (r *Repacker) encode(swaps []*swap) {
 	var outputs []*output
 	for _, s := range swaps {
-		// Equal parts, so that a long range leaves no small piece.
+		// Equal parts, so that a long range leaves no small extent.
 		count := (len(s.data) + chunks.MaxLength - 1) / chunks.MaxLength
 		for plain := range slices.Chunk(s.data, (len(s.data)+count-1)/count) {
 			s.outputs = append(s.outputs, &output{swap: s, plain: plain})

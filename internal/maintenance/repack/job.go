@@ -11,7 +11,7 @@ import (
 	"fernhill.example/quarry/internal/storage/placement"
 )
 
-// job is one window of one file, from its plan to its review.
+// job is one window of one file, from its plan to its report.
 type job struct {
 	entry *entry.Entry
 	code  entry.Code
@@ -41,7 +41,7 @@ type swap struct {
 	// nobody knows which; nothing is cleaned up either way.
 	result   *catalog.Result
 	proposed bool
-	// starved is set if even the reserves had no room for it.
+	// starved is set if even the emergency space had no room for it.
 	starved bool
 }
 
@@ -59,7 +59,7 @@ func (j *job) starved() bool {
 	return slices.ContainsFunc(j.swaps, func(s *swap) bool { return s.starved })
 }
 
-// load reads and plans a window for each look whose file still exists.
+// load reads and plans a window for each query whose file still exists.
 func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, fileQueries []*catalog.FileQuery, effort Effort) ([]*job, error) {
 	queries := make([]*catalog.Query, len(fileQueries))
 	for i, fileQuery := range fileQueries {

@@ -8,9 +8,9 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// Each shard is served by one repacker, and two deputies help while it is behind.
+// Each shard is served by one repacker, and two helpers join in while it is behind.
 // Were all to serve all, each would get a file or two at a time, and keep slabs open
-// in every shard. Like claims, duties only save work: nobody has to agree on them.
+// in every shard. Like claims, ownership only saves work: nobody has to agree on it.
 const (
 	helpers   = 2
 	helpAfter = 5 * time.Second

@@ -17,7 +17,7 @@ const (
 
 	// largeHole is a hole that is left open. A smaller one is filled with zeros.
 	largeHole = 1 << 20
-	// tailExtents is how many small pieces may gather at a file's end.
+	// tailExtents is how many small extents may gather at a file's end.
 	tailExtents = 20
 
 	hotSpotAge   = time.Second
@@ -56,13 +56,13 @@ type Plan struct {
 	Ranges []Range
 	// Cursor is where the next window begins, or zero if this one reached the end.
 	Cursor int64
-	// Tail is where the small pieces at the file's end will begin.
+	// Tail is where the small extents at the file's end will begin.
 	Tail int64
 	// Incomplete is set if something was left for another pass.
 	Incomplete bool
 }
 
-// Effort says how far a plan goes with the small pieces at a file's end.
+// Effort says how far a plan goes with the small extents at a file's end.
 type Effort int
 
 const (
@@ -75,7 +75,7 @@ const (
 )
 
 // NewPlan decides which ranges to rewrite. Once a file has had its plans, no
-// piece is staged, in a sparse slab or in the wrong tier, no two small pieces are neighbours except
+// extent is staged, in a sparse slab or in the wrong tier, no two small extents are neighbours except
 // at the end, and there are at most tailExtents of those.
 func NewPlan(w Window, effort Effort) Plan {
 	var refusals uint32
@@ -108,7 +108,7 @@ func NewPlan(w Window, effort Effort) Plan {
 			planned += run.Length()
 		}
 		if last && w.More || !last && planned >= budget {
-			// A small piece is met again, to be merged with what follows it.
+			// A small extent is met again, to be merged with what follows it.
 			plan.Cursor = max(plan.Tail, 1)
 			break
 		}
@@ -120,7 +120,7 @@ func NewPlan(w Window, effort Effort) Plan {
 }
 
 // hotSpots returns the extents that were overwritten a moment ago, such as a log's
-// header. They would refuse every swap of the pieces beside them. Where there are
+// header. They would refuse every swap of the extents beside them. Where there are
 // many, no place is safer than another, and narrowing has to do.
 func (w Window) hotSpots(effort Effort) (hot []*entry.Extent) {
 	for i := 1; i < len(w.Extents); i++ {
@@ -144,13 +144,13 @@ func (w Window) mustMove(x *entry.Extent) bool {
 
 // frees reports whether rewriting a range helps to empty a slab, and takes no more room than it had.
 func (w Window) frees(r Range) bool {
-	doomed := func(x *entry.Extent) bool { return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] }
+	mustGo := func(x *entry.Extent) bool { return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] }
 	grows := func(x *entry.Extent) bool { return x.Chunk.Code.Striped() && !w.Code.Striped() }
-	return slices.ContainsFunc(r, doomed) && !slices.ContainsFunc(r, grows)
+	return slices.ContainsFunc(r, mustGo) && !slices.ContainsFunc(r, grows)
 }
 
-// wouldShrink is true of an upload that looked compressible, and once of each piece
-// of a cold file but the large ones that did not compress. So the small pieces that
+// wouldShrink is true of an upload that looked compressible, and once of each extent
+// of a cold file but the large ones that did not compress. So the small extents that
 // a slow log has gathered become one when it goes cold.
 func (w Window) wouldShrink(x *entry.Extent) bool {
 	cooled := w.Entry.GetTier() == entry.Tier_TIER_COLD && !x.Chunk.Cold
@@ -170,8 +170,8 @@ func nextRun(extents []*entry.Extent, limit int64, hot []*entry.Extent) Range {
 	return run
 }
 
-// mergeTail makes one piece of each group of extents that must move. If that
-// leaves too many pieces, it also merges the newest.
+// mergeTail merges each group of extents that must move. If that
+// leaves too many extents, it also merges the newest.
 func (w Window) mergeTail(run Range) (ranges []Range) {
 	var starts []int
 	for i, x := range run {
@@ -199,9 +199,9 @@ func (w Window) mergeTail(run Range) (ranges []Range) {
 	return ranges
 }
 
-// firstToMerge returns the oldest piece that is small beside all that follows it.
+// firstToMerge returns the oldest extent that is small beside all that follows it.
 // Merging from there multiplies its size, so a byte is rewritten only a few times
-// on its way to a large piece.
+// on its way to a large extent.
 func firstToMerge(pieces []Range) int {
 	const growth = 4
 	end := pieces[len(pieces)-1].To()

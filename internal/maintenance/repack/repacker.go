@@ -1,4 +1,4 @@
-// Package repack rewrites a file's small pieces into large ones while users keep
+// Package repack rewrites a file's small extents into large ones while users keep
 // writing. It copies off to the side, and then asks the file's shard to swap the
 // copy in if the digest of all that it consumed still holds. No user waits for it,
 // and whatever it leaves behind when it fails is garbage that others collect.

@@ -37,7 +37,7 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 		case failed < 0:
 			from, planned = j.plan.Cursor, nil
 		case refused >= 0:
-			// This review has no round, and only counts the refusals.
+			// This report has no round, and only counts the refusals.
 			report := &catalog.RepackReport{File: info.File, Refusals: j.report().Refusals}
 			_, _ = r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_RepackReport{RepackReport: report}})
 			return fmt.Errorf("%w: its %v", ErrInputsChanged, entry.Input(j.swaps[refused].result.ChangedInput))

@@ -22,10 +22,10 @@ const (
 	// fsyncs and two commits cost more than a hundred small files' bytes.
 	busyPause = 500 * time.Millisecond
 	// A shard that had fewer than manyFiles due waits for the next poll. The more shards there
-	// are, the longer it rests first, or the same files would take ever more rounds.
+	// are, the longer it pauses first, or the same files would take ever more rounds.
 	manyFiles           = 16
 	sparsePausePerShard = 15 * time.Millisecond
-	longestSparsePause  = helpAfter - 3*idlePause/2 // A rest must not call the deputies.
+	longestSparsePause  = helpAfter - 3*idlePause/2 // The pause must not bring in the helpers.
 	// Each claimed file may have a full window. looksAtOnce keeps an answer to a few
 	// megabytes, and heldExtents bounds what waits in memory for its round.
 	looksAtOnce = 16
@@ -68,7 +68,7 @@ func (r *Repacker) workOff(ctx context.Context, name string, shard uint32) {
 }
 
 // makeRoom serves a shard of a full cluster for as long as it has slabs to empty. Shards
-// take turns, or each might have half emptied a slab when the reserves run out.
+// take turns, or each might have half emptied a slab when the emergency space runs out.
 func (r *Repacker) makeRoom(ctx context.Context, shard uint32) {
 	turn, err := r.reserves.Acquire(ctx, flow.NoKey, 1)
 	if err != nil {
@@ -97,7 +97,7 @@ func (r *Repacker) pauseAfter(ctx context.Context, shard uint32, pause time.Dura
 type served struct {
 	// busy is set if it made a swap, or lacked only the room for one.
 	busy bool
-	// more is set if the shard will have more files due after the rest.
+	// more is set if the shard will have more files due after the pause.
 	more  bool
 	pause time.Duration
 }
@@ -138,7 +138,7 @@ func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (resu
 	return result, err
 }
 
-// serveSome repacks and reviews as many files as memory allows, and returns the others.
+// serveSome repacks and reports on as many files as memory allows, and returns the others.
 func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, effort Effort) (jobs []*job, others []uint64, err error) {
 	var reports []*catalog.RepackReport
 	for extents := 0; len(files) > 0 && extents < heldExtents; {

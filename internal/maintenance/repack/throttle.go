@@ -22,7 +22,7 @@ const (
 
 	firmAfter        = 3 * time.Second
 	unthrottledAfter = 15 * time.Second
-	// quietAfter spans two looks at an idle shard.
+	// quietAfter spans two polls of an idle shard.
 	quietAfter = 2 * idlePause
 )
 

@@ -20,7 +20,7 @@ import (
 type class struct {
 	shard uint32
 	code  entry.Code
-	// small pieces are merged again if their file grows.
+	// small extents are merged again if their file grows.
 	small bool
 	// lifetime is the order of magnitude of what the file has left.
 	lifetime int
@@ -30,7 +30,7 @@ func classOf(shard uint32, s *swap) class {
 	return class{shard, s.code, len(s.data) < catalog.LargeExtent, bits.Len64(uint64(max(s.remaining, 0)/int64(time.Minute))) / 2}
 }
 
-// slabWriters holds one lane for each class.
+// slabWriters holds one slab writer for each class.
 type slabWriters struct {
 	mu      sync.Mutex
 	byClass map[class]*chunks.SlabWriter
@@ -70,8 +70,8 @@ func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error
 	return errors.Join(errs...)
 }
 
-// freeingBatchBytes is small because a batch lands whole or not at all. One that is larger
-// than what is left of the reserves would be refused for ever.
+// freeingBatchBytes is small because a batch is written whole or not at all. One that is larger
+// than what is left of the emergency space would be refused for ever.
 const freeingBatchBytes = 128 << 10
 
 // writeBatches writes in batches of about one full chunk.

@@ -10,9 +10,9 @@ import (
 const cordonPause = time.Second
 
 // keepCordons tells the shards that this node leads which stores take no copies. It
-// does not wait for a survey, as writers need a store again as soon as its drain is called off.
+// does not wait for a scan, as writers need a store again as soon as its drain is called off.
 func (r *Repairer) keepCordons(ctx context.Context) {
-	// Comparing the stores would not do: a survey may bar one for a drain so short that this never sees it.
+	// Comparing the stores would not do: a scan may cordon one for a drain so short that this never sees it.
 	told := make([]uint64, r.Meta.Shards())
 	task.Every(ctx, r.Runtime, cordonPause, func() {
 		current := r.Meta.Roster()

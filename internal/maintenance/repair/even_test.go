@@ -61,7 +61,7 @@ func (w *warehouse) usages() (usages []placement.Usage) {
 	return usages
 }
 
-// carryOut surveys and moves until a round is over, and returns the bytes moved.
+// carryOut scans and moves until a round is over, and returns the bytes moved.
 func (w *warehouse) carryOut(t *testing.T, round placement.Round) (moved int64) {
 	for more := true; more; {
 		plan := newMovePlan(w.roster, w.picker, round)
@@ -70,7 +70,7 @@ func (w *warehouse) carryOut(t *testing.T, round placement.Round) (moved int64) 
 		}
 		for _, m := range plan.moves {
 			if bins := round.GivingBins(m.from.Store, 1); round.Gives(m.from.Store, m.slab.Id, m.slab.Length) && !bins.Has(m.slab.Id) {
-				t.Fatalf("a survey would not have found slab %d on %s", m.slab.Id, m.from.Store)
+				t.Fatalf("a scan would not have found slab %d on %s", m.slab.Id, m.from.Store)
 			}
 			if slices.Contains(m.slab.Stores(), m.to) || plan.racks > 1 && plan.inRackOf(m.to, m.slab, m.from) >= m.slab.Code.FailuresTolerated() {
 				t.Fatalf("%s, or its rack, cannot take another fragment of %v", m.to, m.slab)
@@ -95,7 +95,7 @@ func TestStripesAreEvenedOutBySize(t *testing.T) {
 			if len(round.Imbalances) > 0 || moved > placement.Surplus(first) {
 				t.Errorf("%d rounds moved %d bytes, where %d had to", round.Round, moved, placement.Surplus(first))
 			}
-			// The new store had nothing, so its first tilt is its share.
+			// The new store had nothing, so its first imbalance is its share.
 			if got, share := w.usages()[0].StoredBytes, -first.Imbalances[0].SurplusBytes; got < share*85/100 {
 				t.Errorf("the new store got %d %% of its share", 100*got/share)
 			}

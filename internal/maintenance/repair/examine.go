@@ -70,7 +70,7 @@ func (r *Repairer) diagnose(ctx context.Context, slab *catalog.Slab, length int6
 		default:
 			p.good++
 			if slab.State == catalog.SlabState_SLAB_STATE_SEALED && (info.SizeBytes > length || info.Growing) {
-				_ = r.seal(ctx, slab, held) // An old disk undid the seal. The next survey tries again.
+				_ = r.seal(ctx, slab, held) // An old disk undid the seal. The next scan tries again.
 			}
 		}
 	}

@@ -9,10 +9,10 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// The second half of a survey finds what to move among the slabs that the tallies
-// vouch for. It reads their records, and asks no store.
+// The second half of a scan finds what to move among the slabs whose inventory
+// digests agree. It reads their records, and asks no store.
 
-// rackScanPages is how many pages of records a survey reads for no particular reason.
+// rackScanPages is how many pages of records a scan reads in search of crowded racks.
 const rackScanPages = 16
 
 // planDrain goes through all that is on a draining store, as its copies must be counted.
@@ -23,7 +23,7 @@ func (s *scan) planDrain(ctx context.Context, store *roster.Node) error {
 	left := Remainder{Store: store.Name, DrainedAt: store.DrainedAt}
 	err := s.EachPageOn(ctx, s.shard, store.Name, entry.AllBins(), func(slabs []*catalog.Slab) error {
 		left.Copies += int64(len(slabs))
-		_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byDrain(slabs)) // The next survey tries again.
+		_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byDrain(slabs)) // The next scan tries again.
 		s.considerWhole(slabs)
 		return nil
 	})
@@ -45,8 +45,8 @@ func (s *scan) planGiving(ctx context.Context, store string) error {
 	})
 }
 
-// rackScan goes on round all records, for the slabs that crowd a rack: a shard knows no
-// racks, and so cannot find those. A round of two million takes about an hour.
+// rackScan goes through all records, a few pages at a time, for the slabs that crowd a rack:
+// a shard knows no racks, and so cannot find those. A round of two million takes about an hour.
 func (s *scan) rackScan(ctx context.Context, after uint64) error {
 	pages := 0
 	return s.EachPageAfter(ctx, s.shard, after, func(slabs []*catalog.Slab) error {

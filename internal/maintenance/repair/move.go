@@ -11,7 +11,7 @@ import (
 	"fernhill.example/quarry/internal/storage/placement"
 )
 
-// mostMoves bounds the moves that one survey leads to.
+// mostMoves bounds the moves that one scan leads to.
 const mostMoves = 4096
 
 // move takes a good copy to another store, by the step that replaces a bad one.
@@ -21,7 +21,7 @@ type move struct {
 	to   string
 }
 
-// movePlan is what a survey finds to move among the slabs that need no repair. It
+// movePlan is what a scan finds to move among the slabs that need no repair. It
 // follows from the roster and the records alone, so a new leader just plans again.
 type movePlan struct {
 	roster *roster.Roster
@@ -38,18 +38,18 @@ type movePlan struct {
 	remainders []Remainder
 	// cutShort says that there were more moves than fit.
 	cutShort bool
-	// rackScannedTo is the slab after which the patrol goes on, once the moves are made.
+	// rackScannedTo is the slab after which the rack scan goes on, once the moves are made.
 	rackScannedTo uint64
 }
 
-// Remainder is what a shard still has on a store that it has barred.
+// Remainder is what a shard still has on a store that it has cordoned.
 type Remainder struct {
 	Store     string
 	DrainedAt uint64
 	Copies    int64
 }
 
-// beginPlan bars the draining stores first, which makes the survey's count of
+// beginPlan cordons the draining stores first, which makes the scan's count of
 // their copies final. A round that the shard has done is not planned again.
 func (r *Repairer) beginPlan(ctx context.Context, shard uint32) (*movePlan, error) {
 	current := r.Meta.Roster()

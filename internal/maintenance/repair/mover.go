@@ -28,7 +28,7 @@ type mover struct {
 	rackScannedTo uint64
 }
 
-// advance reports whether the plan has just ended, and is worth a new survey.
+// advance reports whether the plan has just ended, and is worth a new scan.
 func (m *mover) advance(ctx context.Context, r *Repairer, shard uint32) bool {
 	if m.plan == nil {
 		return false

@@ -1,7 +1,7 @@
 // Package repair keeps every slab at three good copies. The leader of a slab's
-// home shard surveys the stores whenever one has come or gone, scrubs in the
+// home shard scans the stores whenever one has come or gone, scrubs in the
 // background, and replaces copies that are lost or rotten. No entry is touched:
-// a slab's location stands in its record alone. A survey compares tallies, and
+// a slab's location stands in its record alone. A scan compares inventory digests, and
 // reads only the records of the slabs that they cast doubt on.
 package repair
 
@@ -28,9 +28,9 @@ const (
 	StripeGrace = 5 * time.Minute
 )
 
-// Health is what the last survey found in one shard.
+// Health is what the last scan found in one shard.
 type Health struct {
-	// Epoch is the roster's StoresEpoch when the survey began.
+	// Epoch is the roster's StoresEpoch when the scan began.
 	Epoch uint64
 	// UnderReplicated slabs lack a good copy, and unreadable ones have none within reach.
 	UnderReplicated, Unreadable int64
@@ -69,7 +69,7 @@ func (r *Repairer) Health(shard uint32) Health {
 	return r.health[shard]
 }
 
-// Repaired returns how many slabs this node has mended since it started.
+// Repaired returns how many slabs this node has repaired since it started.
 func (r *Repairer) Repaired() int64 { return r.repaired.Load() }
 
 func (r *Repairer) setHealth(shard uint32, health Health) {
@@ -83,7 +83,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	task.All(r.Runtime, func() { r.keepCordons(ctx) }, func() { r.watchShards(ctx) }, func() { r.scrub(ctx) })
 }
 
-// topology is what a survey was made under. A change of it calls for another.
+// topology is what a scan was made under. A change of it calls for another.
 type topology struct {
 	epoch, round uint64
 	lostStores   int

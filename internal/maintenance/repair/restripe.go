@@ -14,16 +14,16 @@ import (
 // store that may yet return. So an outage rewrites what it lasts for, not all cold data.
 const mostShortRestripes = 64
 
-// restripePlan finds, in one survey, the stripes for which too few stores are left. The
+// restripePlan finds, in one scan, the stripes for which too few stores are left. The
 // repacker moves their files into a narrower code, and then the slabs are deleted.
 type restripePlan struct {
 	dead func(store string) bool
-	// The widest codes that there are stores for: after the drains, and without the forsaken.
+	// The widest codes that there are stores for: after the drains, and without the dead stores.
 	afterDrains, afterLosses entry.Code
 	shortLeft                int
 }
 
-// planRestripes leaves stripes short while a store is cramped. A narrower code takes
+// planRestripes leaves stripes short while a store is low on disk. A narrower code takes
 // up to twice the room, and unlike a drain, a loss was not checked for that.
 func (r *Repairer) planRestripes(current *roster.Roster, comparisons []inventory.Comparison) restripePlan {
 	s := restripePlan{
@@ -46,7 +46,7 @@ func (r *restripePlan) byDrain(slabs []*catalog.Slab) (commands []*catalog.Comma
 	return commands
 }
 
-// byLoss meets the stripes in the same order in each survey, so those that are still
+// byLoss meets the stripes in the same order in each scan, so those that are still
 // being emptied count again.
 func (r *restripePlan) byLoss(slabs []checkedSlab) (commands []*catalog.Command) {
 	for _, p := range slabs {

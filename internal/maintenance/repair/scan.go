@@ -77,9 +77,9 @@ func (s *scan) visit(ctx context.Context, slabs []*catalog.Slab) {
 	checked, err := s.examine(ctx, slabs)
 	if err != nil {
 		s.shardSilent = true
-		s.underReplicated++ // Nobody can vouch for them, but the others need not wait for a shard that is down.
+		s.underReplicated++ // Nobody can tell that they are whole, but the others need not wait for a shard that is down.
 	}
-	_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byLoss(checked)) // The next survey tries again.
+	_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byLoss(checked)) // The next scan tries again.
 	for _, p := range checked {
 		if p.good < len(p.slab.Copies) {
 			s.underReplicated++
@@ -99,7 +99,7 @@ func (s *scan) visit(ctx context.Context, slabs []*catalog.Slab) {
 // abandonUnfinished gives up the copies that earlier repairs reserved and never
 // put in place. A store keeps such a copy for as long as it is reserved, and if the
 // slab has become whole in another way, no later repair would end that. This
-// leader mends nothing while it surveys.
+// leader repairs nothing while it scans.
 func (r *Repairer) abandonUnfinished(ctx context.Context, shard uint32, slabs []*catalog.Slab) {
 	var commands []*catalog.Command
 	for _, slab := range slabs {
@@ -108,5 +108,5 @@ func (r *Repairer) abandonUnfinished(ctx context.Context, shard uint32, slabs []
 			commands = append(commands, &catalog.Command{Kind: &catalog.Command_AbandonCopy{AbandonCopy: abandon}})
 		}
 	}
-	_, _ = r.Meta.DoAll(ctx, shard, commands) // The next survey tries again.
+	_, _ = r.Meta.DoAll(ctx, shard, commands) // The next scan tries again.
 }

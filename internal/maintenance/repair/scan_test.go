@@ -34,7 +34,7 @@ func TestASlabWhoseRecordOutlivesItsCopiesIsNotCalledLost(t *testing.T) {
 	})
 }
 
-// deleteDuringAScan has a slab's copies go after a survey has read its record, and
+// deleteDuringAScan has a slab's copies go after a scan has read its record, and
 // checks that no alarm follows. The caller may hold back the answers to other calls.
 func deleteDuringAScan(c *rig.Cluster, hold func(from string, request, response rpc.Message)) {
 	ctx, file := context.Background(), c.NameIn(1)
@@ -42,7 +42,7 @@ func deleteDuringAScan(c *rig.Cluster, hold func(from string, request, response 
 	c.Must(c.Append(file, []byte("soon gone")))
 	c.Sleep(time.Minute)
 
-	// A store that is down has all its slabs examined. That survey is held between
+	// A store that is down has all its slabs examined. That scan is held between
 	// the shard's records and the other stores' answers.
 	down := c.Stores(file)[0]
 	c.Processes[down].Kill()
@@ -56,7 +56,7 @@ func deleteDuringAScan(c *rig.Cluster, hold func(from string, request, response 
 			c.Processes[from].Wait(ctx, deleted, task.Forever)
 		}
 	}
-	c.Until("a survey", 2*time.Minute, func() bool { return held })
+	c.Until("a scan", 2*time.Minute, func() bool { return held })
 	c.Must(c.Write(catalog.Verb_VERB_DELETE, file, 0, nil))
 	c.Until("the slab's deletion", time.Minute, func() bool { return c.Inspector.Status(ctx).StoredBytes == 0 })
 	close(deleted)

@@ -42,7 +42,7 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
 	var reached uint64
 	began := r.Runtime.Elapsed()
 	for _, slab := range answer.Slabs {
-		// Also one that is not sealed: with a store down and none to spare, it stays so.
+		// Slabs that are not sealed are read too: with a store down and none to spare, they stay unsealed.
 		if reached = slab.Id; !slab.Final() {
 			continue
 		}

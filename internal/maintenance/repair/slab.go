@@ -26,7 +26,7 @@ const (
 // atOnce is how many copies a shard makes at a time: over all shards, about one for each store.
 func (r *Repairer) atOnce() int { return 1 + len(r.Meta.Roster().Nodes)/r.Meta.Shards() }
 
-// repairAll examines slabs afresh, and returns how many it mended. The next survey
+// repairAll examines slabs afresh, and returns how many it repaired. The next scan
 // finds those again that it could not.
 func (r *Repairer) repairAll(ctx context.Context, ids []uint64) int64 {
 	records, _ := r.Meta.Slabs(ctx, ids)

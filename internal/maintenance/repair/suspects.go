@@ -8,11 +8,11 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// suspectsTurn is how long the suspects may keep a survey, and its repairs, waiting.
+// suspectsTurn is how long the suspects may keep a scan, and its repairs, waiting.
 const suspectsTurn = 10 * time.Second
 
 // suspectQueue is one leader's way round the slabs that a reader, a seal or the
-// scrub has complained about.
+// scrub has reported.
 type suspectQueue struct {
 	after uint64
 	// left counts those that stay suspects in this round, and leftBefore in the last.
@@ -32,7 +32,7 @@ func (r *Repairer) hasSuspects(shard uint32) bool {
 	return len(answer.GetSlabs()) > 0
 }
 
-// examineSuspects verifies and mends the next few suspects. It reports whether the
+// examineSuspects verifies and repairs the next few suspects. It reports whether the
 // shard's health has changed.
 func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *suspectQueue) bool {
 	answer, err := r.Meta.Ask(ctx, shard, suspectsQuery(queue.after))

@@ -5,11 +5,11 @@ import (
 	"slices"
 )
 
-// mostWaiting bounds the repairs that one survey leads to, and so its memory, at
+// mostWaiting bounds the repairs that one scan leads to, and so its memory, at
 // a few MiB. It is several times what a shard has on one store of a large cluster.
 const mostWaiting = 1 << 17
 
-// waitingList holds slabs to mend by their ids alone: a record may be hours old by its turn.
+// waitingList holds slabs to repair by their ids alone: a record may be hours old by its turn.
 type waitingList []waiter
 
 type waiter struct {
@@ -23,7 +23,7 @@ func (l *waitingList) add(p checkedSlab) {
 	}
 }
 
-// order puts the most endangered first, and leaves the least so to the next survey.
+// order puts first those that tolerate the fewest failures, and leaves the safest to the next scan.
 func (l *waitingList) order() {
 	slices.SortFunc(*l, func(a, b waiter) int {
 		return cmp.Or(cmp.Compare(a.failuresTolerated, b.failuresTolerated), cmp.Compare(a.slab, b.slab))

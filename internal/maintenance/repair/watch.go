@@ -9,11 +9,11 @@ import (
 
 const (
 	checkPause = 500 * time.Millisecond
-	// Surveys are repeated this often, or up to ten times less often if they are
-	// slow. No more: a survey also seems slow when its node was paused.
+	// Scans are repeated this often, or up to ten times less often if they are
+	// slow. No more: a scan also seems slow when its node was paused.
 	troubledScanPause = 3 * time.Second
 	quietScanPause    = 30 * time.Second
-	// handover is how long a former leader's survey stands in for its successor's.
+	// handover is how long a former leader's scan stands in for its successor's.
 	handover = 5 * time.Second
 	// repairsPerCheck bounds the repairs between two looks at the roster and the suspects.
 	repairsPerCheck = 1024
@@ -29,7 +29,7 @@ type watch struct {
 
 	scannedAt          topology
 	scanTook, nextScan time.Duration
-	// waiting is what the last survey found to mend, and has not been tried yet.
+	// waiting is what the last scan found to repair, and has not been tried yet.
 	waiting     waitingList
 	repairedAny bool
 	moves       mover
@@ -116,12 +116,12 @@ func (w *watch) scanAnew(ctx context.Context, now topology) error {
 	return nil
 }
 
-// postpone puts off the next survey by a pause, or by so many times what the last one took.
+// postpone puts off the next scan by a pause, or by so many times what the last one took.
 func (w *watch) postpone(pause, scans time.Duration) {
 	w.nextScan = w.Runtime.Elapsed() + min(max(pause, scans*w.scanTook), 10*pause)
 }
 
-// repairNext mends the slabs at the head of the waiting list.
+// repairNext repairs the slabs at the head of the waiting list.
 func (w *watch) repairNext(ctx context.Context) {
 	repaired := w.repairAll(ctx, w.waiting.take(repairsPerCheck))
 	w.repairedAny = w.repairedAny || repaired > 0
@@ -132,7 +132,7 @@ func (w *watch) repairNext(ctx context.Context) {
 	case w.repairedAny:
 		w.nextScan = 0
 	default:
-		// Moves are made between surveys, so repairs that failed must not use up the pause.
+		// Moves are made between scans, so repairs that failed must not use up the pause.
 		w.postpone(troubledScanPause, 10)
 	}
 }

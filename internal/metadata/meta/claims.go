@@ -17,7 +17,7 @@ const (
 	ClaimLength = 20 * time.Second
 	maxClaim    = 1024
 
-	// A read that had to fetch this many staged pieces moves its file to the front.
+	// A read that had to fetch this many staged extents moves its file to the front.
 	scatteredRead = 128
 	maxWanted     = 256
 )

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// doubtAfter without an answer from the root group, a node doubts its roster.
+	// doubtAfter is how long the root group may be silent before a node doubts its roster.
 	doubtAfter  = 250 * time.Millisecond
 	seekTimeout = time.Second
 	// A root group that stays away is more likely down than elsewhere, and a

@@ -15,7 +15,7 @@ func (c *Client) Heartbeat(ctx context.Context, describe func() *roster.Node) {
 	heartbeat := func() {
 		// Only the leader can record a change, such as that the node is not down after all.
 		if account := describe(); !c.heartbeatThroughRelay(ctx, account) || !c.Roster().Reflects(account) {
-			_ = c.fetchRoster(ctx, account) // The next beat is the retry.
+			_ = c.fetchRoster(ctx, account) // The next heartbeat is the retry.
 		}
 	}
 	task.All(c.rt,
@@ -57,7 +57,7 @@ func (c *Client) proposeToRoot(ctx context.Context, command *roster.Command) (re
 	return response, repeated, err
 }
 
-// roster takes heartbeats, and answers with the news.
+// roster takes heartbeats, and answers with a roster delta.
 func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response, error) {
 	s.relocations.hear(request.Node, s.client.Roster())
 	var view *raftgroup.View

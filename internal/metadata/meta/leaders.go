@@ -15,14 +15,14 @@ import (
 // can compare it with the other leaders. A node that they often find late says so
 // in its heartbeat, and leads nothing for a while.
 const (
-	// A check is bad if there were complaints of one commit in health.LateOdds. That takes fewestCommits to tell,
-	// and enoughCommits to rule out; until either, the commits gather from check to check. Several bad
-	// ones with no good one in between tell a sick machine from a collection or a change of leader.
+	// A check is bad if one commit in LateOdds was reported late, out of at least fewestCommits. It is good
+	// if fewer were, out of enoughCommits. Otherwise its commits count towards the next check. It takes badChecks
+	// with no good one in between to tell a sick machine from a garbage collection or a change of leader.
 	fewestCommits, enoughCommits, badChecks = health.LateOdds, 5 * health.LateOdds, 3
 	// cooldownChecks is how long the node then leaves the leading to others.
 	cooldownChecks = 120
-	// At a peak the whole queue forms at one leader, however sound, and its rest would cost a share
-	// of the throughput. So one of fewMetas is judged only under a light load, in commands and queries a check.
+	// At a peak the whole queue forms at one leader, however sound, and its cooldown would cost a share
+	// of the throughput. So with only fewMetas, a node is judged only up to lightLoad commands and queries a check.
 	fewMetas, lightLoad = 3, 1000
 )
 
@@ -41,7 +41,7 @@ func (s *slowLeader) note(late int) {
 }
 
 // check comes about once a second. It judges the commits that have gathered.
-func (s *slowLeader) check() (restBegins bool) {
+func (s *slowLeader) check() (cooldownBegins bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch s.cooldown = max(s.cooldown-1, 0); {
@@ -53,13 +53,13 @@ func (s *slowLeader) check() (restBegins bool) {
 		return false
 	}
 	if s.bad >= badChecks {
-		restBegins, s.cooldown, s.bad = s.cooldown == 0, cooldownChecks, 0
+		cooldownBegins, s.cooldown, s.bad = s.cooldown == 0, cooldownChecks, 0
 	}
 	s.commits, s.late = 0, 0
-	return restBegins
+	return cooldownBegins
 }
 
-// reset forgets the complaints. A rest that has begun goes on.
+// reset forgets the late reports. A cooldown that has begun goes on.
 func (s *slowLeader) reset() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -95,8 +95,8 @@ func (s *Server) spreadLeaders() {
 	}
 }
 
-// nextLeader is a group's first replica, unless that is behind or excused. Then it is
-// the present leader, unless that is excused too.
+// nextLeader is a group's first replica, unless that is behind, or excused because it is slow.
+// Then it is the present leader, unless that is excused too.
 func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []uint64) uint64 {
 	metas := current.WithRole(config.Meta)
 	slow := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !n.Slow || n.Down })

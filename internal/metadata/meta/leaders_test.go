@@ -15,12 +15,12 @@ func TestWhoShouldLead(t *testing.T) {
 		slow, caughtUp []uint64
 		leader, want   uint64
 	}{
-		"the first":                    {nil, []uint64{1, 2, 3}, 2, 1},
-		"not while it is behind":       {nil, []uint64{2, 3}, 3, 3},
-		"not while it is sluggish":     {[]uint64{1}, []uint64{1, 2, 3}, 3, 3},
-		"a sluggish leader hands over": {[]uint64{1, 2}, []uint64{1, 2, 3}, 1, 3},
-		"but to nobody who is behind":  {[]uint64{1}, []uint64{1}, 1, 1},
-		"nor when many are sluggish":   {[]uint64{1, 7, 8}, []uint64{1, 2, 3}, 1, 1},
+		"the first":                   {nil, []uint64{1, 2, 3}, 2, 1},
+		"not while it is behind":      {nil, []uint64{2, 3}, 3, 3},
+		"not while it is slow":        {[]uint64{1}, []uint64{1, 2, 3}, 3, 3},
+		"a slow leader hands over":    {[]uint64{1, 2}, []uint64{1, 2, 3}, 1, 3},
+		"but to nobody who is behind": {[]uint64{1}, []uint64{1}, 1, 1},
+		"nor when many are slow":      {[]uint64{1, 7, 8}, []uint64{1, 2, 3}, 1, 1},
 	} {
 		current := &roster.Roster{Groups: []*roster.Group{{Replicas: []uint64{1, 2, 3}}}}
 		for id := uint64(1); id <= 8; id++ {
@@ -57,7 +57,7 @@ func TestOneOfThreeIsExcusedButNotTwo(t *testing.T) {
 			current.Nodes = append(current.Nodes, &roster.Node{Id: id, Name: fmt.Sprint(id), Role: string(config.Meta), Slow: i < slow})
 		}
 		if got := nextLeader(current, 0, 1, []uint64{1, 2, 3}); got != want {
-			t.Errorf("with %d sluggish: node %d, want %d", slow, got, want)
+			t.Errorf("with %d slow: node %d, want %d", slow, got, want)
 		}
 	}
 }

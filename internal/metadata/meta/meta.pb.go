@@ -517,7 +517,7 @@ func (x *SuccessorRequest) GetLeader() uint64 {
 	return 0
 }
 
-// WatchRequest is a look that first waits, for a while, for the file to leave a version.
+// WatchRequest is a file query that first waits, for a while, for the file to leave a version.
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FileQuery     *catalog.FileQuery     `protobuf:"bytes,1,opt,name=file_query,json=fileQuery,proto3" json:"file_query,omitempty"`
@@ -1000,7 +1000,7 @@ func (x *MetaAddresses) GetTargets() []string {
 	return nil
 }
 
-// RefreshCordonsRequest asks a shard's leader to bar the stores that the newest roster bars.
+// RefreshCordonsRequest asks a shard's leader to cordon the stores that the newest roster cordons.
 type RefreshCordonsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`

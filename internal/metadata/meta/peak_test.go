@@ -34,7 +34,7 @@ func TestThreeSoundNodesKeepTheirGroupsAtTheirPeak(t *testing.T) {
 						}
 					}
 				})
-				c.Check(coolingDownIn(c) == nil, "resting: %v", coolingDownIn(c))
+				c.Check(coolingDownIn(c) == nil, "cooling down: %v", coolingDownIn(c))
 			})
 		})
 	}

@@ -14,7 +14,7 @@ import (
 // A timeout cannot tell a leader that is dead from one that is slow, and to send a slow
 // leader the same request again makes it slower. So a client whose answer is late probes:
 // it asks the node whether it is still working on the request. Each yes restarts the
-// timeout. A node that is dead, cut off or has lost the request says no yes, and is
+// timeout. A node that is dead, cut off or has lost the request never says yes, and is
 // given up as soon as it would be without probes. One that is too starved even to answer a
 // probe in time gets the request again, but recognizes it by its number and does not redo it.
 const (

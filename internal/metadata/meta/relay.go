@@ -9,13 +9,13 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// Heartbeats are dealt among the meta nodes, and each relays its share to the root
+// Heartbeats are spread over the meta nodes, and each relays its share to the root
 // group's leader in a few batches a second. A relay answers only with the leader's
 // answer. So a node knows that the leader has heard it, or else tells the leader itself,
 // and no fault of a relay can look like the death of its nodes.
 const (
 	relayPace = 200 * time.Millisecond
-	// heartbeatTimeout is all that a silent relay, or a silent replica, can add to the time between two beats.
+	// heartbeatTimeout is all that a silent relay, or a silent replica, can add to the time between two heartbeats.
 	heartbeatTimeout = 700 * time.Millisecond
 	maxRelayed       = 16 << 10
 
@@ -27,12 +27,12 @@ var relayLimits = task.BatchLimits{
 	Workers: 1, BatchWeight: maxRelayed, QueueWeight: maxRelayed, Pace: func(int) time.Duration { return relayPace },
 }
 
-// heartbeatThroughRelay reports whether the root group's leader has heard the beat and answered.
+// heartbeatThroughRelay reports whether the root group's leader has heard the heartbeat and answered.
 func (c *Client) heartbeatThroughRelay(ctx context.Context, account *roster.Node) bool {
 	known := c.Roster()
 	metas := known.WithRole(config.Meta)
 	relay := metas[account.Id%uint64(len(metas))]
-	// Meta nodes are few, and their beats also tell each other of new addresses.
+	// Meta nodes are few, and their heartbeats also tell each other of new addresses.
 	return account.Role != string(config.Meta) && !relay.Down && known.Reflects(account) && c.heartbeatThrough(ctx, relay.Target(), account)
 }
 
@@ -84,7 +84,7 @@ func (s *Server) relay(ctx context.Context, request *RosterRequest) (*Response, 
 	return response, nil
 }
 
-// passOn asks for the news since the oldest of the senders' versions, which brings all of them up to date.
+// passOn asks for the roster delta since the oldest of the senders' versions, which brings all of them up to date.
 func (s *Server) passOn(_ int, heartbeats []*relayedHeartbeat) {
 	request := &RosterRequest{Version: heartbeats[0].request.Version}
 	for _, heartbeat := range heartbeats {

@@ -21,7 +21,7 @@ type RosterCache struct {
 	Dir    disk.Dir
 }
 
-// Load gives the client the roster that was kept, if there is one. It comes before any Keep.
+// Load gives the client the roster that was kept, if there is one. It comes before any Save.
 func (c *RosterCache) Load() error {
 	defer func() { c.Client.kept.Store(c.Client.Roster()) }()
 	content, err := disk.ReadFile(c.Dir, rosterCacheFile)

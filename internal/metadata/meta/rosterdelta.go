@@ -15,7 +15,7 @@ type rosterDeltas struct {
 	changedAt []uint64
 }
 
-// follow returns the news of a later roster. The receiver may be nil.
+// follow returns the deltas of a later roster. The receiver may be nil.
 func (d *rosterDeltas) follow(later *roster.Roster) *rosterDeltas {
 	unchanged := map[*roster.Node]uint64{}
 	if d != nil {

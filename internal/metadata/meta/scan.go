@@ -97,7 +97,7 @@ func (s *Server) scan(ctx context.Context, request *ScanRequest) (*Response, err
 // ErrScanLost means that a scan's leader is gone. The layout must be read anew.
 var ErrScanLost = errors.New("the view that a layout was being read from is gone")
 
-// Scan visits all pages of a look. They come from one log index.
+// Scan visits all pages of a file query. They come from one log index.
 func (c *Client) Scan(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, visit func(*catalog.Answer) error) error {
 	request := &ScanRequest{Shard: shard, FileQuery: fileQuery.CloneVT()}
 	for {

@@ -78,8 +78,8 @@ func cordonCommand(current *roster.Roster) *catalog.Command {
 	return &catalog.Command{Kind: &catalog.Command_CordonStores{CordonStores: cordoned}}
 }
 
-// RefreshCordons has a shard's leader look up which stores are barred. It serves writers,
-// which may not say so themselves: one of them could then bar every store for good.
+// RefreshCordons has a shard's leader look up which stores are cordoned. It serves writers,
+// which may not say so themselves: one of them could then cordon every store for good.
 func (c *Client) RefreshCordons(ctx context.Context, shard uint32) error {
 	_, _, err := c.call(ctx, shard, cordonsRoute, &RefreshCordonsRequest{Shard: shard}, attemptTimeout)
 	return err

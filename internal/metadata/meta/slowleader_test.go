@@ -86,8 +86,8 @@ func playTrials(t *testing.T, trials map[string]trial) {
 			rig.Play(t, c.shape, func(cluster *rig.Cluster) {
 				c.run(cluster)
 				coolingDown := coolingDownIn(cluster)
-				cluster.Check(slices.Equal(coolingDown, c.coolingDown), "resting: %v", coolingDown)
-				cluster.Until("the resting to lead nothing", 5*time.Second, func() bool {
+				cluster.Check(slices.Equal(coolingDown, c.coolingDown), "cooling down: %v", coolingDown)
+				cluster.Until("the slow nodes to lead nothing", 5*time.Second, func() bool {
 					list, err := cluster.Operator().List(context.Background())
 					return err == nil && !slices.ContainsFunc(list.Nodes, func(n members.Member) bool { return n.Leads > 0 && slices.Contains(coolingDown, n.Name) })
 				})

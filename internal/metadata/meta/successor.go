@@ -17,7 +17,7 @@ const (
 	probeGrace = 50 * time.Millisecond
 	// unheardFor is how long the node must have answered nothing at all.
 	unheardFor = attemptTimeout - probeTime - 2*probeGrace
-	// successorPause lies between the replica's looks. Few clients wait, and only while a node is silent.
+	// successorPause lies between the replica's checks for a new leader. Few clients wait, and only while a node is silent.
 	successorPause = 20 * time.Millisecond
 )
 

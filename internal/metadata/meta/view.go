@@ -97,7 +97,7 @@ func (s *Server) fillIn(ctx context.Context, view shardView, class queryClass, q
 }
 
 // Local is what background work on a meta node may ask of that node's own replicas. Neither
-// method blocks or sends a message.
+// method sends a message. Peek may wait briefly, until the shard's applied changes have been written back.
 type Local interface {
 	Leading(group uint32) (term uint64, ok bool)
 	Peek(shard uint32, query *catalog.Query) (answer *catalog.Answer, leading bool)

@@ -85,7 +85,7 @@ func (s *Server) watch(ctx context.Context, request *WatchRequest) (*Response, e
 	return &Response{Answers: answers}, nil
 }
 
-// Watch is a look at a file by its id, made once the file has left a version or
+// Watch is a query for a file by its id, made once the file has left a version or
 // a little time has passed.
 func (c *Client) Watch(ctx context.Context, fileQuery *catalog.FileQuery, version uint64) (*catalog.Answer, error) {
 	shard := entry.ShardOf(fileQuery.Target.Pointer.File)

@@ -98,7 +98,7 @@ func (s *Server) compare(_ context.Context, request *CompareRequest) (*Compariso
 	return &Comparison{Current: current, Outdated: outdated}, nil
 }
 
-// witness is what one boot of a store has last answered.
+// witness is what one incarnation of a store has last answered.
 type witness struct {
 	store  *roster.Node
 	seen   *timeline.Points

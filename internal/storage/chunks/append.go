@@ -17,7 +17,7 @@ const (
 	// Yielding syncs small slices one by one. Users' fsyncs queue behind whatever the
 	// disk has been given, and so are never behind much.
 	Yielding
-	// Freeing is Full, and goes on into the reserves of full stores.
+	// Freeing is Full, and goes on into the emergency space of full stores.
 	Freeing
 )
 

@@ -9,7 +9,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// attempt is one attempt to append some chunks to all copies of one slab.
+// attempt is one try of a hedged write: it appends some chunks to all copies of one slab.
 type attempt struct {
 	slab   *openSlab
 	chunks []*catalog.NewChunk
@@ -50,7 +50,7 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pa
 	return f
 }
 
-// answered reports whether this is the answer that ends the flight.
+// answered reports whether this is the answer that ends the attempt.
 func (a *attempt) answered(name string, err error) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()

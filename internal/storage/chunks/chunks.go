@@ -1,6 +1,6 @@
 // Package chunks moves bytes to and from the stores, for gateways and repackers
-// alike. It writes three fsynced copies and reads any one, or does the like with
-// stripes, and in both directions goes around a store that is slow, dead or wrong.
+// alike. It writes three fsynced copies and reads any one, or does the like with erasure-coded
+// stripes. Hedged writes and hedged reads go around a store that is slow, dead or wrong.
 package chunks
 
 import (
@@ -56,7 +56,7 @@ type Client struct {
 	places *lru.Cache[uint64, []*catalog.Copy]
 	// suspected holds when each slab was last reported to repair.
 	suspected *lru.Cache[uint64, time.Duration]
-	// refreshed holds when each slab that reads go around a store of was last looked up.
+	// refreshed holds when each slab with an unreachable store was last looked up.
 	refreshed *lru.Cache[uint64, time.Duration]
 	gone      *lru.Cache[uint64, struct{}]
 }

@@ -1,4 +1,4 @@
 package chunks
 
-// StagingSlabAge is how long a lane writes one staging slab.
+// StagingSlabAge is how long a slab writer writes one staging slab.
 const StagingSlabAge = stagingSlabAge

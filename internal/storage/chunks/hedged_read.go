@@ -7,7 +7,7 @@ import (
 	"fernhill.example/quarry/internal/storage/store"
 )
 
-// hedgedRead asks copies of one slab for the same spans, each in the background.
+// hedgedRead asks copies of one slab for the same spans, each in the background. Its caller decides when to ask one more.
 type hedgedRead struct {
 	slab             uint64
 	offsets, lengths []int64

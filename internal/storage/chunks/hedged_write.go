@@ -20,24 +20,24 @@ const (
 	mostFullRefusals = 16
 )
 
-// hedgedWrite is one write of a lane. It starts with a flight to the current slab, and
-// adds one to a new slab whenever a flight fails or a store is slow.
+// hedgedWrite is one write of a slab writer. It starts with an attempt to the current slab, and
+// adds one to a new slab whenever an attempt fails or a store is slow.
 type hedgedWrite struct {
 	*SlabWriter
 	payloads [][]byte
 	pace     Pace
 
 	attempts []*attempt
-	// failure is the last, of a flight or of opening a slab for one.
+	// failure is the latest error of an attempt, or of opening a slab for one.
 	failure                        error
 	backoff                        task.Backoff
 	fullRefusals, timeouts, hedges int
 }
 
-// run returns the first flight to land, and gives up the others' new slabs.
+// run returns the first attempt to succeed, and gives up the others' new slabs.
 func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 	c, failed := w.client, task.NewSignal()
-	// A landing ends the context, and so the wait for a slab that is no longer needed.
+	// A success ends the context, and so the wait for a slab that is no longer needed.
 	ctx, end := c.rt.WithTimeout(ctx, retryTimeout)
 	defer func() {
 		end()
@@ -58,10 +58,11 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 	w.backoff = task.Backoff{First: time.Millisecond, Longest: time.Second}
 	for slow := slowAfter(storedLength(w.payloads)); ; {
 		if len(w.attempts) > 0 && !c.rt.Wait(ctx, failed, slow) && ctx.Err() == nil {
-			w.avoidStragglers(w.attempts[len(w.attempts)-1])
+			waiting, _ := w.attempts[len(w.attempts)-1].state()
+			c.picker.Avoid(waiting...)
 			slow, w.timeouts = 2*slow, w.timeouts+1
 		}
-		ended := ctx.Err() // This comes first, or a landing in between would pass for the end of patience.
+		ended := ctx.Err() // This comes first, or a success in between would pass for the timeout.
 		if finished := w.takeFinished(); finished != nil {
 			return finished, nil
 		}
@@ -118,7 +119,7 @@ func (w *hedgedWrite) discard(f *attempt) {
 	}
 }
 
-// pickStores returns where the next flight could go, or nil if those under way are the only hope.
+// pickStores returns where the next attempt could go, or nil if those under way are the only hope.
 func (w *hedgedWrite) pickStores(ctx context.Context) ([]string, error) {
 	c := w.client
 	if w.fullRefusals >= mostFullRefusals && len(w.attempts) == 0 {
@@ -126,7 +127,7 @@ func (w *hedgedWrite) pickStores(ctx context.Context) ([]string, error) {
 	}
 	stores := c.picker.Pick(w.code, w.code.Width())
 	if silent := w.stragglers(); w.timeouts > 1 && silent != nil {
-		// A detour may lead to a store that refuses at once, so only waiting earns another.
+		// A hedge may lead to a store that refuses at once, so only waiting earns another.
 		if stores = nil; w.hedges < w.timeouts {
 			stores, w.hedges = c.picker.PickAround(w.code, silent), w.hedges+1
 		}
@@ -149,7 +150,7 @@ func (w *hedgedWrite) pickStores(ctx context.Context) ([]string, error) {
 	return stores, nil
 }
 
-// mayAdd bounds a write's flights. Where all stores are busy, more than a few would only
+// mayAdd bounds a write's attempts. Where all stores are busy, more than a few would only
 // add to that. But a few may each have met a silent store: then every timeout, twice as
 // long as the last, earns one more, to stores that have given no trouble.
 func (w *hedgedWrite) mayAdd(stores []string) bool {
@@ -157,7 +158,7 @@ func (w *hedgedWrite) mayAdd(stores []string) bool {
 	return len(w.attempts) < usualAttempts || len(w.attempts) <= w.timeouts && !slices.ContainsFunc(stores, troubled)
 }
 
-// stragglers returns the stores that a flight waits for although another has answered it.
+// stragglers returns the stores that an attempt waits for although another has answered it.
 func (w *hedgedWrite) stragglers() (silent []string) {
 	for _, f := range w.attempts {
 		if waiting, _ := f.state(); len(waiting) < len(f.slab.record.Copies) {
@@ -165,14 +166,6 @@ func (w *hedgedWrite) stragglers() (silent []string) {
 		}
 	}
 	return silent
-}
-
-// avoidStragglers has the stores avoided that a flight is still waiting for.
-func (w *hedgedWrite) avoidStragglers(f *attempt) {
-	waiting, _ := f.state()
-	for _, name := range waiting {
-		w.client.picker.Avoid(name)
-	}
 }
 
 func storedLength(payloads [][]byte) (length int) {

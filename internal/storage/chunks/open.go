@@ -17,12 +17,12 @@ import (
 type openSlab struct {
 	record *catalog.Slab
 	client *Client
-	// expectedBytes is the length of the slab that its lane wrote before.
+	// expectedBytes is the length of the slab that its writer wrote before.
 	expectedBytes int64
-	// length and chunks belong to the lane that writes the slab.
+	// length and chunks belong to its SlabWriter.
 	length int64
 	chunks int
-	// users counts the lane, and the writes whose commit is not over.
+	// users counts the slab writer, and the writes whose commit is not over.
 	users atomic.Int64
 }
 
@@ -48,7 +48,7 @@ func (s *openSlab) reportLength() {
 
 // open records a new slab in its home shard, before any byte of it is written.
 // With home zero any shard will do, and the first to answer decides. One that is late may be
-// electing a leader, so another is asked; but it is not given up, as all may be as slow.
+// electing a leader, so the call is hedged in another. The first goes on, as all may be as slow.
 func (w *SlabWriter) open(ctx context.Context, stores []string) (slab *openSlab, err error) {
 	c := w.client
 	if w.home != 0 {

@@ -11,8 +11,8 @@ import (
 	"fernhill.example/quarry/internal/storage/store"
 )
 
-// readCopies asks one copy after another, the next as soon as the last has failed
-// or is slow. It returns the parts that none of them had intact.
+// readCopies is a hedged read: it asks one copy after another, the next as soon as the last
+// has failed or is slow. It returns the parts that none of them had intact.
 func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts []Part) (_ []Part, err error) {
 	id, bytes := parts[0].Chunk.Slab, 0
 	offsets, lengths := make([]int64, len(parts)), make([]int64, len(parts))

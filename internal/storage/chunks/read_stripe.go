@@ -96,9 +96,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		}
 		if !c.rt.Wait(ctx, q.arrived, timeout) {
 			if ctx.Err() == nil {
-				for _, name := range waiting {
-					c.picker.Avoid(name)
-				}
+				c.picker.Avoid(waiting...)
 			}
 			count = asked + max(r.needed-r.answers(), 1)
 			continue

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// LongestSlabAge bounds how long a lane keeps writing one slab. Until the
+	// LongestSlabAge bounds how long a SlabWriter keeps to one slab. Until the
 	// slab is fenced it can be neither repaired nor rid of aborted repacks.
 	LongestSlabAge = 30 * time.Second
 	stagingSlabAge = 10 * time.Second
@@ -22,7 +22,7 @@ const (
 )
 
 // SlabWriter writes one slab after another, one batch of chunks at a time. So the
-// copies of a slab are equal up to its last acknowledged chunk, and a lane that
+// copies of a slab are equal up to its last acknowledged chunk, and a writer that
 // meets trouble just leaves the slab: nobody has to agree on what follows there.
 type SlabWriter struct {
 	client *Client
@@ -36,24 +36,24 @@ type SlabWriter struct {
 	current *openSlab
 	// lastBytes is the length of the slab before.
 	lastBytes int64
-	// left is closed when the lane leaves the current slab.
+	// left is closed when the slab writer leaves the current slab.
 	left chan struct{}
 }
 
-// NewSlabWriter returns a lane for slabs of one kind, recorded in the given shard, or
+// NewSlabWriter returns a writer for slabs of one kind, recorded in the given shard, or
 // with zero in any.
 func (c *Client) NewSlabWriter(kind catalog.SlabKind, home uint32) *SlabWriter {
 	return &SlabWriter{client: c, kind: kind, home: home, turn: flow.NewSemaphore(c.rt, 1)}
 }
 
-// NewPackWriter returns a lane for a repacker's output in a shard.
+// NewPackWriter returns a writer for a repacker's output in a shard.
 func (c *Client) NewPackWriter(code entry.Code, home uint32) *SlabWriter {
 	slabWriter := c.NewSlabWriter(catalog.SlabKind_SLAB_KIND_PACK, home)
 	slabWriter.code = code
 	return slabWriter
 }
 
-// NewUploadWriter returns a lane for a long body that will probably be committed in the given shard.
+// NewUploadWriter returns a writer for a long body that will probably be committed in the given shard.
 func (c *Client) NewUploadWriter(destination uint32) *SlabWriter {
 	slabWriter := c.NewSlabWriter(catalog.SlabKind_SLAB_KIND_UPLOAD, 0)
 	slabWriter.destination = destination
@@ -124,7 +124,7 @@ func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pa
 	return written, nil
 }
 
-// Close leaves the current slab. The lane may be used again.
+// Close leaves the current slab. The writer may be used again.
 func (w *SlabWriter) Close() {
 	turn, _ := w.turn.Acquire(context.Background(), flow.NoKey, 1) // Only its context could end the wait.
 	defer turn.Release()

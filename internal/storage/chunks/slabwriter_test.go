@@ -162,7 +162,7 @@ func TestAHedgeOnABusyClusterCostsOneCommit(t *testing.T) {
 			}
 			c.Check(opening < 2*commit+50*time.Millisecond, "replacing an old slab took %v of simulated time", opening)
 			if !slices.ContainsFunc(slabs.written, func(slab uint64) bool { return slab != slabs.written[0] }) {
-				opening = 0 // The next slab avoided the paused store, so there was no detour to pay for as well.
+				opening = 0 // The next slab avoided the paused store, so there was no hedge to pay for as well.
 			}
 			c.Check(took-opening < 4*commit+50*time.Millisecond, "a write waited %v of simulated time", took)
 			total += took
@@ -181,7 +181,7 @@ func TestNoHedgeCostsASecondCommit(t *testing.T) {
 			c.CommitDelay = commit
 			const file = "default/log"
 			slowestAppend(c, file, 100)
-			// A write that finds its slab too old pays for a new one even without a detour.
+			// A write that finds its slab too old pays for a new one even without a hedge.
 			c.Until("a new slab", time.Minute, func() bool { return slowestAppend(c, file, 1) > 2*commit })
 			slowestAppend(c, file, history)
 			c.Processes[c.Stores(file)[0]].Pause()
@@ -191,7 +191,7 @@ func TestNoHedgeCostsASecondCommit(t *testing.T) {
 	}
 }
 
-// No rack explains these silences, so one detour after another may meet another of them.
+// No rack explains these silent stores, so one hedge after another may meet another of them.
 func TestAWriteGoesOnPastThreeSilentStores(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 30}, func(c *rig.Cluster) {
 		silent := 0

@@ -6,7 +6,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// A full store keeps a reserve. While users' writes find room elsewhere it is left
+// A full store keeps emergency space. While users' writes find room elsewhere it is left
 // alone. Once they do not, repacks use it to empty slabs, which is the only way out.
 
 // Full reports whether full disks leave no place for a user's write.
@@ -20,7 +20,7 @@ func Full(current *roster.Roster) bool {
 
 func hasReserve(n *roster.Node) bool { return n.Serving() && n.InService() }
 
-// PickReserves is the last resort after PickAny, for a write that may use the reserves.
+// PickReserves is the last resort after PickAny, for a write that may use the emergency space.
 func (p *Picker) PickReserves(code entry.Code) []string {
 	return p.pick(code, code.Width(), nil, hasReserve)
 }

@@ -34,7 +34,7 @@ const (
 	longestAvoidance  = 16 * time.Second
 )
 
-// Picker knows the stores, and how they have lately treated this process.
+// Picker knows the stores, and keeps a circuit breaker for each.
 type Picker struct {
 	rt       task.Runtime
 	roster   func() *roster.Roster
@@ -52,8 +52,8 @@ func NewPicker(rt task.Runtime, current func() *roster.Roster) *Picker {
 	return &Picker{rt: rt, roster: current, breakers: health.NewBreakers[string](rt, shortestAvoidance, longestAvoidance)}
 }
 
-// Avoid opens the circuit breaker of a store that was slow, or failed.
-func (p *Picker) Avoid(store string) { p.breakers.Trip(store) }
+// Avoid opens the circuit breakers of stores that were slow, or failed.
+func (p *Picker) Avoid(stores ...string) { p.breakers.Trip(stores...) }
 
 // Responsive reports whether a store is expected to answer promptly.
 func (p *Picker) Responsive(store string) bool { return p.responsive(p.roster().Node(store)) }
@@ -127,7 +127,7 @@ func (p *Picker) pick(code entry.Code, count int, kept []string, usable func(*ro
 		most = p.copiesPerRack
 	}
 	if slices.ContainsFunc(kept, func(name string) bool { return inRack[p.ringsOf.Node(name).GetRack()] > most }) {
-		most = code.Width() // The stripe dates from when there was one rack, and must still be mended.
+		most = code.Width() // The stripe dates from when there was one rack, and must still be repaired.
 	}
 	for sharing := 1; sharing <= most; sharing++ {
 		for i := range ring {

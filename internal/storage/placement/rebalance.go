@@ -33,7 +33,7 @@ type Usage struct {
 }
 
 // PlanRebalance returns the round that follows the last, for stores sorted by name.
-// It has no tilts if they are all about equally full.
+// It has no imbalances if they are all about equally full.
 func PlanRebalance(last *roster.Rebalance, stores []Usage) *roster.Rebalance {
 	next := &roster.Rebalance{Round: last.GetRound() + 1}
 	var begin, goOn bool

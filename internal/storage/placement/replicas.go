@@ -121,7 +121,7 @@ func (p *groupPlan) even(g *roster.Group) []uint64 {
 		choices = append(choices, p.additions(fewer, g)...)
 	}
 	best := p.best(choices)
-	// The newcomer's count lacks this group. If it is only one lower, the move would be undone.
+	// The receiving node's count lacks this group. If it is only one lower, the move would be undone.
 	if best == nil || cmp.Or(cmp.Compare(p.crowding(best), p.crowding(g.Replicas)), cmp.Compare(p.load(best)+1, p.load(g.Replicas))) >= 0 {
 		return nil
 	}

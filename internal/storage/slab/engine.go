@@ -33,7 +33,7 @@ type Engine struct {
 	directorySyncs atomic.Uint64 // How many have begun.
 }
 
-// Open takes stock of the directory, and removes what a crash left half made.
+// Open indexes the copies in the directory, and removes what a crash left half made.
 func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	e := &Engine{dir: dir, logger: logger, index: newIndex(), directoryTurn: flow.NewSemaphore(rt, 1)}
 	e.freer = newFreer(rt, dir, e.hasRoom)

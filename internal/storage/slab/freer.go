@@ -13,7 +13,7 @@ const (
 	freedAtOnceBytes = 256 << 10
 	freeStepBytes    = 4 << 20
 	// After each step the disk is left alone for up to freeIdleFactor times as long as the
-	// step took. The rest shrinks to nothing as the queue fills, so freeing keeps up.
+	// step took. That pause shrinks to nothing as the queue fills, so freeing keeps up.
 	freeIdleFactor = 10
 	// The queue counts steps, which bounds its bytes and its open files alike.
 	mostQueuedSteps = 1024
@@ -58,7 +58,7 @@ func (f *freer) remove(name string) error {
 	return err
 }
 
-// cut shortens a file for a caller who waits, and so rests only as long as each step took.
+// cut shortens a file for a caller who waits, and so pauses only as long as each step took.
 func (f *freer) cut(file disk.File, size, length int64) error {
 	for size > length {
 		began := f.rt.Elapsed()

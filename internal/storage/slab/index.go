@@ -12,12 +12,12 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-// rememberedCopies bounds each of the ledger's two memories. A copy that drops
+// rememberedCopies bounds each of the index's two memories. A copy that drops
 // out of the growing ones refuses its next append. One that drops out of the
 // closed ones can be created again by a very late writer, and is then swept.
 const rememberedCopies = 1 << 16
 
-// indexedCopy is one copy in the ledger.
+// indexedCopy is one copy in the index.
 type indexedCopy struct {
 	id ID
 	// length is entry.Growing from the copy's first append until it is sealed, or after a
@@ -53,7 +53,7 @@ type index struct {
 	inventoryDigests map[uint32]*entry.InventoryDigest
 	// growing holds the end of each copy that takes appends. A restart empties
 	// it on purpose: a crash may have torn a copy's deferred appends and kept
-	// its size, and a synced append behind them would vouch for the lot.
+	// its size, and a synced append behind them would make them pass for durable.
 	growing *simplelru.LRU[ID, int64]
 	closed  *simplelru.LRU[ID, struct{}]
 }

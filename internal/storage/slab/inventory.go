@@ -69,7 +69,7 @@ func (e *Engine) InventoryDigest(home uint32) (entry.InventoryDigest, error) {
 	return e.index.inventoryDigest(home), e.inService()
 }
 
-// Recount brings the ledger into line with the directory, in case files were added,
+// Recount brings the index into line with the directory, in case files were added,
 // cut or removed behind the engine's back. It calls pace before it looks at each.
 func (e *Engine) Recount(ctx context.Context, pace func() error) error {
 	known := e.Copies()

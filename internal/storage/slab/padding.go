@@ -17,7 +17,7 @@ import (
 //
 //	| frames | padding |
 //
-// The ledger knows where the frames end. An empty marker file beside the copy tells a
+// The index knows where the frames end. An empty marker file beside the copy tells a
 // restarted engine to look for that place. Sealing cuts off the padding and removes the marker.
 
 const (

@@ -4,7 +4,7 @@ import "fernhill.example/quarry/internal/base/disk"
 
 // A repack must write before it can free, so a disk counts as full well before its end:
 //
-//	| copies | free | booked for staged bytes | reserve | for sealing and deleting |
+//	| copies | free | reserved for staged bytes | emergency space | for sealing and deleting |
 
 // SpaceClass is what a write asks of the disk.
 type SpaceClass int
@@ -12,15 +12,15 @@ type SpaceClass int
 const (
 	// SpaceNormal is free room for the bytes.
 	SpaceNormal SpaceClass = iota
-	// SpaceStaged is for staged bytes. It also books the room that their repack will take,
+	// SpaceStaged is for staged bytes. It also reserves the room that their repack will take,
 	// as their slab goes only when all of its files have moved. A restart forgets that,
 	// until it is told by RestoreReservation.
 	SpaceStaged
-	// SpaceEmergency lets the repacks of a full cluster use what is booked, and the reserve.
+	// SpaceEmergency lets the repacks of a full cluster use what is reserved, and the emergency space.
 	SpaceEmergency
 )
 
-// RestoreReservation books the room for a copy whose bytes were staged before the engine started.
+// RestoreReservation reserves the room for a copy whose bytes were staged before the engine started.
 // Doing so again is harmless.
 func (e *Engine) RestoreReservation(id ID) { e.index.restoreReservation(id) }
 

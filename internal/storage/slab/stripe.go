@@ -10,7 +10,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-// In a striped slab each chunk is a Reed-Solomon code word of its own. It is cut
+// A striped slab is erasure coded: each chunk is a Reed-Solomon code word of its own. It is cut
 // into equal fragments, the last padded with zeros, and parity fragments follow:
 //
 //	copy 0:  | a0 |   b0   |c0|
@@ -31,12 +31,12 @@ func salt(slabID uint64, fragment int) uint64 {
 	return slabID ^ uint64(fragment+1)<<unusedFrom
 }
 
-// ErasureCoder makes and mends fragments. It is safe for concurrent use.
+// ErasureCoder makes and rebuilds fragments. It is safe for concurrent use.
 type ErasureCoder struct {
 	encoders [entry.WidestCode + 1]reedsolomon.Encoder
 }
 
-// NewErasureCoder returns a ErasureCoder for all codes. It starts no goroutines.
+// NewErasureCoder returns an ErasureCoder for all codes. It starts no goroutines.
 func NewErasureCoder() *ErasureCoder {
 	c := &ErasureCoder{}
 	for code := entry.Code_CODE_4_2; code <= entry.WidestCode; code++ {

@@ -54,7 +54,7 @@ func (b *PooledBuffer) Release() {
 }
 
 // ReadPooled is Read for a caller that is soon done with the bytes. After an error
-// the loan is empty.
+// the buffer is empty.
 func (c Client) ReadPooled(ctx context.Context, address string, request *ReadRequest) (*PooledBuffer, error) {
 	total, err := request.totalBytes()
 	if err != nil {

@@ -9,23 +9,23 @@ import (
 )
 
 // Writers carry on wherever the store lets them, through power cuts and failed
-// fsyncs. Whatever a synced append vouched for must be there in the end.
+// fsyncs. Whatever a synced append has promised must be there in the end.
 func TestAcknowledgedAppendsSurvive(t *testing.T) {
 	const writers, slabsEach, chunkCount, chunkBytes = 4, 12, 10, 1200
 	play(t, 150, func(s *scene) {
 		n := s.newNode("a")
 		n.disk.SyncFailures = 0.02
 		lengths := slices.Repeat([]int{chunkBytes - 8}, chunkCount)
-		vouched := make([]int, writers*slabsEach)
+		promised := make([]int, writers*slabsEach)
 		writing := task.Start(s.director, func() (any, error) {
-			task.Each(s.director, len(vouched), writers, func(i int) {
+			task.Each(s.director, len(promised), writers, func(i int) {
 				frames := chunks(uint64(i), lengths...)
 				for offset, tries := 0, 0; offset < len(frames) && tries < 2*chunkCount; tries++ {
 					durability := Durability(s.Rand().IntN(2))
 					caller, cancel := n.within(20 * time.Millisecond)
 					if caller.append(uint64(i), offset, frames[offset:offset+chunkBytes], durability) == nil {
 						if offset += chunkBytes; durability == synced {
-							vouched[i] = offset
+							promised[i] = offset
 						}
 					}
 					cancel()
@@ -39,8 +39,8 @@ func TestAcknowledgedAppendsSurvive(t *testing.T) {
 		}
 		must(writing.Result())
 		n.cutPower()
-		check(slices.Max(vouched) > 0, "nothing was acknowledged")
-		for i, length := range vouched {
+		check(slices.Max(promised) > 0, "nothing was acknowledged")
+		for i, length := range promised {
 			if length > 0 {
 				n.mustHold(uint64(i), chunks(uint64(i), lengths...)[:length])
 			}

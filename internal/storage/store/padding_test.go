@@ -144,20 +144,20 @@ func TestStagedAppendsSurviveInReusedFiles(t *testing.T) {
 	play(t, 150, func(s *scene) {
 		n := s.newNode("a")
 		n.disk.SyncFailures = 0.002
-		vouched := make([]int, slabs)
+		promised := make([]int, slabs)
 		writing := task.Start(s.director, func() (any, error) {
 			task.Each(s.director, slabs, writers, func(i int) {
 				id := uint64(i)
 				frames := staged(id, 1+s.Rand().IntN(chunkCount))
 				caller, cancel := n.within(100 * time.Millisecond)
 				defer cancel()
-				if vouched[i] = caller.stage(id, frames, chunkCount*stagedBytes*3/4); vouched[i] < len(frames) {
+				if promised[i] = caller.stage(id, frames, chunkCount*stagedBytes*3/4); promised[i] < len(frames) {
 					task.Sleep(s.ctx, s.director, 50*time.Millisecond) // Or a failed disk would refuse all slabs in no time.
 				} else if s.Chance(0.5) {
 					_ = caller.seal(id, shapeOf(frames))
 				}
 				if s.Chance(0.7) {
-					vouched[i], _ = -1, caller.delete(id)
+					promised[i], _ = -1, caller.delete(id)
 				}
 			})
 			return nil, nil
@@ -168,8 +168,8 @@ func TestStagedAppendsSurviveInReusedFiles(t *testing.T) {
 		}
 		must(writing.Result())
 		n.cutPower()
-		check(slices.Max(vouched) > 0, "nothing was acknowledged")
-		for i, length := range vouched {
+		check(slices.Max(promised) > 0, "nothing was acknowledged")
+		for i, length := range promised {
 			if size := int(n.stat(uint64(i)).SizeBytes); length >= 0 {
 				check(size >= length && size <= length+stagedBytes, "slab %d claims %d bytes, and %d were acknowledged", i, size, length)
 			}

@@ -42,7 +42,7 @@ var refusalErrors = [...]error{
 	Refusal_REFUSAL_OTHER_TIMELINE: ErrOtherTimeline,
 }
 
-// Fetch and verify travel in bulk because that lane tells the server when the
+// Fetch and verify travel in bulk because that traffic class tells the server when the
 // caller has given up.
 var (
 	appendRoute          = rpc.Route{Name: "store.Append"}

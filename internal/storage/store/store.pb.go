@@ -144,9 +144,9 @@ type SpaceClass int32
 
 const (
 	SpaceClass_SPACE_CLASS_NORMAL SpaceClass = 0
-	// Staged bytes also book the room for their repack.
+	// Staged bytes also reserve the room for their repack.
 	SpaceClass_SPACE_CLASS_STAGED SpaceClass = 1
-	// A full disk takes them all the same, while its reserve lasts.
+	// A full disk takes them all the same, while its emergency space lasts.
 	SpaceClass_SPACE_CLASS_EMERGENCY SpaceClass = 2
 )
 

@@ -25,7 +25,7 @@ func (l *CopyList) parse() ([]slab.ID, error) {
 	return ids, nil
 }
 
-// parseShaped insists on a shape: taking none for an empty one would seal a
+// parseShaped requires a shape: taking none for an empty one would seal a
 // copy to nothing.
 func parseShaped(copyID *CopyID, shape *Shape) (slab.ID, slab.Shape, error) {
 	id, err := copyID.parse()
