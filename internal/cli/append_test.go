@@ -92,8 +92,8 @@ func TestAppendBlocksThroughAnOutage(t *testing.T) {
 
 	// Two that are told to stop say what they hold: one gives up by itself, the other at a second signal.
 	unstored := filepath.Join(t.TempDir(), "unstored")
-	patient, hurried := start(t, cluster.Dir, "append", "default/a"), start(t, cluster.Dir, "append", "default/b", "--unstored", unstored)
-	for _, p := range []*process{patient, hurried} {
+	waiting, hurried := start(t, cluster.Dir, "append", "default/a"), start(t, cluster.Dir, "append", "default/b", "--unstored", unstored)
+	for _, p := range []*process{waiting, hurried} {
 		p.write("one\ntwo\n")
 		p.await("waiting for the cluster")
 		p.write("three")
@@ -103,7 +103,7 @@ func TestAppendBlocksThroughAnOutage(t *testing.T) {
 	check(t, hurried.Process.Signal(syscall.SIGTERM))
 	hurried.exits(9, "13 bytes read, 13 not stored")
 	wantFile(t, unstored, "one\ntwo\nthree")
-	patient.exits(9, "not stored: lines 1 to 2 (8 bytes from offset 0)", `2  "two\n"`, `3  "three"`)
+	waiting.exits(9, "not stored: lines 1 to 2 (8 bytes from offset 0)", `2  "two\n"`, `3  "three"`)
 
 	for key, w := range producers {
 		if held := w.bytes.Load() - before[key]; held > 10<<20 {

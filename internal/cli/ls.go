@@ -50,7 +50,7 @@ func describeEntry(w io.Writer, bucket string, entry client.Entry) {
 	if !entry.Folder {
 		size = formatBytes(entry.Size)
 	}
-	// Keys come from anyone who can write, and must not steer a terminal.
+	// Keys come from anyone who can write, and must not send control codes to a terminal.
 	name := bucket + "/" + entry.Key
 	if strings.ContainsFunc(name, unicode.IsControl) {
 		name = strconv.Quote(name)

@@ -96,7 +96,7 @@ func placeFlags(cmd *cobra.Command, spec *config.NodeSpec) {
 	cmd.Flags().StringVar(&spec.Rack, "rack", "", "the new node's failure `domain`")
 }
 
-// admit gives a newcomer its identity, unless an interrupted replacement has already.
+// admit gives a new node its identity, unless an interrupted replacement has already.
 func (a *app) admit(cmd *cobra.Command, c *client.Client, spec config.NodeSpec) (added config.Member, err error) {
 	// A node that is started for a cluster that is down would be stopped by nobody.
 	if _, err := c.Members(cmd.Context()); err != nil {

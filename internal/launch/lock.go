@@ -14,7 +14,7 @@ import (
 
 // lockFile is locked by the process that runs as a directory's owner. The kernel
 // names the holder of such a lock, so unlike a recorded pid it is never stale:
-// a signal cannot reach a stranger that has inherited the number.
+// a signal cannot reach another process that has inherited the number.
 const lockFile = "lock"
 
 // lockTimeout lets a killed predecessor finish dying.

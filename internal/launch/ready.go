@@ -38,7 +38,7 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 	return c.describe(ctx)
 }
 
-// outdatedError also ends the wait at once.
+// outdatedError says that the metadata is older than the stores. It too ends the wait at once.
 type outdatedError struct{ client.Problem }
 
 func (e outdatedError) Error() string { return e.What }

@@ -21,7 +21,7 @@ import (
 // apiHandlers are what a node serves over HTTP beside its metrics.
 type apiHandlers struct{ native, s3 http.Handler }
 
-// assemble returns a node on real disks, and its doors.
+// assemble returns a node on real disks, and its API handlers.
 func assemble(w World, identity *config.Identity, path string, registry prometheus.Registerer) (n *Node, _ apiHandlers, err error) {
 	switch w.Config.Role {
 	case config.Meta:

@@ -9,7 +9,7 @@ import (
 )
 
 // A shard still has two leases renewed eight times a minute, in calls that it shares with
-// the others, and is surveyed and scrubbed twice.
+// the others, and is scanned for repairs and scrubbed twice.
 func TestAnIdleClusterMakesFewRequestsForEachShard(t *testing.T) {
 	const few, many, mostPerShard = 4, 64, 25
 	requests := map[int]int{}

@@ -7,7 +7,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/inspect"
 )
 
-// measureRequests returns what a gateway's doors report to. The appends also go into
+// measureRequests returns what a gateway's API handlers report to. The appends also go into
 // the node's report, so that the status has them without a Prometheus server.
 func (g *Gateway) measureRequests(registry prometheus.Registerer) *metrics.Requests {
 	requests, began := metrics.NewRequests(registry), g.Runtime.Elapsed()

@@ -44,7 +44,7 @@ type Node struct {
 	incarnation uint64
 	// jobs run for the node's life. One that returns an error ends the node.
 	jobs []func(context.Context) error
-	// disk, sluggish and reporters add what a role has to say about itself.
+	// disk, slow and reporters add what a role has to say about itself.
 	disk      func() roster.Disk
 	slow      func() bool
 	reporters []func(*inspect.Report)

@@ -36,7 +36,7 @@ func TestPagesLeaveTheAPIItsPaths(t *testing.T) {
 	}
 	const untidy = "/v1/files/default/a//../b"
 	if got := get(config.Gateway, untidy).Body.String(); got != untidy {
-		t.Errorf("the door saw %q", got)
+		t.Errorf("the API handler saw %q", got)
 	}
 	for _, want := range []struct {
 		role   config.Role

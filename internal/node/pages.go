@@ -18,8 +18,8 @@ import (
 	"fernhill.example/quarry/internal/gateway/httpserver"
 )
 
-// withPages serves /metrics and /healthz, and on a gateway the console, in front of a
-// door. With QUARRY_PPROF set it serves Go's profiles too, to anyone who can reach the port.
+// withPages serves /metrics and /healthz, and on a gateway the console, in front of an
+// API handler. With QUARRY_PPROF set it serves Go's profiles too, to anyone who can reach the port.
 func (n *Node) withPages(api http.Handler, registry *prometheus.Registry) http.Handler {
 	own := http.NewServeMux()
 	own.Handle("/metrics", n.oneAtATime(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})))

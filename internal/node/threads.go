@@ -19,45 +19,45 @@ const (
 	lightThreads = 2
 	// A load is light while it takes between these numbers of cores. Below that there is nothing
 	// to save, and all threads stay ready for a load that starts at its full rate.
-	restingCores, lightCores = 0.05, 1.1
+	idleCores, lightCores = 0.05, 1.1
 	// Goroutines are crowded if over a tenth of them wait longer than this for a thread.
 	crowdedWait = 5 * time.Millisecond
-	// lookPause is about how long a flood waits for threads. Were it much longer, the queue would be taken for an overload.
-	lookPause = task.Grain / 4
-	// calmLooks is for how many looks in a row a load must have been light. Each change stops the world.
-	calmLooks = 40
+	// samplePause is about how long a flood waits for threads. Were it much longer, the queue would be taken for an overload.
+	samplePause = task.Grain / 4
+	// calmSamples is for how many samples in a row a load must have been light. Each change stops the world.
+	calmSamples = 40
 )
 
 // threadCount decides how many threads run Go code.
 type threadCount struct {
 	most int
-	// cores is how many were used over about the last four looks.
+	// cores is how many were used over about the last four samples.
 	cores float64
-	// calm counts the latest looks that found a light load.
+	// calm counts the latest samples that found a light load.
 	calm int
 }
 
-// look takes in how many cores were used since the last look, and returns the number of threads. Few
+// sample takes in how many cores were used since the last sample, and returns the number of threads. Few
 // cores are no light load if the machine had no more to give, which shows in goroutines being crowded.
-func (c *threadCount) look(cores float64, crowded bool) int {
+func (c *threadCount) sample(cores float64, crowded bool) int {
 	c.cores += (cores - c.cores) / 4
-	if c.calm++; crowded || c.resting() || c.cores > lightCores {
+	if c.calm++; crowded || c.idle() || c.cores > lightCores {
 		c.calm = 0
 	}
-	if c.calm < calmLooks {
+	if c.calm < calmSamples {
 		return c.most
 	}
 	return min(lightThreads, c.most)
 }
 
-func (c *threadCount) resting() bool { return c.cores < restingCores }
+func (c *threadCount) idle() bool { return c.cores < idleCores }
 
-// pause is the time until the next look. A node at rest wakes only when it would anyway.
+// pause is the time until the next sample. An idle node wakes only when it would anyway.
 func (c *threadCount) pause(rt task.Runtime) time.Duration {
-	if c.resting() {
+	if c.idle() {
 		return task.ToGrain(rt, task.Grain)
 	}
-	return lookPause
+	return samplePause
 }
 
 // paceThreads lowers GOMAXPROCS while the load is light.
@@ -69,7 +69,7 @@ func paceThreads(ctx context.Context, rt task.Runtime) {
 	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	for last := readEffort(rt, waits); task.Sleep(ctx, rt, count.pause(rt)); {
 		next := readEffort(rt, waits)
-		threads := count.look(float64(next.cpu-last.cpu)/float64(next.at-last.at), 10*(next.longWaits-last.longWaits) > next.waits-last.waits)
+		threads := count.sample(float64(next.cpu-last.cpu)/float64(next.at-last.at), 10*(next.longWaits-last.longWaits) > next.waits-last.waits)
 		runtime.GOMAXPROCS(threads) // It returns at once if that is no change.
 		last = next
 	}

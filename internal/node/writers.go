@@ -31,7 +31,7 @@ func NewRepacker(w World) *Node {
 	return n
 }
 
-// Gateway is a node, with what its doors lead to.
+// Gateway is a node, with the services that its API handlers call.
 type Gateway struct {
 	*Node
 	Keys      *keyring.Ring

@@ -3,13 +3,13 @@ package entry
 import "strings"
 
 const (
-	// MaxFieldBytes bounds the names and values of a label's fields, which each write to its file rewrites.
+	// MaxFieldBytes bounds the names and values of a file's fields, which each write to its file rewrites.
 	MaxFieldBytes = 8 << 10
 	// EncodingField says how the stored bytes are encoded, such as with gzip.
 	EncodingField = "content-encoding"
 )
 
-// Field returns the value of a field, or "" if the label has none of that name.
+// Field returns the value of a field, or "" if there is none of that name.
 func (a *Attributes) Field(name string) string {
 	for _, field := range a.GetFields() {
 		if field.Name == name {
@@ -25,8 +25,8 @@ func (a *Attributes) IsEncoded() bool {
 	return encoding != "" && !strings.EqualFold(encoding, "identity")
 }
 
-// Amended returns the label with the fields of another, and with its checksums if it has any.
-// A nil one changes nothing.
+// Amended returns the attributes with the fields of others, and with their checksums if they have any.
+// Nil changes nothing.
 func (a *Attributes) Amended(by *Attributes) *Attributes {
 	if by == nil {
 		return a
@@ -38,7 +38,7 @@ func (a *Attributes) Amended(by *Attributes) *Attributes {
 	return amended
 }
 
-// AfterChange returns what stays true of a label once the content has changed.
+// AfterChange returns what stays true of the attributes once the content has changed.
 func (a *Attributes) AfterChange() *Attributes {
 	switch {
 	case len(a.GetFields()) == 0:
@@ -49,7 +49,7 @@ func (a *Attributes) AfterChange() *Attributes {
 	return &Attributes{Fields: a.Fields}
 }
 
-// AddPart notes one more part in a label that is still being made.
+// AddPart notes one more part in attributes that are still being made.
 func (a *Attributes) AddPart(length int64) {
 	if len(a.Parts) == 0 || a.Parts[len(a.Parts)-1].Length != length {
 		a.Parts = append(a.Parts, &PartRun{Length: length})

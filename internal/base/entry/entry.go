@@ -1,5 +1,5 @@
-// Package entry holds Quarry's words: entry, extent, layout, lifetime and
-// digest. It does no I/O and reads no clock.
+// Package entry is the data model that all layers share: a file's entry (its inode), the extents of
+// its layout, lifetimes, erasure codes and digests. It does no I/O and reads no clock.
 package entry
 
 import (
@@ -20,11 +20,11 @@ const (
 	MaxShards = 1<<shardBits - 1
 )
 
-// NewID returns the id of the count'th thing born in a shard. Files, slabs and
+// NewID returns the id of the count'th thing made in a shard. Files, slabs and
 // transactions carry their shard in their id, and stay there for life.
 func NewID(shard uint32, count uint64) uint64 { return count<<shardBits | uint64(shard) }
 
-// ShardOf returns the shard in which an id was born.
+// ShardOf returns the shard that gave out an id.
 func ShardOf(id uint64) uint32 { return uint32(id & MaxShards) }
 
 // ShardOfName returns the shard that binds a name, from 1 to shards.

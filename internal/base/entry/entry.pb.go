@@ -554,13 +554,13 @@ func (x *Link) GetGuest() bool {
 	return false
 }
 
-// Progress is what the repacker still owes a file. It looks a file over in
+// Progress is what the repacker still owes a file. It goes through a file in
 // passes, each from dirty_from to the end, one bounded window at a time.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The file's place in the repack queue, or zero.
 	Due int64 `protobuf:"varint,1,opt,name=due,proto3" json:"due,omitempty"`
-	// Counts the windows reviewed, so that a repeated or late review is told apart.
+	// Counts the windows reported, so that a repeated or late report is told apart.
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// Nothing before this offset needs looking at.
 	DirtyFrom int64 `protobuf:"varint,3,opt,name=dirty_from,json=dirtyFrom,proto3" json:"dirty_from,omitempty"`
@@ -795,8 +795,8 @@ func (x *PartRun) GetLength() int64 {
 	return 0
 }
 
-// Attributes is what a file's writer said about it. A shard reads only its encoding,
-// and never changes one in place.
+// Attributes are what a file's writer said about it: content type, user metadata and checksums.
+// A shard reads only the encoding, and never changes them in place.
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Such as a content type. They stay until the next put.
@@ -895,13 +895,13 @@ type Entry struct {
 	LastPageFrom int64       `protobuf:"varint,16,opt,name=last_page_from,json=lastPageFrom,proto3" json:"last_page_from,omitempty"`
 	Tier         Tier        `protobuf:"varint,17,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
 	Attributes   *Attributes `protobuf:"bytes,18,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	// The file's place in the cooling queue, or zero. It is at or before the moment at which a rule makes it cold.
+	// The file's place in the transition queue, or zero. It is at or before the moment at which a rule makes it cold.
 	TransitionCheck int64 `protobuf:"varint,19,opt,name=transition_check,json=transitionCheck,proto3" json:"transition_check,omitempty"`
 	// When a user last set the tier. A rule counts from then, as from a write.
 	TierSetAt int64 `protobuf:"varint,20,opt,name=tier_set_at,json=tierSetAt,proto3" json:"tier_set_at,omitempty"`
 	// The file has had too many extents to raise their holds in one commit, so all its holds are permanent.
 	PermanentHolds bool `protobuf:"varint,21,opt,name=permanent_holds,json=permanentHolds,proto3" json:"permanent_holds,omitempty"`
-	// It was put together from parts, so its chunks may not lie where their tenants say.
+	// It was put together from parts, so its chunks may not lie where their back-references say.
 	Assembled bool `protobuf:"varint,22,opt,name=assembled,proto3" json:"assembled,omitempty"`
 	// Set while an edit of the layout is pending. It names the layout that has the extents which
 	// the edit has yet to put in place. The counts of extents leave those out.

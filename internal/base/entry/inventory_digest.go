@@ -6,17 +6,17 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// Bins is how many parts the copies that one shard has on one store fall into.
+// Bins is how many hash buckets an InventoryDigest has.
 const Bins = 128
 
 // Lengths that stand in a CopyHash for a copy that has none yet.
 const (
 	// Growing is that of a copy that still takes appends.
 	Growing int64 = -1
-	// Reserved is that of a copy that repair is making. No store ever marks one so.
+	// Reserved is that of a copy that repair is making. Only a shard hashes a copy with it.
 	Reserved int64 = -2
-	// Interrupted is that of a padded copy whose store has restarted. No shard ever marks
-	// one so, and repair therefore looks whether it is short or has lost its seal.
+	// Interrupted is that of a padded copy whose store has restarted. Only a store hashes a copy
+	// with it, so the digests differ, and repair checks whether the copy is short or has lost its seal.
 	Interrupted int64 = -3
 )
 
@@ -27,7 +27,7 @@ func BinOf(slab uint64) int {
 	return int(xxhash.Sum64(key[:]) % Bins)
 }
 
-// CopyHash is what one copy adds to a InventoryDigest.
+// CopyHash is what one copy adds to an InventoryDigest.
 func CopyHash(slab uint64, copyID uint32, length int64) uint64 {
 	var key [20]byte
 	binary.BigEndian.PutUint64(key[:], slab)
@@ -36,12 +36,12 @@ func CopyHash(slab uint64, copyID uint32, length int64) uint64 {
 	return xxhash.Sum64(key[:])
 }
 
-// InventoryDigest sums, for each bin, the marks of the copies that one shard has on one store.
+// InventoryDigest serves anti-entropy. It sums, for each bin, the hashes of the copies that one shard has on one store.
 // Both keep one up to date, so two kilobytes show where they disagree, however many
-// copies there are. A tally only says where to look, and never decides anything.
+// copies there are. A digest only says where to look, and never decides anything.
 type InventoryDigest [Bins]uint64
 
-// InventoryDigestOf reads a tally from a message, which leaves an empty one out.
+// InventoryDigestOf reads a digest from a message, which leaves an empty one out.
 func InventoryDigestOf(sums []uint64) (t InventoryDigest) {
 	copy(t[:], sums)
 	return t
@@ -50,7 +50,7 @@ func InventoryDigestOf(sums []uint64) (t InventoryDigest) {
 // Empty reports whether no copy is counted.
 func (d *InventoryDigest) Empty() bool { return *d == InventoryDigest{} }
 
-// Differences returns the bins in which two tallies count different copies.
+// Differences returns the bins in which two digests count different copies.
 func (d *InventoryDigest) Differences(other *InventoryDigest) (bins BinSet) {
 	for bin := range bins {
 		bins[bin] = d[bin] != other[bin]

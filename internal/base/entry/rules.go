@@ -9,8 +9,8 @@ import (
 // MaxRules bounds the rules of all buckets together, which are sent whole.
 const MaxRules = 1000
 
-// Permanent asks for no expiry, whatever a rule says. To ask for nothing is to
-// take the rule's.
+// Permanent asks for no expiry, whatever a rule says. A request with a nil expiry
+// gets the rule's instead.
 func Permanent() *Expiry { return &Expiry{At: Never} }
 
 // In returns a bucket's rules, in the order in which they were given.

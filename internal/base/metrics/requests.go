@@ -18,7 +18,7 @@ const (
 	batchOperation  = "batch"
 )
 
-// The outcomes of a request, the same at every door.
+// The outcomes of a request, the same in every API.
 const (
 	ok         = "ok"
 	refused    = "refused"
@@ -27,7 +27,7 @@ const (
 	abandoned  = "abandoned"
 )
 
-// Requests measures what comes in at a gateway's doors.
+// Requests measures the requests to a gateway's HTTP and S3 APIs.
 type Requests struct {
 	durations *prometheus.HistogramVec
 	appends   atomic.Int64
@@ -55,7 +55,7 @@ type API struct {
 	appended prometheus.Histogram
 }
 
-// API is called once for each door.
+// API is called once for each API. Its name is the value of the label "door".
 func (r *Requests) API(name string) API {
 	histogram := func(operation, outcome string) prometheus.Histogram {
 		return r.durations.WithLabelValues(name, operation, outcome).(prometheus.Histogram)
@@ -104,7 +104,7 @@ func outcomeOf(ctx context.Context, status int) string {
 	}
 }
 
-// Appends returns how many appends all doors have acknowledged, and how many of
+// Appends returns how many appends all APIs have acknowledged, and how many of
 // their requests took up to each bound and longer than the one before. A last count
 // is of those beyond all bounds.
 func (r *Requests) Appends() (count int64, boundsSeconds []float64, requests []uint64) {

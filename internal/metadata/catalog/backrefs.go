@@ -16,7 +16,7 @@ func (t *backRefTable) scan(slab uint64, from int64, visit func(offset int64, ba
 	})
 }
 
-// forget deletes up to limit tenants of a released slab, and returns how many.
+// forget deletes up to limit back-references of a released slab, and returns how many.
 func (t *backRefTable) forget(queued []byte, limit int) int {
 	return t.deleteInSteps(backRefSpace, queued, limit)
 }

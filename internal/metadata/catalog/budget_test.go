@@ -53,7 +53,7 @@ func (b *meteredBatch) Commit() {
 	b.Batch.Commit()
 }
 
-// metered is a shard whose files are as dear as can be: each piece has a slab of its own.
+// metered is a shard whose files are as dear as can be: each extent has a slab of its own.
 type metered struct {
 	*harness
 	slabs uint64
@@ -86,7 +86,7 @@ func (m *metered) request(verb Verb, name string, offset int64, chunks ...*NewCh
 	return &Change{Verb: verb, Target: &Target{Name: name}, Key: m.key(""), Writer: 1, Offset: offset, Chunks: chunks}
 }
 
-// grow adds pieces of one byte to a file, which has a sliding expiry of an hour.
+// grow adds extents of one byte to a file, which has a sliding expiry of an hour.
 func (m *metered) grow(name string, pieces int) {
 	for ; pieces > 0; pieces -= 100 {
 		c := m.request(Verb_VERB_APPEND, name, 0, m.pieces(min(pieces, 100), 1)...)
@@ -162,7 +162,7 @@ func TestNoCommandsWorkGrowsWithItsFile(t *testing.T) {
 		"put over":                       plain(Verb_VERB_PUT, "f", 0),
 		"deleted":                        plain(Verb_VERB_DELETE, "f", 0),
 		"tier set":                       plain(Verb_VERB_SET_TIER, "f", 0),
-		"relabelled":                     plain(Verb_VERB_SET_ATTRIBUTES, "f", 0),
+		"attributes set":                 plain(Verb_VERB_SET_ATTRIBUTES, "f", 0),
 		"a long part replaced":           plain(Verb_VERB_PUT_PART, longUpload, longParts),
 		"upload aborted":                 plain(Verb_VERB_DELETE, longUpload, 0),
 		"upload completed":               complete(1, longParts),

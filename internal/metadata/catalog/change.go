@@ -64,13 +64,13 @@ func (s *Shard) change(c *Change) *Result {
 	return done
 }
 
-// editsLayout is true of the changes that keep some of a file's content, and alter the rest.
+// editsLayout is true of the changes that alter a file's content and may keep some of it.
 func (c *Change) editsLayout() bool {
 	return c.Verb == Verb_VERB_APPEND || c.Verb == Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_PUT_PART ||
 		c.Verb == Verb_VERB_TRUNCATE && c.Offset > 0
 }
 
-// alter makes the next version of a file, and returns where an append landed.
+// alter makes the next version of a file, and returns the offset at which an append went.
 func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 	e.Version++
 	switch c.Verb {
@@ -120,7 +120,7 @@ func (c *Change) wellFormed() bool {
 		(c.Verb != Verb_VERB_PUT_PART || entry.IsUpload(c.Target.Name) && c.Offset <= MaxParts)
 }
 
-// refuse says why a change to a file, nil if there is none, cannot be made.
+// refuse says why a change cannot be made, or returns DONE. The entry is nil if there is no such file.
 func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
 	now := s.summary.Now
 	startsAnew := c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && e == nil
@@ -183,7 +183,7 @@ func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 	s.repacks.want(e)
 }
 
-// newAttributes is the label of a file that a change creates or replaces.
+// newAttributes returns the attributes of a file that a change creates or replaces.
 func (c *Change) newAttributes() *entry.Attributes {
 	if c.Attributes == nil && len(c.Fields) > 0 {
 		return &entry.Attributes{Fields: c.Fields}
@@ -191,7 +191,7 @@ func (c *Change) newAttributes() *entry.Attributes {
 	return c.Attributes
 }
 
-// setAttributes replaces a file's label, and its tier too if the change has a whole label.
+// setAttributes replaces a file's attributes. If the change has whole attributes and not just fields, it sets the tier too.
 func (s *Shard) setAttributes(e *entry.Entry, c *Change) {
 	if e.Attributes = c.newAttributes(); c.Attributes != nil && c.Tier != e.Tier {
 		s.repacks.setTier(e, c.Tier)

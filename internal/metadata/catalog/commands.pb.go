@@ -37,8 +37,8 @@ const (
 	Verb_VERB_RENAME Verb = 8
 	// Adds a part to an upload, or replaces one. The offset is its number.
 	Verb_VERB_PUT_PART Verb = 9
-	// Sets the tier and, if the change has a label, the file's fields and any checksums that
-	// it has. The content, its ETag and the expiry stay.
+	// Sets the tier and, if the change has attributes, the file's fields and any checksums that
+	// they have. The content, its ETag and the expiry stay.
 	Verb_VERB_SET_ATTRIBUTES Verb = 10
 )
 
@@ -120,7 +120,7 @@ const (
 	Outcome_OUTCOME_ELSEWHERE Outcome = 10
 	// The pointer leads nowhere any more: tell the name's shard.
 	Outcome_OUTCOME_RETIRED Outcome = 11
-	// Look for a receipt in the former shards first.
+	// Look for a receipt in the previous shards first.
 	Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS Outcome = 12
 	// A transaction is in the way.
 	Outcome_OUTCOME_BLOCKED Outcome = 13
@@ -798,7 +798,7 @@ type Command_OfferCode struct {
 }
 
 type Command_EvacuateSlab struct {
-	// This slab is to be emptied: it cannot keep its stores, or its dead room is needed.
+	// This slab is to be emptied: it cannot keep its stores, or its dead space is needed.
 	EvacuateSlab uint64 `protobuf:"varint,16,opt,name=evacuate_slab,json=evacuateSlab,proto3,oneof"`
 }
 
@@ -986,7 +986,7 @@ type Target struct {
 	Pointer *Pointer `protobuf:"bytes,2,opt,name=pointer,proto3" json:"pointer,omitempty"`
 	// A generation that the file's shard has called RETIRED.
 	Retired uint64 `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
-	// The binding's revision whose formers were found to hold no receipt.
+	// The binding's revision whose previous shards were found to hold no receipt.
 	CheckedRevision uint64 `protobuf:"varint,4,opt,name=checked_revision,json=checkedRevision,proto3" json:"checked_revision,omitempty"`
 	// If set, the file must still have the link of this origin.
 	Origin uint64 `protobuf:"varint,5,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -1097,17 +1097,17 @@ type Change struct {
 	// If set, a refusal is remembered for this attempt: were its log entry repeated, the
 	// change might otherwise succeed after those behind it, which must not overtake it.
 	Attempt uint64 `protobuf:"fixed64,12,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// Of a part; or else it, and the tier with it, become the file's.
+	// With VERB_PUT_PART they are the part's. Otherwise they become the file's, and so does the tier.
 	Attributes *entry.Attributes `protobuf:"bytes,13,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The sender has a right to the name's bucket only, so none to a guest's file.
 	Confined bool `protobuf:"varint,14,opt,name=confined,proto3" json:"confined,omitempty"`
 	// Deleting a name that is free is a success too, with a receipt but no Info.
 	MayBeMissing bool `protobuf:"varint,15,opt,name=may_be_missing,json=mayBeMissing,proto3" json:"may_be_missing,omitempty"`
-	// For a put, or an append that creates the file, which has no label.
+	// For a put, or an append that creates the file, if the change has no attributes.
 	Fields []*entry.Field `protobuf:"bytes,16,rep,name=fields,proto3" json:"fields,omitempty"`
 	// The gateway has decoded the bytes, so they must not go into a file that is stored encoded.
 	Decoded bool `protobuf:"varint,17,opt,name=decoded,proto3" json:"decoded,omitempty"`
-	// Those of the repeats that leave out the conditions, an append's expiry, or both.
+	// The fingerprints of repeats that leave out the conditions, an append's expiry, or both.
 	OtherFingerprints []uint64 `protobuf:"fixed64,18,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -2132,7 +2132,7 @@ type RepackReport struct {
 	ContentVersion uint64 `protobuf:"varint,4,opt,name=content_version,json=contentVersion,proto3" json:"content_version,omitempty"`
 	// Where the pass goes on, or zero if it reached the end.
 	Cursor int64 `protobuf:"varint,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Where the small pieces at the file's end begin.
+	// Where the small extents at the file's end begin.
 	Tail int64 `protobuf:"varint,6,opt,name=tail,proto3" json:"tail,omitempty"`
 	// Some of the window's work was not done.
 	Failed bool `protobuf:"varint,7,opt,name=failed,proto3" json:"failed,omitempty"`
@@ -3043,7 +3043,7 @@ type Result struct {
 	Info    *Info    `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
 	Pointer *Pointer `protobuf:"bytes,3,opt,name=pointer,proto3" json:"pointer,omitempty"`
 	Blocker *Blocker `protobuf:"bytes,4,opt,name=blocker,proto3" json:"blocker,omitempty"`
-	// With CHECK_FORMERS.
+	// With CHECK_PREVIOUS_SHARDS.
 	Binding     *Binding     `protobuf:"bytes,5,opt,name=binding,proto3" json:"binding,omitempty"`
 	Transaction *Transaction `protobuf:"bytes,6,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Slab        *Slab        `protobuf:"bytes,7,opt,name=slab,proto3" json:"slab,omitempty"`

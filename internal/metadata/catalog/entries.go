@@ -40,8 +40,8 @@ func (t *entryTable) follow(pointer *Pointer) (*entry.Entry, *entry.Link, *Resul
 	return e, link, nil
 }
 
-// frozen stops all but one transaction at a file that may have lost a name. That
-// loss is a version of the file, so it holds the file's other names still as well.
+// frozen blocks a request if a transaction, other than except, may have taken one of the file's names.
+// Losing a name changes the file's version, so requests under its other names must wait too.
 func frozen(e *entry.Entry, except uint64) *Result {
 	for _, link := range e.Links {
 		if link.FrozenBy != 0 && link.FrozenBy != except {

@@ -6,18 +6,18 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-// Files that were written together tend to go together, so a slab that is half dead
-// is often on its way to being empty for free. It is watched, and its survivors are
-// moved only once it has stopped shrinking.
+// Evacuation is compaction: the live bytes of a mostly dead slab are moved out, so that it can be deleted.
+// Files that were written together tend to be deleted together, so a slab that is half dead often
+// becomes empty by itself. Its usage is therefore sampled, and it is evacuated only once it has stopped shrinking.
 const (
 	usageSampleInterval = 30 * time.Second
-	// A slab that loses 1/usageDropShare of its live bytes during a watch gets another,
+	// A slab that loses 1/usageDropShare of its live bytes in one interval gets another interval,
 	// but only mostExtensions times.
 	usageDropShare = 8
 	mostExtensions = 8
 )
 
-// noteUsage follows every change of a hold's bytes.
+// noteUsage is called after every change of a hold's bytes. It takes the first sample once the slab is mostly dead.
 func (t *holdTable) noteUsage(hold *Hold) {
 	if !hold.Staged && hold.UsageSample == nil && hold.LiveBytes > 0 && hold.mostlyDead() {
 		t.sampleUsage(hold, 0)
@@ -37,7 +37,7 @@ func (t *holdTable) sweepUsageSamples() {
 	}
 }
 
-// judgeUsage ends a slab's watch.
+// judgeUsage compares a slab with its last sample, and decides whether to wait longer or to evacuate it.
 func (t *holdTable) judgeUsage(slab uint64) {
 	hold := t.get(slab)
 	if hold == nil {
@@ -54,7 +54,7 @@ func (t *holdTable) judgeUsage(slab uint64) {
 	}
 }
 
-// forceEvacuation has a slab emptied that is not sparse.
+// forceEvacuation has a slab emptied however much of it lives.
 func (t *holdTable) forceEvacuation(slab uint64) {
 	if hold := t.get(slab); hold.GetLiveBytes() > 0 && !hold.Staged && !hold.MustEvacuate {
 		hold.MustEvacuate = true
@@ -86,7 +86,7 @@ func (t *holdTable) nextWasteful(page *Page) *Answer {
 	return a
 }
 
-// evacuable reports whether a slab in the sparse queue has all its tenants.
+// evacuable reports whether a slab in the sparse queue is fenced, so that it can get no further back-references.
 func (t *holdTable) evacuable(slab uint64) bool {
 	hold := t.get(slab)
 	return !t.leases.isOpen(hold.Writer, hold.Serial)
@@ -141,7 +141,7 @@ func (s *Shard) evacuate(slab uint64, limit int) int {
 	return len(backRefs)
 }
 
-// evict queues a tenant's file for a repack, unless it has certainly left the slab.
+// evict queues a back-reference's file for a repack, unless it has certainly left the slab.
 func (s *Shard) evict(slab uint64, backRef *BackRef) {
 	e := s.entries.live(backRef.File)
 	switch {
@@ -155,12 +155,12 @@ func (s *Shard) evict(slab uint64, backRef *BackRef) {
 		return
 	}
 	if e.Progress.Due == 0 {
-		s.repacks.schedule(e, s.summary.Now) // The watch was its time to gather.
+		s.repacks.schedule(e, s.summary.Now) // At once: the sampling has already made it wait.
 	}
 	s.entries.put(e.Id, e)
 }
 
-// mayBeIn reports whether a tenant's range may still have an extent in its slab. Where overwrites
+// mayBeIn reports whether a back-reference's range may still have an extent in its slab. Where overwrites
 // have cut the range into many, it leaves the search to the repacker.
 func (s *state) mayBeIn(slab uint64, e *entry.Entry, backRef *BackRef) (may bool) {
 	seen := 0

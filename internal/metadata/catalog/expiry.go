@@ -2,14 +2,15 @@ package catalog
 
 import "fernhill.example/quarry/internal/base/entry"
 
-// coverExpiry follows every change that may have moved a file's expiry.
+// coverExpiry is called after every change that may have moved a file's expiry. It keeps
+// the horizon at or after the expiry, and the file's place in the expiry queue at or before it.
 func (s *Shard) coverExpiry(e *entry.Entry) {
 	expiry := e.ExpiresAt()
 	if expiry > e.Horizon {
 		s.layouts.moveHorizon(e)
 	}
-	// A check that comes too early only schedules the next, so an expiry that
-	// slides away costs its writes nothing.
+	// A check that comes too early only schedules the next, so the writes that
+	// put off a sliding expiry need not touch the queue.
 	if e.ExpiryCheck == 0 || expiry < e.ExpiryCheck {
 		s.entries.scheduleExpiry(e, expiry)
 	}

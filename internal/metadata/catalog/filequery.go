@@ -11,7 +11,7 @@ func (v *View) queryFile(q *FileQuery) *Answer {
 	return a
 }
 
-// queryFileWithin ends the page once its extents take so many bytes, and is whole unless it had to.
+// queryFileWithin cuts the answer short once its extents take so many bytes. If it had to, whole is false.
 func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) {
 	a, e := v.find(q)
 	if e == nil {
@@ -35,7 +35,7 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 	return a, !a.More || len(a.Extents) == limit
 }
 
-// find begins the answer to a look. It returns no entry if that is the whole answer.
+// find begins the answer to a file query. It returns no entry if that is the whole answer.
 func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 	e, link, redirect := v.locate(q.GetTarget())
 	if origin := q.GetTarget().GetOrigin(); origin != 0 && e != nil &&
@@ -72,5 +72,5 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 	return a, e
 }
 
-// Query wraps a look.
+// Query wraps a file query.
 func (q *FileQuery) Query() *Query { return &Query{Kind: &Query_FileQuery{q}} }

@@ -51,7 +51,7 @@ func (t *holdTable) extend(slab uint64, until int64) {
 	}
 }
 
-// loseBytes records garbage, in the commit that made it.
+// loseBytes takes an extent's bytes out of its slab's hold, in the same commit that removes the extent.
 func (t *holdTable) loseBytes(x *entry.Extent) {
 	slab, saved := x.Chunk.Slab, x.SavedBytes()
 	hold := t.get(slab)
@@ -70,13 +70,13 @@ func (t *holdTable) loseBytes(x *entry.Extent) {
 	t.noteUsage(hold)
 }
 
-// DeadBytes is the room that the hold's chunks take and no file needs.
+// DeadBytes is the space that the hold's chunks take and no file needs.
 func (h *Hold) DeadBytes() int64 { return h.GetWrittenBytes() - (h.GetLiveBytes() - h.GetSavedBytes()) }
 
 func (h *Hold) mostlyDead() bool { return 2*h.DeadBytes() > h.WrittenBytes }
 
 // releasable reports whether no file, no commit to come and no reader can need
-// the slab. No clock has a say in it.
+// the slab. It does not depend on any clock.
 func (t *holdTable) releasable(hold *Hold, leases []*Lease) bool {
 	mayRead := func(l *Lease) bool { return l.Watermark < hold.DiedAt || l.pinned(hold.Slab) }
 	return hold != nil && hold.LiveBytes == 0 && !t.leases.isOpen(hold.Writer, hold.Serial) &&

@@ -2,11 +2,11 @@ package catalog
 
 import "fernhill.example/quarry/internal/base/entry"
 
-// When the commit that moves a file's horizon ends, all its holds last that long. To raise them
-// takes a look at each extent, which a long file has too many for. But a hold may always be too
-// long, because it is released when its last byte dies, and not when its time is up. So as a file
-// grows to be as long as a log entry's budget, its holds are made permanent, and from then on
-// its horizon moves without any work.
+// A file's horizon is a time at or after its expiry, and all holds on its slabs last at least until then.
+// So the commit that moves the horizon must visit each extent to raise its hold, and a long file
+// has too many extents for that. But a hold that lasts too long does no harm, because it is released
+// when its last byte dies, and not when its time is up. So just before a file gets as many extents as
+// a log entry's budget, its holds are made permanent. From then on its horizon moves without any work.
 
 // heldUntil is how long the holds on a file's chunks must last.
 func heldUntil(e *entry.Entry) int64 {
@@ -16,7 +16,7 @@ func heldUntil(e *entry.Entry) int64 {
 	return e.Horizon
 }
 
-// moveHorizon puts the horizon behind the expiry again. Where that visits more than a few extents, it
+// moveHorizon puts the horizon at or after the expiry again. Where that visits more than a few extents, it
 // goes twice as far as it must, so that an expiry which is put off again and again seldom repeats the work.
 func (l *layoutEditor) moveHorizon(e *entry.Entry) {
 	expiry, before := e.ExpiresAt(), heldUntil(e)

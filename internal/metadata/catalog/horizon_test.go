@@ -9,7 +9,7 @@ import (
 )
 
 // longLog is a file with a sliding expiry, in which every 512
-// pieces, and each later write, have a slab of their own, so that no hold is raised by chance.
+// extents, and each later write, have a slab of their own, so that no hold is raised by chance.
 type longLog struct {
 	*harness
 	slabs []*Slab
@@ -114,7 +114,7 @@ func TestAppendsThatAreTurnedAwayKeepTheirOrder(t *testing.T) {
 	}
 }
 
-// The file is too short to have permanent holds, and the new pieces are not in its layout yet.
+// The file is too short to have permanent holds, and the new extents are not in its layout yet.
 func TestALongerExpiryCoversWhatAnEditHasYetToPutInPlace(t *testing.T) {
 	l := newLog(time.Hour, 1)
 	other := l.write(Verb_VERB_PUT, 0, 4*MaxPage)

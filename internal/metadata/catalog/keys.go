@@ -6,43 +6,55 @@ import "encoding/binary"
 // sort as their numbers do.
 type space byte
 
+// These are all that a shard stores, under the part that owns them, each with its key and its value.
+// The queues save the background jobs from scanning all files.
 const (
-	summarySpace         space = 'A' //                        → Summary
-	bindingSpace         space = 'n' // name                   → Binding
-	entrySpace           space = 'e' // file                   → Entry
-	pageSpace            space = 'x' // file, layout, end      → ExtentPage
-	receiptSpace         space = 'z' // period, log index      → a page of Receipts; a long one has a key for each section
-	transactionSpace     space = 't' // transaction            → Transaction
-	leaseSpace           space = 'l' // holder                 → Lease
-	holdSpace            space = 'h' // slab                   → Hold
-	backRefSpace         space = 'k' // slab, offset           → BackRef
-	slabSpace            space = 's' // slab                   → Slab
+	// The shard as a whole.
+	summarySpace space = 'A' //                        → Summary
+	outboxQueue  space = 'N' // message                → OutboxMessage
+	// nameTable.
+	bindingSpace       space = 'n' // name                   → Binding
+	previousShardQueue space = 'F' // time, name               previous shards to forget
+	// entryTable.
+	entrySpace  space = 'e' // file                   → Entry
+	expiryQueue space = 'E' // time, file
+	// pageTable and layoutEditor.
+	pageSpace    space = 'x' // file, layout, end      → ExtentPage
+	editQueue    space = 'G' // file                   → Edit
+	droppedQueue space = 'D' // file, layout             extents to release
+	// partTable.
+	partSpace   space = 'p' // file, number           → Part
+	uploadQueue space = 'O' // file                   → number of the next part to forget
+	// transactionTable.
+	transactionSpace space = 't' // transaction            → Transaction
+	// ruleTable.
+	ruleSetSpace    space = 'B' //                        → RuleSet
+	transitionQueue space = 'C' // time, file
+	prefixQueue     space = 'W' // bucket/prefix          → the last name checked under a changed rule
+	recheckQueue    space = 'Q' // revision, file
+	// repackScheduler.
+	repackQueue space = 'R' // due, file              → round
+	codeQueue   space = 'Y' // code, file               cold files that wait for more stores
+	// leaseTable.
+	leaseSpace space = 'l' // holder                 → Lease
+	// holdTable.
+	holdSpace        space = 'h' // slab                   → Hold
+	deadQueue        space = 'H' // slab                     holds without a live byte
+	usageSampleQueue space = 'M' // time, slab               mostly dead slabs to look at again
+	sparseQueue      space = 'P' // slab                   → offset of the next back-reference to move
+	// backRefTable.
+	backRefSpace space = 'k' // slab, offset           → BackRef
+	vacatedQueue space = 'V' // slab                   → offset of the next back-reference to forget
+	// slabTable.
+	slabSpace     space = 's' // slab                   → Slab
+	cordonedSpace space = 'w' //                        → CordonedStores
+	slabQueue     space = 'S' // slab                     slabs that are not simply sealed
+	suspectQueue  space = 'U' // slab
+	// inventoryIndex.
 	placeSpace           space = 'c' // store, bin, slab
 	inventoryDigestSpace space = 'T' // store                  → InventoryDigest
-	partSpace            space = 'p' // file, number           → Part
-	cordonedSpace        space = 'w' //                        → CordonedStores
-	ruleSetSpace         space = 'B' //                        → Rulebook
-
-	// The queues, which spare every background job a scan of all files.
-	repackQueue        space = 'R' // due, file              → round
-	expiryQueue        space = 'E' // time, file
-	droppedQueue       space = 'D' // file, layout             extents to let go of
-	editQueue          space = 'G' // file                   → Edit
-	uploadQueue        space = 'O' // file                   → number of the next part to forget
-	previousShardQueue space = 'F' // time, name               formers to forget
-	deadQueue          space = 'H' // slab                     holds without a live byte
-	sparseQueue        space = 'P' // slab                   → offset of the next tenant to move
-	usageSampleQueue   space = 'M' // time, slab               mostly dead slabs to look at again
-	vacatedQueue       space = 'V' // slab                   → offset of the next tenant to forget
-	slabQueue          space = 'S' // slab                     slabs that are not simply sealed
-	codeQueue          space = 'Y' // code, file               cold files that wait for more stores
-	suspectQueue       space = 'U' // slab
-	outboxQueue        space = 'N' // notice                 → OutboxMessage
-
-	// The queues of the buckets' rules.
-	transitionQueue space = 'C' // time, file
-	prefixQueue     space = 'W' // bucket/prefix   → the last name reconsidered under a changed rule
-	recheckQueue    space = 'Q' // revision, file
+	// receiptLog.
+	receiptSpace space = 'z' // period, log index      → a page of Receipts; a long one has a key for each section
 )
 
 func (s space) key(numbers ...uint64) []byte {

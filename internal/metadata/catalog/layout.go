@@ -8,7 +8,7 @@ import (
 )
 
 // layoutEditor changes which extents a file consists of, and keeps the holds on their slabs in step.
-// It queues the work that one log entry cannot afford (edit.go, cut.go). Its callers save the entry.
+// It queues the work that one log entry cannot afford (edit.go, truncate.go). Its callers save the entry.
 type layoutEditor struct {
 	*core
 	pages   *pageTable

@@ -2,9 +2,9 @@ package catalog
 
 import "slices"
 
-// A commit that names a slab and the fence of that slab race in this log. A
-// slab is open only while its writer's lease says so, and a lease that has
-// ended comes back only with all the writer's earlier slabs fenced.
+// A slab is open to commits only while its writer's lease says so. Otherwise it is fenced, and stays so:
+// a writer whose lease has ended gets a new one only with all its earlier slabs fenced. Commits and
+// fences go through the same log, so a commit either comes before the fence and is counted, or is refused.
 
 // leaseTable keeps a lease for each gateway and repacker: which slabs it may still commit to, and which it may still read.
 type leaseTable struct {
@@ -23,7 +23,7 @@ func (t *leaseTable) isOpen(writer, serial uint64) bool {
 	return lease != nil && (serial >= lease.NextSerial || excepted)
 }
 
-// admits is false of a slab that is fenced here. One that excludes this shard is so from the start.
+// admits reports whether chunks may be committed: none may lie in a slab that is fenced here, or that excludes this shard.
 func (t *leaseTable) admits(writer uint64, chunks []*NewChunk) bool {
 	excluded := func(c *NewChunk) bool { return slices.Contains(c.ExcludedShards, t.Shard) }
 	fenced := func(c *NewChunk) bool { return !t.isOpen(writer, c.Serial) }

@@ -34,7 +34,7 @@ func (q *List) Past(name string) string {
 func PastGroup(group string) string { return group + pastAll }
 
 // Visits is how many names the query looks at, at most. That is more than its limit,
-// because it passes over names that have expired or only remember their formers.
+// because it passes over names that have expired or only remember their previous shards.
 func (q *List) Visits() int { return min(2*max(int(q.GetLimit()), 8), MaxListPage) }
 
 // Query wraps a list.

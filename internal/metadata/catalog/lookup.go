@@ -12,7 +12,7 @@ const (
 	lookupSlabs       = 128
 )
 
-// IsLookup reports whether a query is usually short. One that is may still be deferred.
+// IsLookup reports whether a query is usually short. Lookup defers it if it turns out to be long.
 func (q *Query) IsLookup() bool {
 	switch kind := q.GetKind().(type) {
 	case *Query_FileQuery, *Query_Check, *Query_Summary, *Query_InventoryDigest:

@@ -54,8 +54,8 @@ func (t *nameTable) unbind(name string, generation uint64) {
 	}
 }
 
-// checkPreviousShards stops a request to a name that has lately led to other shards,
-// until its sender has seen that none of them carried it out already.
+// checkPreviousShards keeps a repeated request from taking effect twice. If the name lately led to a file
+// in another shard, the receipt may be there, so the request is refused until its sender has looked.
 func (t *nameTable) checkPreviousShards(target *Target) *Result {
 	if target.Pointer != nil {
 		return nil
@@ -84,7 +84,7 @@ func (t *nameTable) sweepPreviousShards() {
 }
 
 // locate finds the target's file and link. It returns neither for a name that is
-// free, and a detour if this shard cannot tell.
+// free, and a redirect if this shard cannot tell.
 func (s *state) locate(target *Target) (e *entry.Entry, link *entry.Link, redirect *Result) {
 	if pointer := target.GetPointer(); pointer != nil {
 		if e, link, redirect = s.entries.follow(pointer); e == nil && redirect == nil {

@@ -78,7 +78,7 @@ func TestPagesReadAsOneList(t *testing.T) {
 	})
 }
 
-// With one of these numbers of pieces before it, the file's last possible byte closes a page.
+// With one of these numbers of extents before it, the file's last possible byte closes a page.
 func TestAnAppendIsFoundAfterAFileOfTheLargestSizeWasCut(t *testing.T) {
 	for pieces := 1; pieces < 50; pieces++ {
 		m := newMetered()

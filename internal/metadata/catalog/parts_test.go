@@ -88,7 +88,7 @@ func TestAnUploadBecomesItsChosenParts(t *testing.T) {
 			evicted.Progress.DirtyFrom, h.shard.r, h.shard.w = entry.MaxSize, batch, batch
 			backRef := load[BackRef](v.r, backRefSpace.key(x.Chunk.Slab, uint64(x.Chunk.Offset)))
 			if h.shard.evict(x.Chunk.Slab, backRef); evicted.Progress.DirtyFrom > x.Offset {
-				t.Fatalf("%v is not found from its tenant %v", x, backRef)
+				t.Fatalf("%v is not found from its back-reference %v", x, backRef)
 			}
 		}
 		if checkInvariants(t, v, slabs); len(v.queued(partSpace, 1)) > 0 {

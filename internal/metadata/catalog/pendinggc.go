@@ -2,7 +2,7 @@ package catalog
 
 import "slices"
 
-// pendingGCPage bounds each kind of chore in one answer.
+// pendingGCPage bounds each kind of work in one answer.
 const pendingGCPage = 1024
 
 // pendingGC lists what reclamation could do now. It is advice: each command that

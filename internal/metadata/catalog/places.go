@@ -12,7 +12,7 @@ import (
 // of one that lacks nothing costs one comparison.
 type inventoryIndex struct{ *core }
 
-// place is what one copy adds to its store's tally.
+// place is what one copy adds to its store's inventory digest.
 type place struct {
 	store string
 	hash  uint64
@@ -44,7 +44,7 @@ func (slab *Slab) Stores() (stores []string) {
 	return stores
 }
 
-// movePlaces follows a change of a slab's record.
+// movePlaces updates the index and the digests after a change of a slab's record.
 func (x *inventoryIndex) movePlaces(slab uint64, before, after []place) {
 	bin := entry.BinOf(slab)
 	for _, p := range before {

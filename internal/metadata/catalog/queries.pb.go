@@ -279,7 +279,7 @@ type Query_Parts struct {
 }
 
 type Query_InventoryDigest struct {
-	// This store's tally.
+	// This store's inventory digest.
 	InventoryDigest string `protobuf:"bytes,20,opt,name=inventory_digest,json=inventoryDigest,proto3,oneof"`
 }
 
@@ -688,7 +688,7 @@ func (x *SlabsOn) GetAfter() uint64 {
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	// Of chores: the Chores.last_hold of the page before.
+	// For pending_gc: the PendingGC.last_hold of the page before.
 	AfterHold     uint64 `protobuf:"varint,2,opt,name=after_hold,json=afterHold,proto3" json:"after_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1108,7 +1108,7 @@ type PendingGC struct {
 	StalledTransactions []uint64         `protobuf:"varint,5,rep,packed,name=stalled_transactions,json=stalledTransactions,proto3" json:"stalled_transactions,omitempty"`
 	// The narrowest code that a cold file waits for.
 	AwaitedCode entry.Code `protobuf:"varint,6,opt,name=awaited_code,json=awaitedCode,proto3,enum=quarry.entry.Code" json:"awaited_code,omitempty"`
-	// The revision of the shard's rulebook.
+	// The revision of the shard's rule set.
 	RulesRevision uint64 `protobuf:"varint,7,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
 	// The last hold that was looked at for a release, or zero if none is left.
 	LastHold      uint64 `protobuf:"varint,10,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`

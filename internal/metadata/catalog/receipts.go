@@ -12,7 +12,7 @@ import (
 
 // Receipts are stored in the order of the log, a page for each log entry, and found
 // through an index in memory. Filed under their random keys, they would be the
-// dearest part of an append. Old ones go a period at a time, with one range deletion.
+// costliest part of an append. Old ones go a period at a time, with one range deletion.
 const (
 	// KeyBytes is the length of a hashed idempotency key.
 	KeyBytes = 16

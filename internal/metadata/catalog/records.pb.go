@@ -471,7 +471,7 @@ type Binding struct {
 	Pointer        *Pointer               `protobuf:"bytes,1,opt,name=pointer,proto3" json:"pointer,omitempty"`
 	LockedBy       uint64                 `protobuf:"varint,2,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
 	PreviousShards []*PreviousShard       `protobuf:"bytes,3,rep,name=previous_shards,json=previousShards,proto3" json:"previous_shards,omitempty"`
-	// Changes whenever a former is added.
+	// Changes whenever a previous shard is added.
 	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -547,12 +547,12 @@ type Info struct {
 	// Zero on a permanent file.
 	ExpiresAt int64 `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	Extents   int64 `protobuf:"varint,8,opt,name=extents,proto3" json:"extents,omitempty"`
-	// Where an append landed.
+	// The offset at which an append went.
 	Offset int64 `protobuf:"varint,9,opt,name=offset,proto3" json:"offset,omitempty"`
-	// The label's tag, which takes the place of the usual ETag.
+	// The attributes' tag, which takes the place of the usual ETag.
 	Tag  string     `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
 	Tier entry.Tier `protobuf:"varint,11,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
-	// Only in the answer to a look; in a listing, only its sums.
+	// Only in the answer to a FileQuery; in a listing, only its sums.
 	Attributes    *entry.Attributes `protobuf:"bytes,12,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1296,7 +1296,7 @@ type Hold struct {
 	Slab   uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
 	Writer uint64                 `protobuf:"varint,2,opt,name=writer,proto3" json:"writer,omitempty"`
 	Serial uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
-	// As files count them, so that one which takes no room once compressed still holds the slab.
+	// Counted before compression, so that an extent which takes no space once compressed still holds the slab.
 	LiveBytes int64 `protobuf:"varint,4,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	// All that was ever committed here, as it is stored, without and with its frames.
 	WrittenBytes int64 `protobuf:"varint,5,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
@@ -1315,7 +1315,7 @@ type Hold struct {
 	MustEvacuate bool `protobuf:"varint,13,opt,name=must_evacuate,json=mustEvacuate,proto3" json:"must_evacuate,omitempty"`
 	// How many of the live bytes compression keeps off the disk.
 	SavedBytes int64 `protobuf:"varint,14,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
-	// Set once the slab is mostly dead, and its watch has begun.
+	// Set once the slab is mostly dead.
 	UsageSample   *UsageSample `protobuf:"bytes,15,opt,name=usage_sample,json=usageSample,proto3" json:"usage_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -10,7 +10,7 @@ import (
 // Each shard has a copy of the buckets' rules in its log, so that it applies them
 // at the same point on all replicas, whatever a gateway believes.
 //
-// A hot file under a rule has one place in the cooling queue. Writes leave that
+// A hot file under a rule has one place in the queue of transitions to the cold tier. Writes leave that
 // alone: a check that comes too early only schedules the next.
 
 // ruleTable keeps that copy, and the queues of files and names that the rules must be applied to.
@@ -38,8 +38,8 @@ func (t *ruleTable) expiryOf(c *Change, name string) *entry.Expiry {
 	return c.Expiry
 }
 
-// adopt takes a newer rulebook, and has the names looked over that lie under
-// a rule for cooling which came or went.
+// adopt takes a newer rule set. If a transition rule was added or removed, it queues
+// the rule's prefix, so that sweeps check the names under it.
 func (t *ruleTable) adopt(rules *entry.RuleSet) {
 	if rules.GetRevision() <= t.current().GetRevision() {
 		return
@@ -59,7 +59,7 @@ func (t *ruleTable) queueChanged(these, others *entry.RuleSet) {
 	}
 }
 
-// walkPrefix has the next names under a changed rule reconsidered.
+// walkPrefix has the files of the next names under a changed rule checked again.
 func (s *Shard) walkPrefix(key []byte) {
 	prefix, after := string(key[len(prefixQueue.key()):]), ""
 	s.r.Get(key, func(value []byte) { after = string(value) })
@@ -76,14 +76,14 @@ func (s *Shard) walkPrefix(key []byte) {
 	}
 }
 
-// announceName tells a file's shard if a name of the file lies under a rule for cooling.
+// announceName tells a file's shard if a name of the file lies under a transition rule.
 func (s *Shard) announceName(name string) {
 	if pointer := s.names.get(name).GetPointer(); pointer != nil && s.rules.current().ColdAfter(name) != entry.Never {
 		s.notify(entry.ShardOf(pointer.File), &Command{Kind: &Command_RecheckRules{&RecheckRules{File: pointer.File, Revision: s.rules.current().Revision}}})
 	}
 }
 
-// planTransition gives a file its place in the cooling queue.
+// planTransition gives a file its place in the transition queue.
 func (t *ruleTable) planTransition(e *entry.Entry) {
 	at := entry.Never
 	if e.Tier == entry.Tier_TIER_HOT {

@@ -1,8 +1,11 @@
-// Package catalog is the state machine of one metadata shard: names, entries,
+// Package catalog is the replicated state machine of one metadata shard: names, entries,
 // layouts, holds, leases and slab records, and every rule about them.
 //
-// It is deterministic. Commands and the time come in through the log; results
-// go out. It does no I/O but through the key-value store that it is handed.
+// It is deterministic. Commands and the time come in through the Raft log; results
+// go out. Its only I/O is through the key-value store that it is handed.
+//
+// Begin with state.go, which lists the parts of a shard, and keys.go, which lists what they store.
+// Shard.apply dispatches the commands of commands.proto, and View.Ask the queries of queries.proto.
 package catalog
 
 import (
@@ -66,8 +69,8 @@ func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []
 	return results
 }
 
-// needsTime is true of the steps of a user's change. A file or a receipt that
-// was dated back would go early.
+// needsTime is true of the steps of a user's change. If they were dated with the log's
+// last known time, their files would expire too early, and so would their receipts.
 func (c *Command) needsTime() bool {
 	switch c.GetKind().(type) {
 	case *Command_Change, *Command_Remember, *Command_Lock, *Command_Decide:
@@ -77,7 +80,7 @@ func (c *Command) needsTime() bool {
 	}
 }
 
-// Recover goes on from old metadata. Ids skip those that the lost part of the log may have
+// Recover makes it safe to go on from old metadata. Ids skip those that the lost part of the log may have
 // given out. All leases end, as their holders may have slabs whose records were lost with it.
 func (s *Shard) Recover(w kv.Writer, floor uint64) {
 	s.r, s.w = w, w
@@ -187,7 +190,8 @@ func (s *Shard) apply(command *Command) *Result {
 
 func ended(outcome Outcome) *Result { return &Result{Outcome: outcome} }
 
-// notify has a shard carry out a command: this one now, another one soon.
+// notify has a shard carry out a command. This shard does so at once. For another, the
+// command goes into the outbox in the same commit, and the leader delivers it from there.
 func (s *Shard) notify(shard uint32, command *Command) {
 	if shard == s.Shard {
 		s.apply(command)

@@ -52,8 +52,8 @@ type slabTable struct {
 
 func (t *slabTable) get(id uint64) *Slab { return load[Slab](t.r, slabSpace.key(id)) }
 
-// deleted reports whether a slab without a record once had one. A record is made
-// before the slab's first byte and goes only after its verdict, so this is that verdict.
+// deleted reports whether a slab without a record once had one. A record is made before the slab's
+// first byte, and removed only after the slab is condemned. So such a slab's copies may be deleted.
 func (t *slabTable) deleted(id uint64) bool {
 	return entry.ShardOf(id) == t.Shard && id <= entry.NewID(t.Shard, t.summary.Ids)
 }

@@ -18,7 +18,7 @@ type shape struct {
 	piecesPerSlab int
 }
 
-// longFile returns a shard on Pebble, just restarted, with an upload of so many pieces.
+// longFile returns a shard on Pebble, just restarted, with an upload of so many extents.
 func longFile(b *testing.B, of shape, pieces int) (*harness, *Target, *Assembly) {
 	store, err := kv.OpenPebble(b.TempDir(), func([]byte) []byte { return nil }, slog.New(slog.DiscardHandler))
 	if err != nil {

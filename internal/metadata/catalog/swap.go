@@ -37,8 +37,8 @@ func inputsChanged(input entry.Input) *Result {
 	return &Result{Outcome: Outcome_OUTCOME_INPUTS_CHANGED, ChangedInput: uint32(input)}
 }
 
-// swap splices new chunks into a layout. It writes back nothing that the
-// repacker copied, and changes nothing that a user can see.
+// swap is a repack's compare-and-swap: it splices new chunks into a layout if the digest still holds. It changes
+// only that range of the layout, so it cannot undo a user's change, and users see no difference.
 func (s *Shard) swap(c *Swap) *Result {
 	if c.From < 0 || len(c.Chunks) == 0 || !chunksWellFormed(c.Chunks) || totalLength(c.Chunks) != c.To-c.From {
 		return ended(Outcome_OUTCOME_MALFORMED)

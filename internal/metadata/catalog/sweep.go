@@ -30,7 +30,7 @@ func (s *Shard) sweep() *Result {
 	s.sweepExpiries()
 	s.names.sweepPreviousShards()
 	s.sweepRules()
-	// Extents, tenants and parts are cheaper than files.
+	// Extents, back-references and parts are cheaper than files.
 	s.charge(spend(min(16*sweepLimit, s.allowance()), s.queued(droppedQueue, sweepLimit), s.layouts.sweepDropped))
 	s.charge(spend(min(8*sweepLimit, s.allowance()), s.queued(vacatedQueue, sweepLimit), s.backRefs.forget))
 	s.charge(spend(min(8*sweepLimit, s.allowance()), s.queued(uploadQueue, sweepLimit), s.parts.forget))

@@ -39,7 +39,7 @@ func TestFilesThatExpireTogetherGoInShortCommits(t *testing.T) {
 	}
 	h.do(&Command_ReleaseHold{slab})
 	if sweeps := h.sweepAfter(usageSampleInterval); sweeps < 2 {
-		t.Error("one commit forgot all tenants")
+		t.Error("one commit forgot all back-references")
 	}
 	for _, of := range []space{entrySpace, holdSpace, backRefSpace, expiryQueue, usageSampleQueue, sparseQueue, vacatedQueue} {
 		if len(h.view().queued(of, 1)) > 0 {

@@ -16,7 +16,7 @@ func (q *repackScheduler) setTier(e *entry.Entry, tier entry.Tier) {
 	}
 }
 
-// noteCode records that some of a file was left in, or put into, a code.
+// noteCode records that a repack used this code for some of a file. A cold file then awaits the next wider one.
 func (q *repackScheduler) noteCode(e *entry.Entry, code entry.Code) {
 	awaited := e.Progress.AwaitedCode
 	if e.Tier == entry.Tier_TIER_COLD && code.Known() && code < entry.WidestCode && (!awaited.Striped() || code+1 < awaited) {
@@ -24,7 +24,7 @@ func (q *repackScheduler) noteCode(e *entry.Entry, code entry.Code) {
 	}
 }
 
-// await moves a file in the queue for codes; copies take it out.
+// await has a file wait for a code. CODE_COPIES takes it out of the queue.
 func (q *repackScheduler) await(e *entry.Entry, code entry.Code) {
 	p := e.Progress
 	if p.AwaitedCode.Striped() {

@@ -6,17 +6,17 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-// A link or a rename touches up to three shards. In order:
+// A link or a rename touches up to three shards, and is a two-phase commit. Its steps are, in order:
 //
 //	begin    the file's shard          records the transaction
-//	lock     the destination's shard   holds the name still
-//	freeze   the replaced file's shard holds still what the name leads to
-//	decide   the file's shard          commits or aborts: the one moment that counts
+//	lock     the destination's shard   keeps the name from changing
+//	freeze   the replaced file's shard keeps the file that the name leads to from changing
+//	decide   the file's shard          commits or aborts; this is the commit point
 //	thaw, unlock, forget               tidy up, in that order
 //
 // Whoever meets a lock or a frozen link resolves the transaction and tidies up.
 
-// transactionTimeout is how long a transaction is safe from those that it blocks.
+// transactionTimeout is how long a transaction may take before a request that it blocks may abort it.
 const transactionTimeout = 2 * time.Second
 
 // transactionTable keeps the transactions that this shard coordinates, which are those on its own files.
@@ -183,8 +183,8 @@ func (s *Shard) unlock(c *Unlock) {
 	}
 }
 
-// forgetTransaction also unbinds a link that ended before its name was bound, as
-// the notice of that end came too early.
+// forgetTransaction also unbinds the new name if its link has ended already. The Unbind
+// that was sent then may have arrived before the name was bound, and done nothing.
 func (s *Shard) forgetTransaction(id uint64) {
 	t := s.transactions.get(id)
 	s.transactions.delete(id)

@@ -1,4 +1,4 @@
-// Package keyring says who sent a request and what they may do, for every door.
+// Package keyring authenticates and authorizes requests, for the HTTP and S3 APIs alike.
 //
 // The keys that an administrator makes are in the roster, of which each gateway has
 // a copy, so a request waits for no other node. The roster also says which versions of
@@ -22,7 +22,7 @@ var (
 	ErrForbidden = errors.New("forbidden")
 )
 
-// Key is a way in. It never changes.
+// Key is an access key, with its rights. It never changes.
 type Key struct {
 	id string
 	// secret is behind a pointer, so that printing a Key by mistake does not show it.

@@ -41,7 +41,7 @@ func (r Right) String() string {
 	return rightNames[r]
 }
 
-// includes is false for a right that nobody named, so a route that forgets to is closed.
+// includes is false for the zero Right, so a route that forgets to name one lets nobody in.
 func (r Right) includes(needed Right) bool {
 	return r.known() && needed.known() && (r == needed || r == Admin || r == Write && needed != Admin)
 }

@@ -40,7 +40,7 @@ type index struct {
 	byID                   map[string]*Key
 }
 
-// describes rests on each change of the keys moving one of the counts for good.
+// describes reports whether the index is up to date. Comparing counts is enough, as no change of the keys leaves them all as they once were.
 func (i *index) describes(r *roster.Roster) bool {
 	return i.byID != nil && i.revocations == r.Revocations && i.rotations == r.Rotations && i.created == len(r.Keys)
 }

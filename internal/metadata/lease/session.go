@@ -36,7 +36,7 @@ type Session struct {
 	meta   *meta.Client
 	holder uint64
 	shards []shardLease
-	// floor is the highest of the shards' floors.
+	// floor is the highest floor among the shardLeases.
 	floor atomic.Uint64
 	// hurry is notified when some lease wants a renewal now.
 	hurry task.Signal

@@ -31,7 +31,7 @@ func (r *Roster) WasRemoved(name string) bool {
 
 // ConflictingNode returns the node, present or removed, whose name or id an account claims
 // without being that node, or nil. An old copy of the authority issues such identities.
-// A node that was revived is also the rival of its former self.
+// A node that was revived also conflicts with its earlier identity.
 func (r *Roster) ConflictingNode(account *Node) *Node {
 	if known := r.Node(account.Name); known != nil {
 		if known.Id == account.Id && known.Serial == account.Serial && known.RevivedAt <= account.RevivedAt {

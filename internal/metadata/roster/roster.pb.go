@@ -1205,7 +1205,7 @@ type Command_CancelDeleteBucket struct {
 }
 
 type Command_DeleteBucket struct {
-	// Takes effect only if this very doom still stands.
+	// Takes effect only if this very intent still stands.
 	DeleteBucket *DeleteIntent `protobuf:"bytes,5,opt,name=delete_bucket,json=deleteBucket,proto3,oneof"`
 }
 

@@ -19,7 +19,7 @@ type attacker struct {
 	rpc.Identity
 }
 
-// The rig's own gateway is above the policy, so a gateway's thief has another's certificate.
+// The rig's own gateway is above the policy, so an attacker who poses as a gateway has another one's certificate.
 var secondGateway = rpc.Identity{ID: 99, Name: "gateway-2", Role: "gateway"}
 
 func stealing(c *rig.Cluster, name string) attacker {

@@ -98,7 +98,7 @@ func newFuzzer(t attacker, seed uint64) *fuzzer {
 
 func pick[T any](v *fuzzer, choices []T) T { return choices[v.IntN(len(choices))] }
 
-// refresh writes to the files, keeps the vandal's lease, and prepares sound commands.
+// refresh writes to the files, keeps the fuzzer's lease, and prepares sound commands.
 func (f *fuzzer) refresh() {
 	ctx := context.Background()
 	f.sequence += 1 << 32
@@ -115,7 +115,7 @@ func (f *fuzzer) refresh() {
 	created, err := f.Meta.Do(ctx, 1, f.sound[1])
 	f.Must(err)
 	for _, name := range f.names {
-		_ = f.Append(name, []byte("0123456789")) // The vandal may have spoilt the file.
+		_ = f.Append(name, []byte("0123456789")) // The fuzzer may have spoilt the file.
 		seen, err := f.Meta.Ask(ctx, 1, (&catalog.FileQuery{Target: &catalog.Target{Name: name}, Reader: f.holder(), Limit: 100, To: math.MaxInt64, Detail: true}).Query())
 		if f.Must(err); len(seen.Extents) == 0 {
 			continue
@@ -136,7 +136,7 @@ func (f *fuzzer) refresh() {
 	}
 }
 
-// beginLink leaves a transaction for the vandal to go on with.
+// beginLink leaves a transaction for the fuzzer to go on with.
 func (f *fuzzer) beginLink(name string, file uint64) {
 	destination := pick(f, f.names)
 	link := &catalog.Change{Verb: catalog.Verb_VERB_LINK, Key: f.newKey(), Target: &catalog.Target{Name: name}, Destination: destination}

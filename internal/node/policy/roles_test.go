@@ -21,7 +21,7 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-// attempt is something that a thief may try, and the roles whose certificates should serve for it.
+// attempt is something that an attacker may try, and the roles whose certificates should serve for it.
 type attempt struct {
 	what, allowed string
 	try           func(attacker) error
@@ -80,13 +80,13 @@ func shardAttempts() []attempt {
 			request.Commands++
 			return t.call("meta-1", "meta.propose", request)
 		}},
-		{"bar stores", "meta", func(t attacker) error {
+		{"cordon stores", "meta", func(t attacker) error {
 			return t.propose(&catalog.Command{Kind: &catalog.Command_CordonStores{CordonStores: &catalog.CordonedStores{}}})
 		}},
 		{"list names", "gateway", func(t attacker) error { return t.ask(&catalog.Query{Kind: &catalog.Query_List{List: &catalog.List{}}}) }},
 		{"look at a file", "gateway repacker", func(t attacker) error { return t.ask((&catalog.FileQuery{}).Query()) }},
-		{"ask for its own tally", "gateway meta store", func(t attacker) error { return t.ask(catalog.InventoryDigestQuery(t.Name)) }},
-		{"ask for another's tally", "gateway meta", func(t attacker) error { return t.ask(catalog.InventoryDigestQuery("store-3")) }},
+		{"ask for its own inventory digest", "gateway meta store", func(t attacker) error { return t.ask(catalog.InventoryDigestQuery(t.Name)) }},
+		{"ask for another's inventory digest", "gateway meta", func(t attacker) error { return t.ask(catalog.InventoryDigestQuery("store-3")) }},
 		{"query the root group as a shard", "", func(t attacker) error { return t.call("meta-1", "meta.ask", &meta.AskRequest{}) }},
 	}
 }

@@ -11,12 +11,12 @@ import (
 const (
 	// RepackDelay is how long a file's small writes gather before they are repacked.
 	RepackDelay = 30 * time.Second
-	// LargeExtent is the length from which a piece is left as it is. With at most
-	// one small piece between two large ones, a file has at most one piece a MiB.
+	// LargeExtent is the length from which an extent is left as it is. With at most
+	// one small extent between two large ones, a file has at most one extent a MiB.
 	LargeExtent = 2 << 20
 
 	// A file that has gathered this much is repacked at once. Bytes enough for a large
-	// piece gain nothing by waiting: they are rewritten once in any case.
+	// extent gain nothing by waiting: they are rewritten once in any case.
 	urgentExtents = 512
 	urgentBytes   = LargeExtent
 
@@ -29,7 +29,7 @@ const (
 type repackScheduler struct{ *core }
 
 // markDirty has the repacker look at a file again from an offset on, and from far
-// enough before it to see the small pieces that a cut there may leave side by side.
+// enough before it to see the small extents that a cut there may leave side by side.
 func markDirty(e *entry.Entry, offset int64) {
 	e.Progress.Marks++
 	e.Progress.DirtyFrom = min(e.Progress.DirtyFrom, max(offset-2*LargeExtent, 0))
@@ -60,7 +60,7 @@ func (q *repackScheduler) schedule(e *entry.Entry, due int64) {
 	}
 }
 
-// start spares scans the deleted keys of all that has been repacked lately.
+// start is where scans of the queue begin, so that they need not step over the deleted keys of recent repacks.
 func (q *repackScheduler) start() []byte { return repackQueue.key(uint64(q.summary.RepacksFrom)) }
 
 // oldest returns when the longest overdue repack was due, or else now.
@@ -128,7 +128,7 @@ func (q *repackScheduler) endRound(e *entry.Entry, c *RepackReport) {
 		p.DirtyFrom = max(min(c.Tail, e.Size), 0)
 	}
 	if p.StagedExtents > 0 && complete && e.ContentVersion == c.ContentVersion {
-		p.DirtyFrom = 0 // Nothing else would ever move these pieces out of their slab.
+		p.DirtyFrom = 0 // Nothing else would ever move these extents out of their slab.
 	}
 	if !complete || p.StagedExtents > 0 || e.ContentVersion != c.ContentVersion {
 		q.want(e)
