@@ -70,5 +70,5 @@ if (($# > 0)); then
 else
 	export -f verify expect
 	runs | xargs -L1 -P "${JOBS:-4}" bash -c 'expect "$@"' expect
-	echo 'ok: every model holds, and no rule can be spared'
+	echo 'ok: every model holds, and every rule is needed'
 fi

@@ -1,11 +1,15 @@
 /*
- * Coming back: Raft, where a replica may restart on an old or empty disk.
+ * Recovery: Raft, where a replica may restart on an old or empty disk.
  *
- * A replica is blank (empty disk), unconfirmed (restarted) or confirmed (it
- * applied an entry with this boot's nonce). Votes, acknowledgements of appends
- * and of reads carry the sender's standing, and a set of them is a quorum if
- * its confirmed members are a majority, or those not blank are a majority plus
- * one, or it has every voter.
+ * Each start of a replica is an incarnation, named by a random number (a nonce).
+ * A replica's recovery state is empty (a new disk), unconfirmed (restarted) or
+ * confirmed (it has applied an entry with its present incarnation's nonce).
+ *
+ * Votes, and acknowledgements of appends and of reads, carry the sender's
+ * recovery state. A set of them is a quorum in any of three cases:
+ *   - its confirmed members are a majority;
+ *   - its members that are not empty are a majority plus one;
+ *   - it has every voter.
  *
  * An exchange of messages is one step, but acting on its answers is another,
  * so a leader or candidate can be paused for any time with answers in hand.
@@ -40,7 +44,7 @@
 #define HAS(set, n) (((set) & BIT(n)) != 0)
 #define EACH(k, count) for (k : 0 .. (count) - 1)
 
-/* Standings. ABSENT is that of an answer which has not come. */
+/* Recovery states. ABSENT stands for an answer that has not come. */
 #define ABSENT 0
 #define EMPTY 1
 #define UNCONFIRMED 2
@@ -64,9 +68,9 @@ typedef Memory {
 	byte recoveryState = CONFIRMED;
 	byte role;
 	byte commit;
-	byte answered[N];	/* The standing in each vote, or in each acknowledgement. */
+	byte answered[N];	/* The recovery state in each vote, or in each acknowledgement. */
 	byte match[N];
-	byte rebooted		/* Followers whose answer is from an earlier boot. */
+	byte rebooted		/* Followers whose answer is from an earlier incarnation. */
 };
 Memory memory[N];
 
@@ -84,7 +88,7 @@ hidden byte k, m, counted[4], agrees;
 
 inline countFromZero() { EACH(k, 4) { counted[k] = 0 } }
 #define PLAIN_MAJORITY (N - counted[ABSENT] >= MAJORITY)
-#ifdef WITHOUT_BLANK
+#ifdef WITHOUT_EMPTY
 #define WITH_DATA (N - counted[ABSENT])
 #else
 #define WITH_DATA (counted[CONFIRMED] + counted[UNCONFIRMED])
@@ -165,7 +169,7 @@ inline countVotes(i) {
 	fi
 }
 
-/* The entry carries every nonce that is waited for; nobody need notice. */
+/* The entry carries every nonce that is waited for; the model does not track who has heard of them. */
 inline propose(i) {
 	m = disk[i].term << N;
 	EACH(k, N) { m = m | (memory[k].recoveryState != CONFIRMED) << k };
@@ -180,7 +184,7 @@ inline replicate(i, j) {
 		m = (memory[i].match[j] < memory[i].commit -> memory[i].match[j] : memory[i].commit);
 		apply(j, m)
 #else
-		follow(i)	/* The leader sees a new boot, and needs a new term. */
+		follow(i)	/* The leader sees a new incarnation, and needs a new term. */
 #endif
 	:: else ->
 		follow(j);
@@ -243,7 +247,7 @@ inline confirm(i) {
 	}
 }
 
-inline boot(i, newRecoveryState) {
+inline restart(i, newRecoveryState) {
 #ifdef WITHOUT_VOTES_FOR_ONE_INCARNATION
 	if
 	:: memory[i].role == CANDIDATE ->
@@ -302,20 +306,20 @@ end:	do
 	:: d_step { memory[i].role == LEADER && memory[i].commit > 0 &&
 	            TERM(disk[i].log[memory[i].commit - 1]) == disk[i].term -> read(i) }
 	:: d_step { memory[i].recoveryState != CONFIRMED && memory[i].commit > 0 -> confirm(i); skip }
-	/* A blank replica stays blank when it restarts. */
-	:: d_step { restarts < RESTARTS && memory[i].recoveryState != EMPTY -> restarts++; boot(i, UNCONFIRMED); skip }
+	/* An empty replica stays empty when it restarts. */
+	:: d_step { restarts < RESTARTS && memory[i].recoveryState != EMPTY -> restarts++; restart(i, UNCONFIRMED); skip }
 	/* Until the backup is first taken, it is the disk that all began with. */
 	:: d_step { backupOf == NOBODY && rollbacks < ROLLBACKS && memory[i].recoveryState != EMPTY ->
 		backupOf = i; copyDisk(i, BACKUP); skip
 	}
 	:: d_step { MAY_ROLL_BACK(i) && (backupOf == i || backupOf == NOBODY) ->
 		rollbacks++; stale = stale | BIT(i);
-		copyDisk(BACKUP, i); erase(BACKUP, 1); backupOf = NOBODY; boot(i, UNCONFIRMED); skip
+		copyDisk(BACKUP, i); erase(BACKUP, 1); backupOf = NOBODY; restart(i, UNCONFIRMED); skip
 	}
 	:: d_step { MAY_ROLL_BACK(i) && backupOf == NOBODY ->
-		rollbacks++; stale = stale | BIT(i); erase(i, 0); boot(i, EMPTY); skip
+		rollbacks++; stale = stale | BIT(i); erase(i, 0); restart(i, EMPTY); skip
 	}
-	:: d_step { wipes < WIPES -> wipes++; erase(i, 0); boot(i, EMPTY); skip }
+	:: d_step { wipes < WIPES -> wipes++; erase(i, 0); restart(i, EMPTY); skip }
 	od
 }
 

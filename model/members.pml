@@ -4,9 +4,9 @@
  * Quorums are those of comeback.pml, among the voters that a replica has
  * applied. A node that is no voter may note that it has left. Its replica may
  * then be dropped or rolled back at will, and is voteless until it is confirmed
- * and admitted again. Of all other disks, one at a time may be stale. Whoever
- * starts after a campaign is a stranger to it, and counts for nothing in that
- * term until it is confirmed.
+ * and admitted again. Of all other disks, one at a time may be stale. A replica
+ * that starts after a campaign is an unknown incarnation to the candidate, and
+ * counts for nothing in that term until it is confirmed.
  *
  * Where the code allows less than safety needs, the model allows more. Whoever
  * is no voter is a learner; a leader makes any change, whatever the plan; a
@@ -46,7 +46,7 @@
 #define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 #define EACH(k, count) for (k : 0 .. (count) - 1)
 
-/* Standings. An answer that has not come is as good as a voteless one. */
+/* Recovery states. An answer that has not come is as good as a voteless one. */
 #define VOTELESS 0
 #define UNCONFIRMED 1
 #define CONFIRMED 2
@@ -70,7 +70,7 @@ typedef Memory {
 	byte role;
 	byte voters;		/* As a candidate or leader has applied them. */
 	byte commit;		/* The last entry that it committed in its own term. */
-	byte answered[N];	/* The standing in each vote, or in each acknowledgement beyond that entry. */
+	byte answered[N];	/* The recovery state in each vote, or in each acknowledgement beyond that entry. */
 	byte match[N];
 	byte unknownIncarnations		/* Who has started anew since it campaigned. */
 };
@@ -105,7 +105,7 @@ hidden byte k, m, counted[3], changes, confirms;
 #define ANSWER(j, i) UNLESS_UNKNOWN_INCARNATION(j, i, WORTH(j))
 #endif
 
-/* A leader counts itself even if it is voteless. The others' standing is an expression in k. */
+/* A leader counts itself even if it is voteless. The others' recovery state is an expression in k. */
 #define OWN(i) (memory[i].recoveryState == VOTELESS -> UNCONFIRMED : memory[i].recoveryState)
 #define COUNT(i, recoveryStateOfK) \
 	EACH(k, 3) { counted[k] = 0 }; \
@@ -246,7 +246,7 @@ inline read(i) {
 
 /* The replica starts anew with the beginning of its log, and the lowest term that goes with that. */
 inline goBack(i, index, newRecoveryState) {
-	printf("%d goes back to entry %d, with standing %d\n", i, index, newRecoveryState);
+	printf("%d goes back to entry %d, with recovery state %d\n", i, index, newRecoveryState);
 	follow(i); forgetNonce(i);
 	memory[i].recoveryState = newRecoveryState;
 	EACH(k, N) { memory[k].unknownIncarnations = memory[k].unknownIncarnations | (memory[k].role != FOLLOWER) << i };
@@ -265,7 +265,7 @@ inline rollBack(i, index) { rollbacks++; stale = stale | BIT(i); goBack(i, index
 #define MAY_LEAVE(i) !HAS(history[committed], i)
 inline leave(i) { printf("%d leaves\n", i); stale = stale & ~BIT(i) }
 
-/* The standing of a node that has left, when it comes back with less than it had. */
+/* The recovery state of a node that has left, when it comes back with less than it had. */
 #ifdef WITHOUT_VOTELESS_OLD_DISKS
 #define FORMER(index) (index == 0 -> VOTELESS : UNCONFIRMED)
 #else

@@ -1,5 +1,5 @@
-// Package disk is the little that Quarry asks of a file system, so that tests
-// can hand in one that lies, fills up and forgets what was not synced.
+// Package disk is the small file system interface that Quarry uses. Tests hand in
+// one that injects faults: it corrupts bytes, fills up and forgets what was not synced.
 package disk
 
 import "io"

@@ -14,11 +14,11 @@ import (
 // truncated file, a scan for one key would take milliseconds, for as long as the memtable takes
 // to fill. So a scan that has stepped over many has its range compacted at once.
 const (
-	// mostSkipped records cost a scan a millisecond or two.
+	// Stepping over mostSkipped records costs a scan a millisecond or two.
 	mostSkipped = 16 << 10
 	// mostSkippedEach leaves a long scan alone that meets a few old versions of each key.
 	mostSkippedEach = 8
-	// After a compaction the compactor rests this many times as long as it took.
+	// After a compaction the compactor pauses this many times as long as it took (a duty cycle).
 	compactorIdleFactor = 4
 )
 

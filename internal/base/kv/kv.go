@@ -1,7 +1,7 @@
 // Package kv is the ordered key-value store under the state machines: Pebble
 // on a real node, and a tree in memory in tests.
 //
-// A store that cannot read or write its disk has nothing true left to say, so
+// A store that cannot read or write its disk can no longer give true answers, so
 // its methods panic instead of returning errors: the replica dies, and the
 // others carry on.
 package kv

@@ -21,7 +21,7 @@ func openPebble(t *testing.T, path string) kv.Store {
 	return store
 }
 
-// beforeB makes a seam among each run's keys, which many deleted ranges cross.
+// beforeB makes a split point among each run's keys, which many deleted ranges cross.
 func beforeB(key []byte) []byte {
 	if len(key) < 2 || string(key[2:]) >= "b" {
 		return nil

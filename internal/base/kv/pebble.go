@@ -16,8 +16,8 @@ const (
 	bloomBitsPerKey = 10
 )
 
-// SplitPoints returns the first place after a key that no file of a store should span, or nil.
-// Keys that are written in order, between two seams, then need no compaction.
+// SplitPoints returns the first place after a key that no SST file of a store should span, or nil.
+// Keys that are written in order, between two split points, then need no compaction.
 type SplitPoints func(key []byte) (next []byte)
 
 // OpenPebble opens or creates a Store in a directory. Pebble's own log is off:

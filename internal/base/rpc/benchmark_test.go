@@ -23,9 +23,9 @@ func BenchmarkCall(b *testing.B) {
 		class          TrafficClass
 		bytes, callers int
 	}{
-		{"express", Small, 128, 1},
-		{"express", Small, 128, 256},
-		{"express", Small, 64 << 10, 16},
+		{"small", Small, 128, 1},
+		{"small", Small, 128, 256},
+		{"small", Small, 64 << 10, 16},
 		{"bulk", Bulk, 4 << 20, 1},
 		{"bulk", Bulk, 4 << 20, 8},
 	} {

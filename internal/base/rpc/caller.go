@@ -11,7 +11,7 @@ import (
 // These bound the calls of one connection. Further calls are turned away, because making
 // them wait would hold up the messages and cancellations behind them.
 const (
-	// The express calls that count are those in progress, long polls among them.
+	// The small calls that count are those in progress, long polls among them.
 	maxSmallCalls = 16 << 10
 	maxSmallBytes = 256 << 20
 	// The bulk calls that count are those that wait to be among the server's maxBulkCalls.

@@ -23,7 +23,7 @@ type connection struct {
 	socket *socket
 }
 
-// close leaves out TLS's farewell, which could block. A record that is cut short is noticed anyway.
+// close leaves out TLS's close_notify, which could block. A record that is cut short is noticed anyway.
 func (c connection) close() { _ = c.socket.Close() }
 
 // run sends what is put into the outbox, and hands each record that arrives to take, on this
@@ -48,7 +48,7 @@ func (c connection) run(ctx context.Context, out *outbox, take func(incoming) er
 }
 
 // watch sends and expects heartbeats. It counts intervals instead of reading a clock,
-// so that a process which has itself been frozen does not blame its peers.
+// so that a process which has itself been frozen does not take its peers for dead.
 func (c connection) watch(ctx context.Context, out *outbox, fail context.CancelCauseFunc) {
 	defer out.close() // The reader may be waiting for room in it.
 	defer c.close()

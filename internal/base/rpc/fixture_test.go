@@ -118,7 +118,7 @@ func hang() (Handler, <-chan context.Context) {
 }
 
 func eachClass(t *testing.T, test func(*testing.T, TrafficClass)) {
-	for name, class := range map[string]TrafficClass{"express": Small, "bulk": Bulk} {
+	for name, class := range map[string]TrafficClass{"small": Small, "bulk": Bulk} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, class)

@@ -16,7 +16,7 @@ import (
 
 // A connection begins with the handshake of TLS. The caller then sends a hello:
 //
-//	protocol.Version u32, lane u8
+//	protocol.Version u32, TrafficClass u8
 //
 // The server sends the same bytes back. Only that tells the caller that its certificate was
 // accepted. The hello and the records' headers are the same in every version of the

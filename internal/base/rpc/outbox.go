@@ -63,7 +63,7 @@ func (o *outbox) offer(record outgoing) (uint64, error) {
 	return o.add(record, outboxBytes)
 }
 
-// put is offer that waits for as much room as the lane asks for.
+// put is offer that waits for as much room as the traffic class asks for.
 func (o *outbox) put(ctx context.Context, class TrafficClass, record outgoing) (uint64, error) {
 	defer o.flush()
 	limitBytes := outboxBytes
@@ -163,7 +163,7 @@ func (o *outbox) encryptNext() bool {
 	return true
 }
 
-// take gives the writer the next packet, or dismisses it.
+// take gives the writer the next packet, or ends its turn if there is none.
 func (o *outbox) take() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()

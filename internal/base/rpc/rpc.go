@@ -37,7 +37,7 @@ type Message interface {
 type Recycler interface{ Recycle() }
 
 // PooledResponse is a response that can give back the buffer that it came in, so that
-// a stream of large ones makes no garbage. It may be lent none, and need not
+// a stream of large ones makes no garbage. It may be given none, and need not
 // give it back.
 type PooledResponse interface{ SetRelease(release func()) }
 
@@ -50,7 +50,7 @@ type TrafficClass int
 
 const (
 	// Small calls to one peer share a connection, and leave in batches. A
-	// handler's context ends with the connection, not with its caller's patience.
+	// handler's context ends with the connection, not when its caller gives up.
 	Small TrafficClass = iota
 	// Bulk calls use other connections, so that megabytes delay no small call.
 	// A handler's context ends with the connection, or when its caller's does.
@@ -77,7 +77,7 @@ type Network interface {
 // must not block: the peer's later messages wait for it. CallerOf(ctx) is the peer.
 //
 // The context ends when the peer's connection does: at once if its process is killed, and within
-// 15 seconds if it falls silent. An Small handler's context ends for no other reason, and
+// 15 seconds if it falls silent. A Small handler's context ends for no other reason, and
 // may be kept to learn of that. The peer may well be alive, and about to connect again.
 type Handler func(ctx context.Context, request []byte) (Message, error)
 

@@ -35,7 +35,7 @@ func (e *endpoint) Send(target string, route rpc.Route, message rpc.Message) err
 	if err != nil {
 		return err
 	}
-	// A message belongs to a connection, so no later boot of the peer gets it.
+	// A message belongs to a connection, so no later incarnation of the peer gets it.
 	receiver, handler := peer.process, n.handler(e.host, peer, route)
 	connection := e.connectionTo(peer)
 	deliver := func(buffer []byte) func() {

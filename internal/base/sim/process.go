@@ -8,7 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 )
 
-// Process is one boot of one program, and its task.Runtime.
+// Process is one incarnation of one program, and its task.Runtime.
 type Process struct {
 	world   *World
 	name    string

@@ -1,4 +1,4 @@
-// Package sim is a deterministic world for Quarry's real code to run in:
+// Package sim is deterministic simulation: a world for Quarry's real code to run in:
 // processes, clocks, disks and a network, all driven by one seed.
 //
 // One task runs at a time, until it waits. Which runs next is drawn from the

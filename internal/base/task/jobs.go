@@ -57,11 +57,11 @@ func (j *Jobs[Key]) Wait() {
 	}
 }
 
-// Poll looks after the items 0 to count-1 with one timer, until ctx ends. Look must not
+// Poll checks the items 0 to count-1 with one timer, until ctx ends. check must not
 // block. It returns the work that an item needs, or nil, and is not called for that item
 // again until the work is done. So an item without work wakes no goroutine, and one
 // whose work is stuck holds up no other.
-func Poll(ctx context.Context, rt Runtime, pause time.Duration, count int, look func(i int) (work func())) {
+func Poll(ctx context.Context, rt Runtime, pause time.Duration, count int, check func(i int) (work func())) {
 	jobs := NewJobs[int](rt)
 	defer jobs.Wait()
 	Every(ctx, rt, pause, func() {
@@ -69,7 +69,7 @@ func Poll(ctx context.Context, rt Runtime, pause time.Duration, count int, look 
 			if jobs.Running(i) {
 				continue
 			}
-			if work := look(i); work != nil {
+			if work := check(i); work != nil {
 				jobs.Start(i, work)
 			}
 		}

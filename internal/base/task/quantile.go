@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Quantile follows the time that one in so many recent waits exceeds. It keeps no
-// samples: each wait nudges it, so far up or down that it rests at those odds.
+// Quantile is a streaming estimate of the time that one in so many recent waits exceeds. It keeps
+// no samples: each wait moves it up or down, by steps whose sizes make it settle at that quantile.
 type Quantile struct {
 	odds  time.Duration
 	least time.Duration

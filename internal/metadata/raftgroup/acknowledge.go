@@ -1,14 +1,13 @@
 package raftgroup
 
-import (
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "go.etcd.io/raft/v3/raftpb"
 
 // gateAnswer takes a follower's answer to an append or a heartbeat.
 //
-// The library decides by simple majority. So it is told the truth only about
-// confirmed followers of a confirmed leader, any majority of which is a quorum.
-// Of the others it hears no more than a quorum has reached anyway.
+// The library commits by simple majority, which is a quorum only among confirmed replicas.
+// So it is shown an answer in full only if both the follower and the leader are confirmed.
+// Otherwise the answer is capped at what a quorum (see isQuorum) has reached anyway, and
+// release shows the rest later.
 func (g *group) gateAnswer(from uint64, m *Message) {
 	if m.Term > g.known.term {
 		g.step(toRaftMessage(from, g.self, m))
@@ -89,6 +88,7 @@ func (l *leadership) readLimit(f *follower) uint64 {
 	return l.limit(f, func(f *follower) uint64 { return f.read })
 }
 
+// limit returns how much of what a follower has reached the library may be shown.
 func (l *leadership) limit(f *follower, reached func(*follower) uint64) uint64 {
 	if l.own().recoveryState == Confirmed && f.recoveryState == Confirmed {
 		return reached(f)

@@ -36,7 +36,7 @@ type outcome struct {
 	index, term uint64
 	result      any
 	change      *Change // it changed the members
-	confirms    bool    // it carried this replica's nonce
+	confirms    bool    // it carried this replica's incarnation
 }
 
 // applier changes one group's keys, on one goroutine at a time. The library bounds
@@ -57,7 +57,7 @@ type applier struct {
 	// taken is set while it is among the ready ones or running, and for good once it has ended.
 	taken   bool
 	delayed bool
-	// delays counts those since its last run, and bytesBeforeDelay were queued when the latest began.
+	// delays counts the apply delays since its last run. bytesBeforeDelay were queued when the latest began.
 	delays, bytesBeforeDelay int
 }
 
@@ -78,7 +78,7 @@ func (g *group) committed(m *raftpb.Message) {
 	g.applier.submit(job{entries: m.Entries, done: m.Responses, canWait: g.lead == nil && !slices.ContainsFunc(m.Entries, concernsGroup)})
 }
 
-// concernsGroup reports whether an entry is about the group itself: its leader, members or standings.
+// concernsGroup reports whether an entry is about the group itself: its leader, members or recovery states.
 func concernsGroup(entry *raftpb.Entry) bool {
 	kind, _, _ := decodePayload(entry.Data)
 	return entry.GetType() == raftpb.EntryConfChange || kind != commandKind

@@ -14,9 +14,9 @@ const (
 	// commands change is stored once.
 	followerApplyDelay = 200 * time.Millisecond
 	// All followers together would keep a core for tens of milliseconds, which a small machine cannot
-	// spare. So after each longestStretch of work, a part of the rest is taken early.
+	// spare. So after each longestStretch of work, a part of the next delay is taken early.
 	longestStretch, pauseFactor = time.Millisecond, 4
-	// A follower that has gathered busyDelayBytes in a rest takes another, up to mostDelays in a row.
+	// A follower that has gathered busyDelayBytes during one delay waits for another, up to mostDelays in a row.
 	busyDelayBytes = 16 << 10
 	mostDelays     = 5
 	// longRunBytes of commands take longer to apply than it takes to wake another worker.
@@ -24,16 +24,16 @@ const (
 )
 
 // appliers runs the appliers of all groups. Waking a thread costs more than applying a few
-// commands, so one worker goes through all the groups that a round has committed in. It calls
+// commands, so one worker goes through all the groups that have something to apply. It calls
 // in another only before a long run. A group that is slow all the same holds up the others
-// until the next round or tick, which calls one in too.
+// until the next flush or tick, which calls one in too.
 type appliers struct {
 	host *Host
-	// wake is for the workers, and wakeDelayed for the goroutine that serves the resting appliers.
+	// wake is for the workers, and wakeDelayed for the goroutine that serves the delayed appliers.
 	wake, wakeDelayed task.Signal
 
 	mu sync.Mutex
-	// ready have jobs that somebody waits for, and resting only jobs that can wait.
+	// ready have jobs that somebody waits for, and delayed only jobs that can wait.
 	ready, delayed []*applier
 	// added is set if an applier has become ready since a worker was last called.
 	added bool
@@ -54,7 +54,7 @@ func (a *applier) submit(j job) {
 	defer p.mu.Unlock()
 	a.queue = append(a.queue, j)
 	a.queuedBytes += bytesOf(j)
-	// The library hands over no more than maxApplyingBytes at a time, so a rest before each
+	// The library hands over no more than maxApplyingBytes at a time, so a delay before each
 	// such run would cap a follower's speed below its leader's.
 	a.awaited = a.awaited || !j.canWait || a.queuedBytes >= maxApplyingBytes/4
 	p.place(a)
@@ -111,7 +111,7 @@ func (p *appliers) work(ctx context.Context) {
 // serveDelayed applies what the followers have gathered, and writes open batches back, one group after another.
 func (p *appliers) serveDelayed(ctx context.Context) {
 	for rt := p.host.rt; rt.Wait(ctx, p.wakeDelayed, task.Forever) && ctx.Err() == nil; {
-		rest, began := followerApplyDelay, rt.Elapsed()
+		delay, began := followerApplyDelay, rt.Elapsed()
 		p.mu.Lock()
 		delayed := p.delayed
 		p.delayed = nil
@@ -124,20 +124,20 @@ func (p *appliers) serveDelayed(ctx context.Context) {
 				p.run(a)
 				p.mu.Unlock()
 				p.serveAdded()
-				if worked := rt.Elapsed() - began; worked >= longestStretch && rest > 0 {
-					pause := min(pauseFactor*worked, rest)
+				if worked := rt.Elapsed() - began; worked >= longestStretch && delay > 0 {
+					pause := min(pauseFactor*worked, delay)
 					task.Sleep(ctx, rt, pause)
-					rest, began = rest-pause, rt.Elapsed()
+					delay, began = delay-pause, rt.Elapsed()
 				}
 				p.mu.Lock()
 			}
 		}
 		p.mu.Unlock()
-		task.Sleep(ctx, rt, rest)
+		task.Sleep(ctx, rt, delay)
 	}
 }
 
-// delaysAgain ends a rest. The caller holds the mutex.
+// delaysAgain reports whether an applier whose delay is over should wait for another. The caller holds the mutex.
 func (a *applier) delaysAgain() bool {
 	gathered := a.queuedBytes - a.bytesBeforeDelay
 	a.delays, a.bytesBeforeDelay = a.delays+1, a.queuedBytes

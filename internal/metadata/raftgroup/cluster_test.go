@@ -48,7 +48,7 @@ type node struct {
 	stop    context.CancelFunc
 	ended   bool
 	err     error // from Run
-	// machines counts those made in this boot: one at Open, one for each snapshot.
+	// machines counts those made in this incarnation: one at Open, one for each snapshot.
 	machines int
 	mayVote  func(group uint32) bool
 	// understands, if set, is asked of each command, in the log or in a snapshot.

@@ -63,7 +63,7 @@ func TestEmptyDiskAndDeadPeer(t *testing.T) {
 }
 
 // The old leader wakes to a follower that has forgotten the successor. It has
-// not heard that follower in its term, so the new boot does not even surprise it.
+// not heard that follower in its term, so the new incarnation does not even surprise it.
 func TestOldDiskAndPausedOldLeader(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		successor := c.settle(c.nodes...)

@@ -1,13 +1,22 @@
-// Package raftgroup hosts many Raft groups on one node. They share one fsynced
-// log, one key-value store and one stream of envelopes to each peer.
+// Package raftgroup is multi-Raft: it hosts many Raft groups on one node, on top of etcd's
+// Raft library. The groups share one write-ahead log (package wal), one key-value store,
+// and one stream of batched messages, called envelopes, to each peer.
 //
-// Raft trusts every disk to remember what it acknowledged. This package does
-// not: a replica that has restarted counts for less until it is confirmed (see
-// Standing), and a gate keeps from the Raft library whatever it must not count.
+// Raft trusts every disk to remember what it acknowledged. This package does not, because a
+// disk may be restored from a backup or replaced. A replica that has restarted counts for less
+// in a quorum until it is confirmed to be up to date (see RecoveryState and isQuorum). The
+// library knows nothing of this, so the methods named gate... pass it only those votes and
+// acknowledgements that it may count.
 //
-// Each group has one mutex. Whoever steps the group also drains what that
-// produced into three queues that never block: the log writer's, the outbox
-// and the group's applier's.
+// Each group has one mutex. Whoever steps the group also drains what that produced into three
+// queues that never block: the write-ahead log's, the outbox and the group's applier's.
+// A command takes this way:
+//
+//	propose.go      the leader offers it to the library
+//	drain.go        the library asks for it to be sent and written
+//	persist.go      each replica makes it durable, and then acknowledges it
+//	acknowledge.go  the leader counts the acknowledgements
+//	applier.go      the state machine applies it, and the proposer gets the result
 package raftgroup
 
 import (
@@ -27,7 +36,7 @@ type Machine interface {
 	// now is the leader's stamp, raised so that it never falls, or zero if the leader
 	// could not tell the time. The result goes to the proposer. The command may be kept, but not changed.
 	Apply(w kv.Writer, index uint64, now time.Time, command []byte) any
-	// Recover is called when the group goes on from old disks at the operator's word.
+	// Recover is called when the group goes on from old disks because the operator has accepted a loss.
 	// Counters that must never repeat a value go on from floor.
 	Recover(w kv.Writer, floor uint64)
 	// Applied is called after each run of Apply calls, once any new view will
@@ -43,7 +52,7 @@ type Config struct {
 	ID      uint64
 	Runtime task.Runtime
 	Network rpc.Network
-	// Dir holds the log.
+	// Dir holds the write-ahead log.
 	Dir disk.Dir
 	// Store holds every group's keys. Nothing else may write to it.
 	Store  kv.Store
@@ -63,9 +72,9 @@ type Config struct {
 	// Founding lists the voters of groups to create if this disk does not have
 	// them. It is nil except at a cluster's first start.
 	Founding map[uint32][]uint64
-	// MayVote reports whether this node, to the best of a knowledge that outlives
-	// its disk, has a vote in a group. It is asked only for a replica that is
-	// not confirmed, and must not block.
+	// MayVote reports whether this node has a vote in a group. The answer must
+	// not depend on the replica's own disk, which may be old. It is asked only for a
+	// replica that is not confirmed, and must not block.
 	MayVote func(group uint32) bool
 	// AskWitnesses returns, in a bounded time, what others have seen of the groups' logs.
 	AskWitnesses func(context.Context) WitnessReport

@@ -3,7 +3,7 @@ package raftgroup
 // reconfirmTicks is how long a member that has its confirmation may take to say so.
 const reconfirmTicks = electionTicks / 2
 
-// proposeConfirmations puts the nonce of each member that is not confirmed into
+// proposeConfirmations puts the incarnation of each member that is not confirmed into
 // the log. It does so again for one that has passed that entry without
 // applying it, because a snapshot skipped it.
 func (g *group) proposeConfirmations() {
@@ -25,7 +25,7 @@ func (g *group) proposeConfirmations() {
 	}
 }
 
-// confirm notes that the replica has applied its own nonce.
+// confirm notes that the replica has applied the entry with its own incarnation.
 func (g *group) confirm() {
 	was := g.recoveryState
 	g.recoveryState = Confirmed

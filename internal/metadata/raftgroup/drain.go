@@ -77,7 +77,7 @@ func (g *group) send(m *raftpb.Message) {
 	g.host.outbox.post(m.GetTo(), message)
 }
 
-// seal encodes a message with the standing that the replica has now. A message
+// seal encodes a message with the recovery state that the replica has now. A message
 // that waits for the disk must not gain from a confirmation in the meantime.
 func (g *group) seal(m *raftpb.Message) *Message {
 	message := fromRaftMessage(m)

@@ -9,14 +9,14 @@ import (
 
 // election holds the votes for a replica until they may be counted, and what it needs to judge them.
 type election struct {
-	// candidateIncarnation is the boot that last asked for a vote.
+	// candidateIncarnation is the incarnation that last asked for a vote.
 	candidateIncarnation uint64
 	grants               []grant
 	// knownIncarnations is the replica's contacts as they were when it last became a candidate.
 	knownIncarnations map[uint64]contact
 	// witnessed is set if the last votes that were counted needed the witnesses' consent.
 	witnessed bool
-	// objection is theirs, if they last withheld it and there has been no leader since.
+	// objection is the witnesses' reason, if they last refused and there has been no leader since.
 	objection Objection
 }
 
@@ -68,6 +68,7 @@ func (g *group) tickElection() {
 	}
 }
 
+// gateCandidate takes a peer's request for this replica's vote or pre-vote.
 func (g *group) gateCandidate(from uint64, m *Message) {
 	switch {
 	case g.voteless():
@@ -75,7 +76,7 @@ func (g *group) gateCandidate(from uint64, m *Message) {
 		// The library would repeat its vote. But the candidate may be back with
 		// an old disk, and must not lead the same term twice.
 	case m.kind() == raftpb.MsgVote && m.Term == g.known.term && g.known.role == raft.StateCandidate:
-		g.timer.retrySoon(g.ticks) // The vote is split. If the rival wins after all, it will say so.
+		g.timer.retrySoon(g.ticks) // The vote is split. If the other candidate wins after all, it will say so.
 	case !g.writes.full():
 		g.election.candidateIncarnation = m.Incarnation
 		g.releaseLeader()

@@ -77,7 +77,7 @@ func TestCandidateCannotWinOneTermTwice(t *testing.T) {
 		c.check(!candidate.await(raftpb.MsgVoteResp).Reject, "the first request was refused")
 		candidate.heard, candidate.incarnation = nil, 2
 		candidate.say(raftpb.MsgVote, &raftgroup.Message{Term: 50, LogTerm: 49, Index: 1000, Forced: true})
-		c.check(candidate.latest(raftpb.MsgVoteResp) == nil, "the candidate's next boot was answered too")
+		c.check(candidate.latest(raftpb.MsgVoteResp) == nil, "the candidate's next incarnation was answered too")
 	})
 }
 
@@ -87,7 +87,7 @@ func TestVoteForAnEarlierIncarnationDoesNotCount(t *testing.T) {
 		voter.grant(raftpb.MsgPreVote, raftpb.MsgPreVoteResp)
 		request := voter.await(raftpb.MsgVote)
 		voter.say(raftpb.MsgVoteResp, &raftgroup.Message{Term: request.Term, CandidateIncarnation: request.Incarnation + 1})
-		c.check(subject.status().Leader == 0, "it was elected by a vote for another boot")
+		c.check(subject.status().Leader == 0, "it was elected by a vote for another incarnation")
 		voter.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
 		c.check(subject.status().Leader == subject.id, "it was not elected by a vote of its own")
 	})
@@ -131,7 +131,7 @@ func TestUnknownIncarnationsVoteOnlyHastensTheNextCampaign(t *testing.T) {
 		subject, first, second := stageRestarted(c)
 		second.incarnation++
 		second.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
-		c.check(subject.status().Leader == 0, "it was elected by a stranger")
+		c.check(subject.status().Leader == 0, "it was elected by an unknown incarnation")
 		c.sleep(2 * moment)
 		c.check(first.latest(raftpb.MsgPreVote) != nil, "it waits for a whole timeout")
 	})
@@ -146,12 +146,12 @@ func TestLeaderThatNeedsAnUnknownIncarnationCampaignsAtOnce(t *testing.T) {
 		for _, p := range []*fakePeer{first, second} {
 			p.say(raftpb.MsgAppResp, &raftgroup.Message{Term: appended.Term, Index: appended.Index + 1})
 		}
-		c.check(subject.status().Committed <= appended.Index, "it committed with a stranger")
+		c.check(subject.status().Committed <= appended.Index, "it committed with an unknown incarnation")
 		c.sleep(moment)
 		c.check(first.latest(raftpb.MsgVote) != nil, "it waits for a whole timeout")
 		first.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
 		second.grant(raftpb.MsgVote, raftpb.MsgVoteResp)
-		c.check(subject.status().Leader == subject.id, "the stranger has remained one")
+		c.check(subject.status().Leader == subject.id, "the incarnation has remained unknown")
 	})
 }
 

@@ -19,13 +19,13 @@ const (
 	maxUncommittedBytes = 32 << 20
 )
 
-// group is this node's replica of one Raft group. Its methods need the mutex,
-// which do takes.
+// group is this node's replica of one Raft group. It joins the Raft library to parts that each
+// keep their own state. Its methods and theirs need the mutex, which do takes.
 type group struct {
 	host        *Host
 	id          uint32
 	self        uint64
-	incarnation uint64 // this replica's nonce
+	incarnation uint64 // random, and drawn anew at each start
 	logger      *slog.Logger
 	applier     *applier
 	stopped     atomic.Bool
@@ -48,7 +48,7 @@ type group struct {
 	writes    pendingWrites
 	proposals proposals
 	contacts  map[uint64]contact
-	sendingTo map[uint64]bool
+	sendingTo map[uint64]bool // the followers to which a snapshot is on its way
 	incoming  incomingSnapshot
 }
 

@@ -23,7 +23,7 @@ type Host struct {
 	clocks   *clocks
 	liveness liveness
 	sendings *flow.Limit   // bounds the snapshots on their way out
-	lastSlot atomic.Uint32 // no key space is used twice in one boot
+	lastSlot atomic.Uint32 // so that no slot (see keys.go) is used twice in one run
 	ticks    atomic.Int64
 
 	witnessReport              atomic.Pointer[datedWitnessReport]
@@ -39,8 +39,8 @@ type Host struct {
 	halted  error              // why, if a replica did not understand something
 }
 
-// Run serves until ctx ends, until the log cannot be written, or until a replica
-// meets something that it does not understand. When it returns, the host has stopped using its disk and store, for good.
+// Run serves until ctx ends, until the log cannot be written, or until a replica meets something
+// that it does not understand. When it returns, the host has stopped using its disk and store for good.
 func (h *Host) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

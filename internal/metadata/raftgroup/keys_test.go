@@ -13,10 +13,10 @@ func TestSplitPointsEncloseEachMachinesLastKeys(t *testing.T) {
 		"m": slotPrefix(7, 3), "\xff\xff": slotPrefix(7, 3),
 	} {
 		if got := splitPoints(slices.Concat(prefix, []byte(key))); !bytes.Equal(got, want) {
-			t.Errorf("the seam after %q is %x, want %x", key, got, want)
+			t.Errorf("the split point after %q is %x, want %x", key, got, want)
 		}
 	}
 	if got := splitPoints(stateKey(7)); got != nil {
-		t.Errorf("a seam at %x lies among the replicas' states", got)
+		t.Errorf("a split point at %x lies among the replicas' states", got)
 	}
 }

@@ -29,19 +29,19 @@ type leadership struct {
 	timeUnknown bool
 }
 
-// follower is what one boot of a member has said in this term.
+// follower is what one incarnation of a member has said in this term.
 type follower struct {
 	heard         bool
 	heardTick     int
 	incarnation   uint64
 	recoveryState RecoveryState
-	// Neither a voteless member nor a stranger is part of any quorum.
+	// Neither a voteless member nor an unknown incarnation is part of any quorum.
 	voteless, unknownIncarnation bool
 	// appended and read are what it has acknowledged; the shown ones are as
 	// much of that as the library has been told.
 	appended, appendedShown uint64
 	read, readShown         uint64
-	// readAsked is the latest read that it was asked to confirm, or spared.
+	// readAsked is the latest read that it was asked to confirm, even if the question was held back.
 	readAsked uint64
 	// commitSent is the highest commit index that it has been sent.
 	commitSent uint64
@@ -58,7 +58,7 @@ func (l *leadership) own() *follower { return l.followers[l.self] }
 
 func (l *leadership) tick(now int) { l.now, l.own().heardTick = now, now }
 
-// step is group.step.
+// step ignores the library's refusals, as group.step does.
 func (l *leadership) step(m *raftpb.Message) { _ = l.node.Step(m) }
 
 // track follows a change of members.

@@ -81,7 +81,7 @@ func TestDroppedReplicaCanBeAddedAgain(t *testing.T) {
 }
 
 // A replica that never heard of its removal still knows the first three voters.
-// The other two have been dropped, and would otherwise vote as blank ones.
+// The other two have been dropped, and would otherwise vote as empty ones.
 func TestDroppedReplicasDoNotReviveTheOldGroup(t *testing.T) { playOldGroup(t, (*cluster).drop) }
 
 func TestDropsUndoneByACrashDoNotReviveTheOldGroup(t *testing.T) {

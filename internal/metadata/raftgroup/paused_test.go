@@ -69,7 +69,7 @@ func TestPausedCandidateAndTwoOldDisksInTurn(t *testing.T) {
 }
 
 // askPausedLeader makes a request of a leader that has been replaced, and expects it to fail.
-// That leader has not heard the two disks in its term, so their new boots do not surprise it.
+// That leader has not heard the two disks in its term, so their new incarnations do not surprise it.
 func askPausedLeader(c *cluster, request func(leader *node) (string, error)) {
 	successor := c.settle(c.nodes...)
 	others := c.without(successor)

@@ -6,7 +6,7 @@ import "encoding/binary"
 // for a command, the command.
 const (
 	commandKind      = 1 // the number is the leader's stamp, in Unix nanoseconds, or zero
-	confirmationKind = 2 // the number is the boot that is confirmed
+	confirmationKind = 2 // the number is the incarnation that is confirmed
 	timelineKind     = 3 // the number is the new timeline's id, and four bytes count the recoveries
 
 	payloadHeaderBytes = 9

@@ -4,7 +4,7 @@ package raftgroup
 //
 // Any two quorums must share a replica that has forgotten nothing, given that
 // at most one disk is stale. So they are a quorum if the confirmed ones are a
-// majority; or if those that are not blank are a majority even without any one
+// majority; or if those that are not empty are a majority even without any one
 // of them; or if nobody is missing.
 func isQuorum(voters []uint64, present func(node uint64) (RecoveryState, bool)) bool {
 	var count [Confirmed + 1]int

@@ -95,7 +95,7 @@ func (x *Envelope) GetAgreedUnixNanos() int64 {
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// The nonce that the sending replica drew when it started.
+	// The random number that the sending replica drew when it started.
 	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RecoveryState uint32 `protobuf:"varint,3,opt,name=recovery_state,json=recoveryState,proto3" json:"recovery_state,omitempty"`
 	Type          int32  `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
@@ -111,7 +111,7 @@ type Message struct {
 	Reads uint64 `protobuf:"varint,12,opt,name=reads,proto3" json:"reads,omitempty"`
 	// In a request for a vote: do not wait for the present leader to fall silent.
 	Forced bool `protobuf:"varint,13,opt,name=forced,proto3" json:"forced,omitempty"`
-	// In a vote: the boot of the candidate that asked for it.
+	// In a vote: the incarnation of the candidate that asked for it.
 	CandidateIncarnation uint64 `protobuf:"fixed64,14,opt,name=candidate_incarnation,json=candidateIncarnation,proto3" json:"candidate_incarnation,omitempty"`
 	// The sender knows that it has left the group, or has yet to be admitted, and must be part of no quorum.
 	Voteless      bool `protobuf:"varint,15,opt,name=voteless,proto3" json:"voteless,omitempty"`
@@ -367,7 +367,7 @@ type Record struct {
 	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Vote   uint64                 `protobuf:"varint,3,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64                 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The replica has been confirmed on this disk, in this boot or an earlier one.
+	// The replica has been confirmed on this disk, in this incarnation or an earlier one.
 	OnceConfirmed bool `protobuf:"varint,5,opt,name=once_confirmed,json=onceConfirmed,proto3" json:"once_confirmed,omitempty"`
 	// If set, the log starts over after this position.
 	Base *Position `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`

@@ -14,8 +14,9 @@ const (
 	wideEvery = 32
 )
 
-// reads are a leader's rounds of ReadIndex. One is under way at a time, and
-// all who come meanwhile share the next.
+// reads are a leader's rounds of ReadIndex, in which a quorum confirms that it still leads.
+// One round is asking at a time, and all readers who come meanwhile share the next. A round
+// first asks only the quickest followers, and is widened to all if they are slow: a hedged request.
 type reads struct {
 	rounds   uint64
 	forming  *readRound

@@ -69,6 +69,7 @@ func (g *group) receive(from uint64, m *Message) {
 	}
 }
 
+// gateLeader takes a leader's append or heartbeat.
 func (g *group) gateLeader(from uint64, m *Message) {
 	if m.Term >= g.known.term {
 		g.timer.postpone(g.ticks)
@@ -77,7 +78,7 @@ func (g *group) gateLeader(from uint64, m *Message) {
 		return
 	}
 	if m.kind() == raftpb.MsgHeartbeat {
-		// The leader may be counting on what an earlier boot acknowledged, and
+		// The leader may be counting on what an earlier incarnation acknowledged, and
 		// this disk may hold other entries there, or none.
 		m.Commit = min(m.Commit, g.known.acknowledged, g.known.lastIndex)
 		if m.Term != g.known.term {

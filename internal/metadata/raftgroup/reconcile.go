@@ -7,7 +7,7 @@ import (
 
 // TargetConfig is where a group's members should go.
 type TargetConfig struct {
-	// Term is that of the leadership in which the course was learned. One from
+	// Term is that of the leadership in which the target was learned. A target from
 	// an earlier term may have been overtaken by another leader's.
 	Term    uint64
 	Members []uint64
@@ -15,14 +15,14 @@ type TargetConfig struct {
 	Unadmitted []uint64
 }
 
-// Reconcile makes the next change on a course, if that is safe now. It keeps no state:
+// Reconcile makes the next change towards a target, if that is safe now. It keeps no state:
 // any leader goes on from the members that it finds. Calls for one group must
-// not overlap, and its machine must bear an empty command.
+// not overlap, and its machine must accept an empty command.
 //
-// The group has arrived once the course's members are the voters, nobody else is
+// The group has arrived once the target's members are the voters, nobody else is
 // a member, and a quorum would remember so after a crash.
 func (h *Host) Reconcile(ctx context.Context, group uint32, target TargetConfig) (arrived bool, err error) {
-	// After this, every later leader learns the same course or a newer one.
+	// After this, every later leader learns the same target or a newer one.
 	view, err := h.Read(ctx, group)
 	if err != nil {
 		return false, err

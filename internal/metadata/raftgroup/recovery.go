@@ -1,7 +1,8 @@
 package raftgroup
 
 // RecoveryState says how far a replica's disk can be trusted to hold all that the
-// replica ever acknowledged. Within one boot it only rises.
+// replica ever acknowledged. Within one incarnation, which is one start of the
+// replica, it only rises.
 type RecoveryState uint32
 
 const (
@@ -10,7 +11,7 @@ const (
 	Empty RecoveryState = iota
 	// Unconfirmed has restarted, and cannot tell whether its disk is an old copy.
 	Unconfirmed
-	// Confirmed has applied an entry that carries this boot's nonce, and so
+	// Confirmed has applied an entry that carries its present incarnation, and so
 	// holds everything that was committed before it started.
 	Confirmed
 )
@@ -33,14 +34,14 @@ func (g *group) voteless() bool {
 	return g.recoveryState != Confirmed && !g.host.config.MayVote(g.id)
 }
 
-// isUnknownIncarnation reports whether a message to a candidate or leader is from a boot
-// that is not confirmed, and that it had not heard of when it campaigned. That
-// must count for nothing in the term.
+// isUnknownIncarnation reports whether a message to a candidate or leader is from an
+// incarnation that is not confirmed, and that it had not heard of when it campaigned.
+// Such a message must count for nothing in the term.
 //
-// A quorum bears one stale disk, but answers can be collected over any length
-// of time, in which one disk after another may be stale. All that are no
-// strangers were running at one moment, before any of them answered. So those
-// that answered from a stale disk had it then, and there is only one.
+// A quorum tolerates one stale disk at a time. But answers can be collected over a long
+// time, in which first one disk and then another is stale. The known incarnations were
+// all running at one moment, before any of them answered. A disk becomes stale only with
+// a restart, so any stale disk among them was stale at that moment, and there is only one.
 func (e *election) isUnknownIncarnation(from uint64, m *Message) bool {
 	known, ok := e.knownIncarnations[from]
 	return RecoveryState(m.RecoveryState) != Confirmed && (!ok || known.incarnation != m.Incarnation)

@@ -6,8 +6,8 @@ import (
 )
 
 // quorums lists the sets of voters, as bit masks, that are a quorum under any
-// standings in which the voters of one mask are not confirmed and those of
-// another are blank.
+// recovery states in which the voters of one mask are not confirmed and those of
+// another are empty.
 func quorums(count int, unconfirmed, empty uint) (sets []uint) {
 	voters := make([]uint64, count)
 	for i := range voters {
@@ -31,7 +31,7 @@ func quorums(count int, unconfirmed, empty uint) (sets []uint) {
 }
 
 // Whatever majority accepted something, every later quorum holds a member of it
-// that is neither blank nor the one with the stale disk, unless it is everybody.
+// that is neither empty nor the one with the stale disk, unless it is everybody.
 func TestEveryQuorumHoldsSomeoneWhoRemembers(t *testing.T) {
 	for count := 1; count <= 5; count++ {
 		all := uint(1)<<count - 1
@@ -41,7 +41,7 @@ func TestEveryQuorumHoldsSomeoneWhoRemembers(t *testing.T) {
 				for _, earlier := range quorums(count, 0, 0) {
 					witnesses := earlier & later &^ empty
 					if later != all && witnesses&^unconfirmed == 0 && bits.OnesCount(witnesses) < 2 {
-						t.Fatalf("of %d voters, with %b unconfirmed and %b blank, %b may not know what %b decided",
+						t.Fatalf("of %d voters, with %b unconfirmed and %b empty, %b may not know what %b decided",
 							count, unconfirmed, empty, later, earlier)
 					}
 				}

@@ -85,7 +85,7 @@ func (l *replicaLog) reconcile(state *State) {
 	l.commit = min(max(l.commit, state.Index), l.lastIndex())
 }
 
-// checkpoint returns a record of all that a store flushed up to an index still needs.
+// checkpoint returns a record of all that recovery needs, if the store is durable up to the index flushed.
 func (l *replicaLog) checkpoint(group uint32, flushed uint64) *Record {
 	index := min(max(flushed, l.baseIndex), l.lastIndex())
 	term, _ := l.termAt(index)

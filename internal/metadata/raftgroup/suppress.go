@@ -5,6 +5,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// Message suppression and quiescence keep an idle group almost silent.
+//
 // The library sends much that changes nothing. Leaving a message out is always
 // safe, as the network may lose any: these rules decide only what is worth its cost.
 
@@ -53,8 +55,8 @@ func (l *leadership) needsHeartbeat(f *follower, commit uint64) bool {
 	return lacks || l.now-f.heardTick > idleHeartbeatTicks || l.hostTicks.Load()%idleHeartbeatTicks == 0
 }
 
-// mayQuiesce reports whether a leader can leave out a tick altogether, because it waits for
-// nothing and none of its heartbeats would be sent.
+// mayQuiesce reports whether a leader can leave out a tick altogether, because no read
+// or transfer is under way and none of its heartbeats would be sent.
 func (l *leadership) mayQuiesce() bool {
 	if l.own().recoveryState != Confirmed || l.reads.asking != nil || l.timeUnknown {
 		return false

@@ -25,7 +25,7 @@ const (
 	quietTicks = 4
 	// silentTicks without a word make a peer count as absent.
 	silentTicks = 2 * electionTicks
-	// stalledTicks without a finished write make a leader resign.
+	// stalledTicks without a finished write make a leader step down.
 	stalledTicks = 5 * electionTicks
 	// lingerTicks is how long proposers wait for their outcome after the
 	// replica has stopped leading. An orderly change of leader takes less.
@@ -33,8 +33,8 @@ const (
 	// abandonTicks without a page end an incoming snapshot.
 	abandonTicks = 2 * int(pageTimeout/tickInterval)
 
-	_ = uint(overdueTicks - idleHeartbeatTicks - 1) // Asserts that a busy node that comes to rest is not suspected.
-	_ = uint(quietTicks - idleHeartbeatTicks - 1)   // Asserts that a leader at rest does not seem quiet, however the ticks fall.
+	_ = uint(overdueTicks - idleHeartbeatTicks - 1) // Asserts that a busy node that becomes idle is not suspected.
+	_ = uint(quietTicks - idleHeartbeatTicks - 1)   // Asserts that an idle leader does not seem quiet, however the ticks fall.
 )
 
 func (h *Host) runTicker(ctx context.Context) {

@@ -11,7 +11,7 @@ import (
 	"fernhill.example/quarry/internal/base/timeline"
 )
 
-// The quorum rule bears one stale disk. If more are stale, such as all of them after a
+// The quorum rule tolerates one stale disk. If more are stale, such as all of them after a
 // restore from backups, only witnesses outside the group can tell. So a candidate whose
 // confirmed voters are not a majority is elected only if it has every entry that the
 // witnesses have seen. Outdated replicas therefore never have a leader: they answer
@@ -46,7 +46,7 @@ type Witness struct {
 	Seen *timeline.Points
 }
 
-// datedWitnessReport is a testimony, and when it was asked for.
+// datedWitnessReport is a report, and when it was asked for.
 type datedWitnessReport struct {
 	WitnessReport
 	askedAt time.Duration

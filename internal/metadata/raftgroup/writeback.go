@@ -12,7 +12,7 @@ import (
 // A busy leader applies a few commands at a time, hundreds of times a second, and each such run
 // would store the same few records again. So it leaves its batch open for further runs. That risks
 // nothing, as it is the log that makes a command durable. The batch is written back when somebody
-// wants a view of the group, when it is large, and otherwise after a rest.
+// wants a view of the group, when it is large, and otherwise after followerApplyDelay.
 const (
 	// A group is busy after busyRuns runs in a row, each within busyGap of the one before.
 	busyRuns = 8
@@ -34,7 +34,7 @@ type openBatch struct {
 	work  time.Duration
 }
 
-// writeBack is an applier's part in this.
+// writeBack is an applier's state for write-back caching.
 type writeBack struct {
 	open *openBatch
 	// streak counts the runs that came quickly, the last of them at lastRun.
