@@ -8,7 +8,7 @@ processors differ by up to a factor of two, between the sets and within one. **S
 
 ## Where the time went
 
-Commit 6d2977f, which already had plain TLS and commit rounds, was no better than eca90d5 there: a p99 of 43 ms against 41 at 5,000 a second. Its meta nodes were three quarters busy, at 5,000 a second
+Commit 6d2977f, which already had plain TLS and commit rounds, was hardly better than eca90d5 there: at 5,000 a second it had a p99 of 43 ms, against 41 and 49. Its meta nodes were three quarters busy, at 5,000 a second
 as at 15,000, and more than half of that was the kernel. Each took in 4,000 envelopes and made 1,300 fsyncs a second. Five leaders each began a round every 2 ms, and
 each round cost every node an fsync and packets of its own. In a later run the gateways logged every step that took over 25 ms, and 97 % of those were commits.
 
@@ -60,7 +60,14 @@ The builds in between also had the other changes of those days, to the gateway's
 | C | 468bb79; with 256 shards | 7,500 | 55 | 24.1, 45; 27.3, 82 |
 
 **Spoilt runs.** Ten more runs overlapped, because my script wiped the cluster for the next run while a driver was still at work. Six of those drivers rightly reported files that were gone.
-Of those runs only the seconds before the wipe are used above. From then on each run was started by hand.
+Of those runs only the seconds before the wipe are used above.
+
+## What is left
+
+The final runs, on set C, are on the performance page. With 64 shards, three times eca90d5's rate settled in two runs of three. **With 256 shards, which became the default meanwhile, not even twice that rate did.**
+At 7,500 a second the meta nodes then took 567 µs an append against 454, and the p99 was 82 ms against 45. No single thing stands out in their profile, and repacks were 4 to 6 s late instead of 2.
+At 12,000 a second and more, the repackers' first wave can stall appends for seconds. Why the cluster takes that long to recover was not found; the driver then opens many TLS connections, which may be part of it.
+The idle median is not understood either: on set A it was within 2 % of the round trips and fsyncs, and on C it was 16 and 21 % above them.
 
 ## Found on the way
 

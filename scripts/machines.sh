@@ -17,14 +17,16 @@
 #   ssh driver scripts/machines.sh bench trial appends --rate 5000 --size 4KiB
 #   for host in $metas $stores $gateways; do ssh $host scripts/machines.sh clear /data/trial; done
 #
-# QUARRY names the program, by default bin/quarry, and INIT_FLAGS go to "quarry init". DIR holds
-# all of the cluster's keys, so this is no way to run a real one: see docs/deploy.md for that.
+# QUARRY names the program, by default bin/quarry, SHARDS sets the number of shards, and INIT_FLAGS
+# go to "quarry init". DIR holds all of the cluster's keys, so this is no way to run a real one:
+# see docs/deploy.md for that.
 set -eu
 quarry=${QUARRY:-$(dirname "$0")/../bin/quarry}
 
 layout() {
 	mkdir "$1"
 	{
+		[ -z "${SHARDS:-}" ] || echo "shards: $SHARDS"
 		printf 'replicas: 5\nhosts:\n'
 		for host in $2; do echo "  - {host: $host, roles: [meta]}"; done
 		for host in $3; do echo "  - {host: $host, roles: [store]}"; done
