@@ -9,10 +9,13 @@ TOOLS         = $(CURDIR)/bin/tools
 TOOL_TESTS    = ./test/console ./test/ffmpeg ./test/monitoring ./test/s3tools
 TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone
 
+# These folders of test/ spend minutes waiting for real leases and timeouts, so only "test-long" runs them.
+LONG_TESTS    = attacks|faults|lifecycle
+
 # On a small machine the packages take turns: side by side, their clusters starve each other.
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
 
-.PHONY: build demo test test-tools test-compare race lint models simulation generate protocol protocol-amend clean
+.PHONY: build demo test test-long test-tools test-compare race lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
 build:
@@ -22,6 +25,9 @@ demo: build
 	sh scripts/demo.sh
 
 test:
+	go test -timeout 60m $(TURNS) -short $(TESTFLAGS) $$(go list ./... | grep -Ev '/test/($(LONG_TESTS))$$')
+
+test-long:
 	go test -timeout 60m $(TURNS) $(TESTFLAGS) ./...
 
 test-tools:

@@ -41,6 +41,9 @@ type outcome struct {
 
 func runModel(t *testing.T, script func(m *model)) *model {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("simulates millions of requests")
+	}
 	m := &model{readCost: serveCost / 10, elsewhere: func(int) time.Duration { return 5 * time.Millisecond }}
 	err := sim.NewWorld(1).Run(func(rt *sim.Process) {
 		m.rt, m.shedder = rt, flow.NewShedder(rt, waitForever)
