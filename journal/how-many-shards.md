@@ -17,7 +17,11 @@ Those were mended first ([idle cost](idle-cost.md), [listings](listings.md), [sl
 [The performance page](../docs/performance.md) has the later runs on a quiet machine. At light load a log entry holds about one append however many shards there are, so their number hardly matters.
 Under a heavy load, 16 shards get ten appends into each entry, and 256 still only one or two.
 
-**Chosen: 256 for `quarry init`.** Too many shards cost a fifth more CPU at the peak, which a further machine makes up for. Too few can be mended only by copying the whole archive.
+**First choice: 256 for `quarry init`** (9f3953c). Too many shards cost a fifth more CPU at the peak, which a further machine makes up for. Too few can be mended only by copying the whole archive.
 `quarry up` keeps 16, because its cluster lives on one machine.
 
 Each shard had just been given a cache of 8 MiB, which would have been 2 GiB on a node that holds all 256. The shards now divide one allowance.
+
+**That was wrong, and the default is 64 again.** I had measured CPU on one machine, and not the p99 on [small ones](small-machines.md). With meta nodes of two cores, 64 shards
+held 6,000 appends a second (p99 43, 48 and 56 ms), while 256 missed the bound of 50 ms at 6,000 (90 ms) and even at 4,000 (65 ms). So 256 would cost every small cluster
+more than a third of its rate, for the sake of clusters larger than Quarry aims at. The cluster of 400 stores had 16 meta nodes, and 64 shards serve about twice as many.

@@ -19,7 +19,7 @@ import (
 const (
 	DefaultPort              = 7400
 	DefaultExpiryGranularity = time.Minute
-	defaultShards            = 256
+	defaultShards            = 64
 	defaultReplicas          = 3
 )
 
