@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
@@ -117,29 +118,36 @@ func (s *stager) newBatcher(data *chunks.Client, limits task.BatchLimits) *task.
 		slabWriters[i] = data.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)
 	}
 	return task.NewBatcher(s.rt, limits, func(worker int, groups []*writeGroup) {
-		batch, payloads := make([]stagedWrite, 0, len(groups)), make([][]byte, 0, len(groups))
-		for _, group := range groups {
-			for _, w := range group.writes {
-				batch, payloads = append(batch, stagedWrite{write: w, writeGroup: group}), append(payloads, w.body.small)
-			}
-		}
-		began := s.rt.Elapsed()
-		s.readThrottle.noteWrites(began, len(batch))
-		written, err := slabWriters[worker].Write(context.Background(), payloads)
-		if limits.Pace != nil {
-			s.pacer.writeTime.Note(min(s.rt.Elapsed()-began, longestPace))
-		}
-		for i, w := range batch {
-			if err != nil {
-				w.finish(commitReply{Err: err})
-			} else {
-				w.body.written, batch[i].shard = written[i:i+1:i+1], s.shardOf(w.route.target)
-			}
-		}
-		if err == nil {
-			s.commitTogether(batch)
+		if writeTime := s.writeBatch(slabWriters[worker], groups); limits.Pace != nil {
+			s.pacer.writeTime.Note(min(writeTime, longestPace))
 		}
 	})
+}
+
+// writeBatch takes a batch through both steps of an append: its bytes go to three stores, and
+// only then do its commits leave for the shards. It returns how long the stores took.
+func (s *stager) writeBatch(slab *chunks.SlabWriter, groups []*writeGroup) (writeTime time.Duration) {
+	batch, payloads := make([]stagedWrite, 0, len(groups)), make([][]byte, 0, len(groups))
+	for _, group := range groups {
+		for _, w := range group.writes {
+			batch, payloads = append(batch, stagedWrite{write: w, writeGroup: group}), append(payloads, w.body.small)
+		}
+	}
+	began := s.rt.Elapsed()
+	s.readThrottle.noteWrites(began, len(batch))
+	written, err := slab.Write(context.Background(), payloads)
+	writeTime = s.rt.Elapsed() - began
+	for i, w := range batch {
+		if err != nil {
+			w.finish(commitReply{Err: err})
+		} else {
+			w.body.written, batch[i].shard = written[i:i+1:i+1], s.shardOf(w.route.target)
+		}
+	}
+	if err == nil {
+		s.commitTogether(batch)
+	}
+	return writeTime
 }
 
 // commitTogether commits a batch on behalf of its requests. If each request were woken to

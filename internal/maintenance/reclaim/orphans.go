@@ -52,7 +52,7 @@ func (s StoreSweeper) Run(ctx context.Context) {
 			continue
 		}
 		if err := s.round(ctx); err != nil {
-			s.Logger.Debug("the sweep for strays is incomplete", "cause", err)
+			s.Logger.Debug("the sweep for orphans is incomplete", "cause", err)
 		}
 		stores := s.Meta.Roster().Count(config.Store)
 		pause := min(max(time.Duration(stores)*orphanPausePerStore, shortestOrphanPause), longestOrphanPause)
@@ -113,7 +113,7 @@ func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
 	if len(orphans) == 0 {
 		return err
 	}
-	s.Logger.Info("deleting stray copies", "count", len(orphans))
+	s.Logger.Info("deleting orphaned copies", "count", len(orphans))
 	byHome := map[uint32][]slab.ID{}
 	for _, held := range orphans {
 		byHome[entry.ShardOf(held.Slab)] = append(byHome[entry.ShardOf(held.Slab)], held)

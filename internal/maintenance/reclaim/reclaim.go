@@ -1,5 +1,5 @@
-// Package reclaim is garbage collection: it returns space to the disks. It only carries messages: every
-// step is decided by a shard as it applies a command, so a reclaimer that is
+// Package reclaim is garbage collection: it returns space to the disks. It relays only facts that
+// the shards have committed and that cannot change, so a reclaimer that is
 // late, repeated or one of two can waste work but not lose a byte.
 //
 // A slab's way out: its writer lets go of it, or the writer's lease ends; every
@@ -149,7 +149,7 @@ func (s *shardGC) pass(ctx context.Context, work *workList) (again bool) {
 	)
 	err := errors.Join(errs[:]...)
 	if err != nil {
-		s.Logger.Debug("some chores must wait", "shard", s.shard, "cause", err)
+		s.Logger.Debug("some garbage collection must wait", "shard", s.shard, "cause", err)
 	}
 	return err == nil && s.sweepsBehind > 0
 }

@@ -29,7 +29,7 @@ func (s *Shard) change(c *Change) *Result {
 	if e == nil && c.Verb == Verb_VERB_DELETE && c.MayBeMissing {
 		return s.receipts.issue(c, nil)
 	}
-	if refusal := s.refuse(c, e); refusal != Outcome_OUTCOME_DONE {
+	if refusal := s.check(c, e); refusal != Outcome_OUTCOME_DONE {
 		refused := s.receipts.issueRefusal(c, refusal)
 		if refusal == Outcome_OUTCOME_CONDITION_FAILED {
 			refused.Info = describe(e)
@@ -120,8 +120,8 @@ func (c *Change) wellFormed() bool {
 		(c.Verb != Verb_VERB_PUT_PART || entry.IsUpload(c.Target.Name) && c.Offset <= MaxParts)
 }
 
-// refuse says why a change cannot be made, or returns DONE. The entry is nil if there is no such file.
-func (s *Shard) refuse(c *Change, e *entry.Entry) Outcome {
+// check says why a change cannot be made, or returns DONE. The entry is nil if there is no such file.
+func (s *Shard) check(c *Change, e *entry.Entry) Outcome {
 	now := s.summary.Now
 	startsAnew := c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && e == nil
 	start := c.Offset

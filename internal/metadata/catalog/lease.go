@@ -19,8 +19,8 @@ func (t *leaseTable) get(holder uint64) *Lease { return t.records.get(t.r, holde
 func (t *leaseTable) isOpen(writer, serial uint64) bool {
 	lease := t.get(writer)
 	// A long upload keeps thousands of slabs open.
-	_, excepted := slices.BinarySearch(lease.GetOpenSerials(), serial)
-	return lease != nil && (serial >= lease.NextSerial || excepted)
+	_, listedOpen := slices.BinarySearch(lease.GetOpenSerials(), serial)
+	return lease != nil && (serial >= lease.NextSerial || listedOpen)
 }
 
 // admits reports whether chunks may be committed: none may lie in a slab that is fenced here, or that excludes this shard.

@@ -58,6 +58,7 @@ func (t *slabTable) deleted(id uint64) bool {
 	return entry.ShardOf(id) == t.Shard && id <= entry.NewID(t.Shard, t.summary.Ids)
 }
 
+// save also makes the decision to delete: it condemns a slab that every shard has fenced, and every holder has released.
 func (t *slabTable) save(slab *Slab) {
 	held := func(shard uint32) bool { return !slices.Contains(slab.Released, shard) }
 	fenced := len(slab.UnfencedShards) == 0

@@ -66,7 +66,7 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 }
 
 func (g *group) send(m *raftpb.Message) {
-	message := g.seal(m)
+	message := g.toWire(m)
 	if g.leadsIn(message.Term) {
 		own := g.lead.own()
 		own.read = max(own.read, message.Reads)
@@ -77,9 +77,9 @@ func (g *group) send(m *raftpb.Message) {
 	g.host.outbox.post(m.GetTo(), message)
 }
 
-// seal encodes a message with the recovery state that the replica has now. A message
+// toWire encodes a message with the recovery state that the replica has now. A message
 // that waits for the disk must not gain from a confirmation in the meantime.
-func (g *group) seal(m *raftpb.Message) *Message {
+func (g *group) toWire(m *raftpb.Message) *Message {
 	message := fromRaftMessage(m)
 	message.Group, message.Incarnation, message.RecoveryState = g.id, g.incarnation, uint32(g.recoveryState)
 	message.Voteless = g.voteless()

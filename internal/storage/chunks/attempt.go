@@ -22,15 +22,15 @@ type attempt struct {
 // launch starts the appends. It calls over once: when all have succeeded, or with the first failure.
 func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pace Pace, over func(error)) *attempt {
 	offset := to.length
-	f := &attempt{slab: to, chunks: layOut(to.record, offset, payloads)}
-	buffer, frames, err := c.frame(to.record, f.chunks, payloads)
-	if f.err = err; err != nil {
+	a := &attempt{slab: to, chunks: layOut(to.record, offset, payloads)}
+	buffer, frames, err := c.frame(to.record, a.chunks, payloads)
+	if a.err = err; err != nil {
 		c.logger.Error("a chunk could not be encoded; check this machine's memory", "cause", err)
 		over(err)
-		return f
+		return a
 	}
 	for _, held := range to.record.Copies {
-		f.waiting = append(f.waiting, held.Store)
+		a.waiting = append(a.waiting, held.Store)
 	}
 	var sent atomic.Int32
 	for i, held := range to.record.Copies {
@@ -42,12 +42,12 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pa
 			if err != nil && ctx.Err() == nil {
 				c.picker.Avoid(held.Store)
 			}
-			if f.answered(held.Store, err) {
+			if a.answered(held.Store, err) {
 				over(err)
 			}
 		})
 	}
-	return f
+	return a
 }
 
 // answered reports whether this is the answer that ends the attempt.

@@ -41,8 +41,8 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 	ctx, end := c.rt.WithTimeout(ctx, retryTimeout)
 	defer func() {
 		end()
-		for _, f := range w.attempts {
-			w.discard(f)
+		for _, a := range w.attempts {
+			w.discard(a)
 		}
 	}()
 	over := func(err error) {
@@ -90,20 +90,20 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 }
 
 func (w *hedgedWrite) takeFinished() *attempt {
-	for i, f := range w.attempts {
-		if waiting, failure := f.state(); failure == nil && len(waiting) == 0 {
+	for i, a := range w.attempts {
+		if waiting, failure := a.state(); failure == nil && len(waiting) == 0 {
 			w.attempts = slices.Delete(w.attempts, i, i+1)
-			return f
+			return a
 		}
 	}
 	return nil
 }
 
 func (w *hedgedWrite) dropFailed() {
-	w.attempts = slices.DeleteFunc(w.attempts, func(f *attempt) bool {
-		_, failure := f.state()
+	w.attempts = slices.DeleteFunc(w.attempts, func(a *attempt) bool {
+		_, failure := a.state()
 		if failure != nil {
-			w.discard(f)
+			w.discard(a)
 			w.failure = failure
 		}
 		if errors.Is(failure, store.ErrFull) {
@@ -113,9 +113,9 @@ func (w *hedgedWrite) dropFailed() {
 	})
 }
 
-func (w *hedgedWrite) discard(f *attempt) {
-	if f.slab != w.current {
-		f.slab.release()
+func (w *hedgedWrite) discard(a *attempt) {
+	if a.slab != w.current {
+		a.slab.release()
 	}
 }
 
@@ -160,8 +160,8 @@ func (w *hedgedWrite) mayAdd(stores []string) bool {
 
 // stragglers returns the stores that an attempt waits for although another has answered it.
 func (w *hedgedWrite) stragglers() (silent []string) {
-	for _, f := range w.attempts {
-		if waiting, _ := f.state(); len(waiting) < len(f.slab.record.Copies) {
+	for _, a := range w.attempts {
+		if waiting, _ := a.state(); len(waiting) < len(a.slab.record.Copies) {
 			silent = append(silent, waiting...)
 		}
 	}

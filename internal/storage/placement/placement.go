@@ -3,7 +3,7 @@
 //
 // The stores stand in a few fixed rings, in which neighbours are in different
 // racks, and a slab goes to neighbours in one ring. So a cluster of n stores uses
-// about 4n copy sets instead of n³/6, and three disks that fail together rarely
+// about 4n copysets instead of n³/6, and three disks that fail together rarely
 // share a slab; yet each store has enough partners to be repaired from.
 package placement
 
