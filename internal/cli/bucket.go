@@ -22,9 +22,9 @@ func (a *app) bucketCommand() *cobra.Command {
 		Short:             "Create a bucket",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withClient(func(c *client.Client) error { return c.CreateBucket(cmd.Context(), args[0]) })
-		},
+		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			return c.CreateBucket(cmd.Context(), args[0])
+		}),
 	}, a.bucketListCommand(), a.bucketRuleCommand(), a.bucketRulesCommand())
 	return cmd
 }
@@ -34,14 +34,12 @@ func (a *app) bucketListCommand() *cobra.Command {
 		Use:   "list",
 		Short: "List the buckets",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.withClient(func(c *client.Client) error {
-				status, err := c.Status(cmd.Context())
-				if err != nil {
-					return err
-				}
-				return a.print(cmd, status.Buckets, func(w io.Writer) { fmt.Fprintln(w, strings.Join(status.Buckets, "\n")) })
-			})
-		},
+		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			status, err := c.Status(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return a.print(cmd, status.Buckets, func(w io.Writer) { fmt.Fprintln(w, strings.Join(status.Buckets, "\n")) })
+		}),
 	}
 }

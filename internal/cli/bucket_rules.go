@@ -71,15 +71,13 @@ func (a *app) bucketRulesCommand() *cobra.Command {
 		Short:             "Show a bucket's rules",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withClient(func(c *client.Client) error {
-				rules, err := c.BucketRules(cmd.Context(), args[0])
-				if err != nil {
-					return fmt.Errorf("%s: %w", args[0], err)
-				}
-				return a.print(cmd, rules, func(w io.Writer) { describeRules(w, args[0], rules) })
-			})
-		},
+		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			rules, err := c.BucketRules(cmd.Context(), args[0])
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			return a.print(cmd, rules, func(w io.Writer) { describeRules(w, args[0], rules) })
+		}),
 	}
 }
 

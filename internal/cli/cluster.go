@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/spf13/cobra"
+
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/launch"
@@ -105,6 +107,13 @@ func (a *app) withClient(work func(*client.Client) error) error {
 	}
 	defer c.Close()
 	return work(c)
+}
+
+// connected returns the RunE of a command that needs the cluster from its first step.
+func (a *app) connected(run func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		return a.withClient(func(c *client.Client) error { return run(cmd, c, args) })
+	}
 }
 
 func (a *app) clientOptions() client.Options {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -39,12 +40,7 @@ func usagef(format string, args ...any) error { return usageError{fmt.Errorf(for
 // classify gives an error its exit code, and says what to do next.
 func classify(err error, cmd *cobra.Command) (code int, advice string) {
 	is := func(targets ...error) bool {
-		for _, target := range targets {
-			if errors.Is(err, target) {
-				return true
-			}
-		}
-		return false
+		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 	}
 	switch {
 	case is(errIncomplete):

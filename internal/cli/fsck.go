@@ -17,21 +17,19 @@ func (a *app) fsckCommand() *cobra.Command {
 missing, short-lived or under-replicated give exit code 8. Orphans and dead bytes
 do not: the cluster reclaims them by itself.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.withClient(func(c *client.Client) error {
-				spinner := waitProgress(cmd, "checking")
-				report, err := c.Fsck(cmd.Context())
-				spinner.finish()
-				if err != nil {
-					return err
-				}
-				err = a.print(cmd, report, func(w io.Writer) { describeFsck(w, report) })
-				if err == nil && report.MissingChunks+report.ShortLivedChunks+report.UnderReplicatedChunks > 0 {
-					return errUnhealthy
-				}
+		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			spinner := waitProgress(cmd, "checking")
+			report, err := c.Fsck(cmd.Context())
+			spinner.finish()
+			if err != nil {
 				return err
-			})
-		},
+			}
+			err = a.print(cmd, report, func(w io.Writer) { describeFsck(w, report) })
+			if err == nil && report.MissingChunks+report.ShortLivedChunks+report.UnderReplicatedChunks > 0 {
+				return errUnhealthy
+			}
+			return err
+		}),
 	}
 }
 

@@ -68,20 +68,18 @@ func (a *app) keyListCommand() *cobra.Command {
 		Use:   "list",
 		Short: "List the keys, without their secrets",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.withClient(func(c *client.Client) error {
-				keys, err := c.Keys(cmd.Context())
-				if err != nil {
-					return err
+		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			keys, err := c.Keys(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return a.print(cmd, keys, func(w io.Writer) {
+				fmt.Fprintln(w, "ID\tNAME\tRIGHT\tBUCKETS\tCREATED")
+				for _, key := range keys {
+					fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", key.ID, key.Name, key.Right, formatBuckets(key.Buckets), formatTime(key.Created))
 				}
-				return a.print(cmd, keys, func(w io.Writer) {
-					fmt.Fprintln(w, "ID\tNAME\tRIGHT\tBUCKETS\tCREATED")
-					for _, key := range keys {
-						fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", key.ID, key.Name, key.Right, formatBuckets(key.Buckets), formatTime(key.Created))
-					}
-				})
 			})
-		},
+		}),
 	}
 }
 
@@ -91,9 +89,9 @@ func (a *app) keyRevokeCommand() *cobra.Command {
 		Short:             "End a key, on every gateway within seconds",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withClient(func(c *client.Client) error { return c.RevokeKey(cmd.Context(), args[0]) })
-		},
+		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			return c.RevokeKey(cmd.Context(), args[0])
+		}),
 	}
 }
 

@@ -16,15 +16,13 @@ func (a *app) layoutCommand() *cobra.Command {
 		Short:             "Show a file's pieces, and the stores that hold them",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeEach(a.completeName),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withFiles(cmd, args, func(file client.File) error {
-				layout, err := file.Layout(cmd.Context())
-				if err != nil {
-					return err
-				}
-				return a.print(cmd, layout, func(w io.Writer) { describeLayout(w, layout) })
-			})
-		},
+		RunE: a.forEachFile(func(cmd *cobra.Command, file client.File) error {
+			layout, err := file.Layout(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return a.print(cmd, layout, func(w io.Writer) { describeLayout(w, layout) })
+		}),
 	}
 }
 

@@ -31,6 +31,13 @@ func (a *app) withFiles(cmd *cobra.Command, names []string, work func(client.Fil
 	})
 }
 
+// forEachFile returns the RunE of a command that does the same to each file that its arguments name.
+func (a *app) forEachFile(run func(*cobra.Command, client.File) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		return a.withFiles(cmd, args, func(file client.File) error { return run(cmd, file) })
+	}
+}
+
 // changeFile makes one change to a file, and reports the version that it made.
 func (a *app) changeFile(cmd *cobra.Command, name string, change func(client.File) (client.Info, error)) error {
 	return a.withFiles(cmd, []string{name}, func(file client.File) error {

@@ -33,19 +33,17 @@ not keep the cluster's redundancy.`,
 		Args: cobra.ExactArgs(1),
 	}
 	noWait := noWaitFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return a.withClient(func(c *client.Client) error {
-			if err := c.Drain(cmd.Context(), args[0]); err != nil {
-				return err
-			} else if *noWait {
-				return a.tell(cmd, args[0], client.Draining)
-			}
-			if err := awaitDrained(cmd, c, args[0]); err != nil {
-				return err
-			}
-			return a.tell(cmd, args[0], client.Drained)
-		})
-	}
+	cmd.RunE = a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+		if err := c.Drain(cmd.Context(), args[0]); err != nil {
+			return err
+		} else if *noWait {
+			return a.tell(cmd, args[0], client.Draining)
+		}
+		if err := awaitDrained(cmd, c, args[0]); err != nil {
+			return err
+		}
+		return a.tell(cmd, args[0], client.Drained)
+	})
 	return cmd
 }
 
@@ -65,14 +63,12 @@ func (a *app) nodeUndrainCommand() *cobra.Command {
 		Use:   "undrain NODE",
 		Short: "Take a draining or drained node back into service",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withClient(func(c *client.Client) error {
-				if err := c.Undrain(cmd.Context(), args[0]); err != nil {
-					return err
-				}
-				return a.tell(cmd, args[0], client.InService)
-			})
-		},
+		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			if err := c.Undrain(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			return a.tell(cmd, args[0], client.InService)
+		}),
 	}
 }
 
@@ -83,14 +79,12 @@ func (a *app) nodeRemoveCommand() *cobra.Command {
 		Long: `Drain a node, and once it holds nothing take it out of the cluster. Its process then
 ends by itself, and ends again if it is ever started. Its folders are yours to delete.`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withClient(func(c *client.Client) error {
-				if err := a.remove(cmd, c, args[0]); err != nil {
-					return err
-				}
-				return a.tell(cmd, args[0], "removed")
-			})
-		},
+		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			if err := a.remove(cmd, c, args[0]); err != nil {
+				return err
+			}
+			return a.tell(cmd, args[0], "removed")
+		}),
 	}
 }
 

@@ -15,15 +15,13 @@ func (a *app) nodeListCommand() *cobra.Command {
 		Use:   "list",
 		Short: "Show the nodes, what they hold, and what is on the move",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.withClient(func(c *client.Client) error {
-				list, err := c.Members(cmd.Context())
-				if err != nil {
-					return err
-				}
-				return a.print(cmd, list, func(w io.Writer) { describeMembers(w, list) })
-			})
-		},
+		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			list, err := c.Members(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return a.print(cmd, list, func(w io.Writer) { describeMembers(w, list) })
+		}),
 	}
 }
 

@@ -18,16 +18,14 @@ func (a *app) repackCommand() *cobra.Command {
 itself in the background; this works also while that is paused.`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.completeName,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withFiles(cmd, args, func(file client.File) error { return a.repack(cmd, file) })
-		},
+		RunE:              a.forEachFile(a.repack),
 	}
 	control := func(use, short string, send func(*client.Client, context.Context) error) *cobra.Command {
 		return &cobra.Command{
 			Use: use, Short: short, Args: cobra.NoArgs,
-			RunE: func(cmd *cobra.Command, _ []string) error {
-				return a.withClient(func(c *client.Client) error { return send(c, cmd.Context()) })
-			},
+			RunE: a.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+				return send(c, cmd.Context())
+			}),
 		}
 	}
 	cmd.AddCommand(

@@ -15,15 +15,13 @@ func (a *app) rmCommand() *cobra.Command {
 		Short:             "Remove names; a file goes with its last one",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.completeName,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withFiles(cmd, args, func(file client.File) error {
-				err := file.Delete(cmd.Context())
-				if force && errors.Is(err, client.ErrNotFound) {
-					return nil
-				}
-				return err
-			})
-		},
+		RunE: a.forEachFile(func(cmd *cobra.Command, file client.File) error {
+			err := file.Delete(cmd.Context())
+			if force && errors.Is(err, client.ErrNotFound) {
+				return nil
+			}
+			return err
+		}),
 	}
 	cmd.Flags().BoolVarP(&force, "force", "f", false, "ignore names that do not exist")
 	return cmd

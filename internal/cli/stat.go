@@ -15,23 +15,21 @@ func (a *app) statCommand() *cobra.Command {
 		Short:             "Describe files",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.completeName,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withFiles(cmd, args, func(file client.File) error {
-				info, err := file.Stat(cmd.Context())
-				if err != nil {
-					return err
-				}
-				return a.print(cmd, namedInfo{file.String(), info}, func(w io.Writer) {
-					fmt.Fprintf(w, "%s\n  size\t%d (%s)\n  pieces\t%d\n", file, info.Size, formatBytes(info.Size), info.Extents)
-					fmt.Fprintf(w, "  modified\t%s\n  expires\t%s\n", formatTime(info.Modified), formatTime(info.Expires))
-					fmt.Fprintf(w, "  version\t%d\n  etag\t%s\n  file id\t%s\n", info.Version, info.ETag, info.FileID)
-					for _, header := range [][2]string{{"type", info.ContentType}, {"encoding", info.ContentEncoding}} {
-						if header[1] != "" {
-							fmt.Fprintf(w, "  %s\t%q\n", header[0], header[1])
-						}
+		RunE: a.forEachFile(func(cmd *cobra.Command, file client.File) error {
+			info, err := file.Stat(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return a.print(cmd, namedInfo{file.String(), info}, func(w io.Writer) {
+				fmt.Fprintf(w, "%s\n  size\t%d (%s)\n  pieces\t%d\n", file, info.Size, formatBytes(info.Size), info.Extents)
+				fmt.Fprintf(w, "  modified\t%s\n  expires\t%s\n", formatTime(info.Modified), formatTime(info.Expires))
+				fmt.Fprintf(w, "  version\t%d\n  etag\t%s\n  file id\t%s\n", info.Version, info.ETag, info.FileID)
+				for _, header := range [][2]string{{"type", info.ContentType}, {"encoding", info.ContentEncoding}} {
+					if header[1] != "" {
+						fmt.Fprintf(w, "  %s\t%q\n", header[0], header[1])
 					}
-				})
+				}
 			})
-		},
+		}),
 	}
 }

@@ -18,24 +18,22 @@ func (a *app) statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the cluster's health, and what to do about any problem",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.withClient(func(c *client.Client) error {
-				status, err := c.Status(cmd.Context())
-				if err != nil {
-					return err
-				}
-				err = a.print(cmd, status, func(w io.Writer) {
-					describeHealth(w, status)
-					describeNodes(w, status.Nodes)
-					describeRepacking(w, status)
-					describeCold(w, status.Cold)
-				})
-				if err == nil && !status.Healthy {
-					return errUnhealthy
-				}
+		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			status, err := c.Status(cmd.Context())
+			if err != nil {
 				return err
+			}
+			err = a.print(cmd, status, func(w io.Writer) {
+				describeHealth(w, status)
+				describeNodes(w, status.Nodes)
+				describeRepacking(w, status)
+				describeCold(w, status.Cold)
 			})
-		},
+			if err == nil && !status.Healthy {
+				return errUnhealthy
+			}
+			return err
+		}),
 	}
 }
 
