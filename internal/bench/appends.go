@@ -132,19 +132,12 @@ func (a Appends) publish(r *Report, appends, reads *meter, used *usage) {
 // narrate tells of every ten seconds of load, a second after they end so that
 // the answers are in, until the function that it returns is called.
 func (s *session) narrate(ctx context.Context, m *meter) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+	return inBackground(ctx, func(ctx context.Context) {
 		for from := 0; sleep(ctx, time.Until(m.start.Add(time.Duration(from+11)*time.Second))) == nil; from += 10 {
 			last := m.interval(from, 10)
 			s.Progress("%4d s: %d requests a second, p50 %.1f ms, p99 %.1f ms, %d failed", from+10, last.Requests/10, last.P50, last.P99, last.Failed)
 		}
-	}()
-	return func() {
-		cancel()
-		<-done
-	}
+	})
 }
 
 func describe(size ledger.Size) string {

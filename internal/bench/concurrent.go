@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,5 +41,16 @@ func repeat(ctx context.Context, stop <-chan struct{}, job func(context.Context)
 		if err := job(ctx); err != nil {
 			return err
 		}
+	}
+}
+
+// inBackground starts work. The function that it returns ends work's context, and waits for it.
+func inBackground(ctx context.Context, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { work(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
 	}
 }

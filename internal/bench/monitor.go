@@ -50,19 +50,15 @@ func (s *session) monitor(ctx context.Context) (stop func() *usage) {
 		}
 	}
 	sample()
-	ctx, cancel := context.WithCancel(ctx)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+	stopSampling := inBackground(ctx, func(ctx context.Context) {
 		for sleep(ctx, used.samplePause()) == nil {
 			sample()
 		}
 		sample()
 		used.driverCPU = processCPU() - driverBefore
-	}()
+	})
 	return func() *usage {
-		cancel()
-		<-done
+		stopSampling()
 		return used
 	}
 }

@@ -35,10 +35,9 @@ func (s *session) probeDisk(ctx context.Context) (stop func(), err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
 	var fsyncs []timedFsync
-	ended := make(chan error)
-	go func() {
+	var failure error
+	stopProbing := inBackground(ctx, func(ctx context.Context) {
 		var err error
 		for block, random := make([]byte, 4<<10), newNoise(); err == nil && sleep(ctx, probePause) == nil; {
 			random.fill(block)
@@ -48,12 +47,11 @@ func (s *session) probeDisk(ctx context.Context) (stop func(), err error) {
 			}
 			fsyncs = append(fsyncs, timedFsync{began, time.Now()})
 		}
-		ended <- errors.Join(err, file.Close())
-	}()
+		failure = errors.Join(err, file.Close())
+	})
 	return func() {
-		cancel()
-		if err := <-ended; err != nil {
-			s.report.note("the fsync probe ended early: %v", err)
+		if stopProbing(); failure != nil {
+			s.report.note("the fsync probe ended early: %v", failure)
 		}
 		s.report.publishFsyncs(fsyncs)
 	}, nil

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -60,9 +61,7 @@ func (s *session) path(kind string, number int) string {
 // do makes one attempt at a request. A scenario asks only for what must succeed,
 // so any refusal but "overloaded" is a wrong answer.
 func (s *session) do(request *wire.Request, consume func(io.Reader) error) (wire.Response, error) {
-	if request.Token == "" {
-		request.Token = s.Cluster.Token
-	}
+	request.Token = cmp.Or(request.Token, s.Cluster.Token)
 	response, err := s.gateway.Do(request, consume)
 	if refused(err) && response.Status != http.StatusTooManyRequests {
 		err = fmt.Errorf("%w: %w", ledger.ErrWrong, err)
