@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,9 +32,7 @@ func Describe(authority *config.Authority) client.Cluster {
 		if member.Role == config.Gateway {
 			cluster.Gateways = append(cluster.Gateways, member.URL())
 		}
-		if cluster.S3.Endpoint == "" {
-			cluster.S3.Endpoint = member.S3URL()
-		}
+		cluster.S3.Endpoint = cmp.Or(cluster.S3.Endpoint, member.S3URL())
 		if member.PublicTLS {
 			cluster.CA = authority.CA
 		}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"fernhill.example/quarry/internal/base/rpc"
 )
@@ -136,10 +137,5 @@ func writeIdentity(dir string, node Node, own credentials, ca []byte) error {
 }
 
 func (n Node) isFounder() bool {
-	for _, founder := range n.Cluster.Founders {
-		if founder.ID == n.ID {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(n.Cluster.Founders, func(f Founder) bool { return f.ID == n.ID })
 }

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -80,10 +81,7 @@ func (a API) Served(ctx context.Context, operation string, status int, took time
 		a.appended.Observe(took.Seconds())
 		return
 	}
-	if operation == "" {
-		operation = "unknown"
-	}
-	a.requests.durations.WithLabelValues(a.name, operation, outcome).Observe(took.Seconds())
+	a.requests.durations.WithLabelValues(a.name, cmp.Or(operation, "unknown"), outcome).Observe(took.Seconds())
 }
 
 // Batched counts the appends that a batch got acknowledged.

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,11 +53,7 @@ func (c *claims) take(file, round uint64, now time.Duration) bool {
 func (c *claims) forgetLapsed(now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for file, held := range c.held {
-		if now >= held.until {
-			delete(c.held, file)
-		}
-	}
+	maps.DeleteFunc(c.held, func(_ uint64, held claim) bool { return now >= held.until })
 }
 
 func (c *claims) noteRead(query *catalog.Query, answer *catalog.Answer) {
