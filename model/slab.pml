@@ -6,6 +6,9 @@
  * gateway reads the file of shard 0. A d_step on a shard is one entry of its
  * log. Any message may arrive late or never, and a lease may expire at any time.
  *
+ * With SILENCES, slab 0 also has a length, and is closed and sealed as in the code:
+ * a shard may fail to answer a fence, and the slab then closes without it.
+ *
  * Each WITHOUT_ flag takes one rule out, and must give a counterexample.
  */
 
@@ -23,10 +26,15 @@
 #define READERS 0	/* Or 1. */
 #endif
 
+#ifndef SILENCES
+#define SILENCES 0	/* How many fences may go unanswered. Any needs SERIALS=1. */
+#endif
+
 #define BIT(n) (1 << (n))
 #define HAS(set, n) (((set) & BIT(n)) != 0)
 #define FROM(serial) (BIT(SERIALS) - BIT(serial))
 #define ALL_SHARDS (BIT(SHARDS) - 1)
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 typedef Shard {
 	byte index = 1;
@@ -37,6 +45,7 @@ typedef Shard {
 	bool leased;		/* The writer has a lease, */
 	byte open;		/* and these serials are open in it. */
 	byte holds;
+	byte fileEnd, holdEnd;	/* Where the file's chunk ends in slab 0, and the last one that is held. */
 	byte died[SLABS]	/* The index at which a hold lost its last byte. */
 };
 Shard shard[SHARDS];
@@ -49,6 +58,13 @@ Record record[SLABS];
 byte stored = BIT(OLD);		/* The slabs on the stores. */
 byte next;			/* The writer's next serial. */
 
+/* The lengths of slab 0, in chunks. They stay 0 without SILENCES. */
+byte written;			/* What all copies have acknowledged to the writer. */
+byte onStores;			/* What the copies have now. */
+bool reported, closed;		/* In its record: whether each of these two is known. */
+byte reportedLength, closedLength;
+byte silences;
+
 /* The reading gateway's lease on shard 0, and its one read. */
 bool readLeased = READERS;
 byte watermark, pin = NONE;
@@ -57,7 +73,7 @@ byte reading = NONE;
 bool covered;			/* No lease has expired under the read. */
 
 #define INTACT(s) (shard[s].file == NONE || \
-	HAS(stored, shard[s].file) && shard[s].content == shard[s].version)
+	HAS(stored, shard[s].file) && shard[s].fileEnd <= onStores && shard[s].content == shard[s].version)
 
 inline repoint(s, slab) {
 	shard[s].index = shard[s].index + (READERS && s == 0);
@@ -65,11 +81,11 @@ inline repoint(s, slab) {
 	:: READERS && s == 0 && shard[s].file != NONE && shard[s].file != slab -> shard[s].died[shard[s].file] = shard[s].index
 	:: else
 	fi;
-	shard[s].file = slab
+	shard[s].file = slab; shard[s].fileEnd = 0
 }
 
 /* A commit under way. The writer may have given up on it long ago. */
-proctype Commit(byte s; byte slab; bool swap; byte digest) {
+proctype Commit(byte s; byte slab; bool swap; byte digest; byte chunkEnd) {
 	atomic {
 		if
 		:: (true
@@ -84,13 +100,14 @@ proctype Commit(byte s; byte slab; bool swap; byte digest) {
 			repoint(s, slab);
 			shard[s].holds = shard[s].holds | BIT(slab);
 			shard[s].died[slab] = 0;
+			shard[s].fileEnd = chunkEnd; shard[s].holdEnd = MAX(shard[s].holdEnd, chunkEnd);
 			if
 			:: swap -> shard[s].content = digest
 			:: else -> shard[s].version++; shard[s].content = shard[s].version
 			fi
 		:: true		/* Refused, or lost. */
 		fi;
-		s = 0; slab = 0; swap = false; digest = 0
+		s = 0; slab = 0; swap = false; digest = 0; chunkEnd = 0
 	}
 }
 
@@ -105,6 +122,7 @@ end:	do
 	}
 	:: atomic { slab != NONE && commits < COMMITS ->
 		commits++;
+		written = written + (SILENCES > 0); onStores = written;
 #ifdef WITHOUT_TOMBSTONES
 		stored = stored | BIT(slab);
 #else
@@ -114,11 +132,18 @@ end:	do
 		fi;
 #endif
 		if
-		:: HAS(stored, slab) -> run Commit(0, slab, false, 0)
-		:: HAS(stored, slab) -> run Commit(1, slab, false, 0)
-		:: HAS(stored, slab) -> run Commit(0, slab, true, shard[0].version)
+		:: HAS(stored, slab) -> run Commit(0, slab, false, 0, written)
+		:: HAS(stored, slab) -> run Commit(1, slab, false, 0, written)
+		:: HAS(stored, slab) -> run Commit(0, slab, true, shard[0].version, written)
 		:: else
 		fi
+	}
+	/* Leave the slab, and report its length. Commits may still be under way. */
+	:: d_step { SILENCES && slab != NONE && !reported && !closed ->
+		reported = true; reportedLength = written;
+#ifndef WITHOUT_LEAVING_BEFORE_REPORT
+		slab = NONE
+#endif
 	}
 #ifdef WITHOUT_CAUTION_AFTER_TIMEOUT
 	:: d_step { slab != NONE -> stored = stored & ~BIT(slab); slab = NONE }
@@ -156,13 +181,19 @@ end:	do
 
 #define CLOSED(s, slab) (!HAS(shard[s].open, slab))
 
-/* A shard's own work on one slab. */
+inline voidTicket(s, slab) {
+#ifndef WITHOUT_TICKET_ON_FENCE
+	shard[s].ticketCurrent = shard[s].ticketCurrent && (slab == OLD || shard[s].leased)
+#else
+	skip
+#endif
+}
+
+/* A shard's own work on one slab. With SILENCES, a Closer brings the fences instead. */
 inline tend(s, slab) {
 	if
-	:: d_step { record[slab].exists && !HAS(record[slab].fenced, s) && CLOSED(s, slab) ->
-#ifndef WITHOUT_TICKET_ON_FENCE
-		shard[s].ticketCurrent = shard[s].ticketCurrent && (slab == OLD || shard[s].leased);
-#endif
+	:: d_step { !SILENCES && record[slab].exists && !HAS(record[slab].fenced, s) && CLOSED(s, slab) ->
+		voidTicket(s, slab);
 		record[slab].fenced = record[slab].fenced | BIT(s);
 		record[slab].holders = record[slab].holders | HAS(shard[s].holds, slab) << s
 	}
@@ -182,6 +213,7 @@ inline tend(s, slab) {
 	   ) ->
 		shard[s].holds = shard[s].holds & ~BIT(slab);
 		shard[s].died[slab] = 0;
+		shard[s].holdEnd = (slab == 0 -> 0 : shard[s].holdEnd);
 		record[slab].released = record[slab].released | BIT(s)
 	}
 	fi
@@ -209,6 +241,53 @@ end:	do
 	od
 }
 
+/* A shard that refuses a fence is asked again, so here the Closer just waits for it. */
+inline askToFence(s) {
+	if
+	:: d_step { HAS(asked, s) && CLOSED(s, 0) ->
+		voidTicket(s, 0);
+		holders = holders | HAS(shard[s].holds, 0) << s;
+		length = MAX(length, shard[s].holdEnd)
+	}
+	:: d_step { HAS(asked, s) && silences < SILENCES -> silences++; silent = silent | BIT(s) }
+	:: !HAS(asked, s)
+	fi
+}
+
+/* Fences slab 0 in the shards that its record still awaits, and then commits their answers in its home shard. */
+proctype Closer() {
+	byte asked, silent, holders, length;
+end:	do
+	:: d_step { record[0].exists && record[0].fenced != ALL_SHARDS -> asked = ALL_SHARDS & ~record[0].fenced };
+		askToFence(0);
+		askToFence(1);
+		d_step {
+			if
+			:: record[0].exists && closed ->	/* Late fences. */
+#ifndef WITHOUT_LATE_HOLDS
+				record[0].holders = record[0].holders | holders & ~record[0].fenced;
+#endif
+				record[0].fenced = record[0].fenced | ALL_SHARDS & ~silent
+			:: (record[0].exists && !closed
+#ifndef WITHOUT_REPORTED_LENGTH
+			   && (silent == 0 || reported)
+#endif
+			   ) ->
+				closed = true;
+				closedLength = (silent == 0 -> length : MAX(length, reportedLength));
+				record[0].holders = holders;
+#ifndef WITHOUT_LATE_FENCES
+				record[0].fenced = ALL_SHARDS & ~silent
+#else
+				record[0].fenced = ALL_SHARDS
+#endif
+			:: else
+			fi;
+			asked = 0; silent = 0; holders = 0; length = 0
+		}
+	od
+}
+
 inline delete(slab) {
 	d_step { (record[slab].exists
 #if defined(WITHOUT_FENCE_BEFORE_DELETE)
@@ -232,6 +311,7 @@ end:	do
 	:: delete(0)
 	:: delete(1)
 	:: delete(OLD)
+	:: d_step { closed && onStores > closedLength -> onStores = closedLength }	/* A seal, or a repair. */
 	od
 }
 
@@ -282,12 +362,20 @@ end:	if
 
 init {
 	atomic {
+#if SILENCES
+		stored = 0;	/* OLD is closed already, and would only add states. */
+#else
 		shard[0].file = OLD; shard[0].holds = BIT(OLD);
 		record[OLD].exists = true; record[OLD].fenced = ALL_SHARDS; record[OLD].holders = BIT(0);
+#endif
 		run Promises(); run Reclaimer(); run Writer();
 		run Lease(0); run Lease(1); run Housekeeping(0); run Housekeeping(1);
 		if
 		:: READERS -> run Renewals(); run Reader()
+		:: else
+		fi;
+		if	/* The second is a former leader, whose command may come late. */
+		:: SILENCES -> run Closer(); run Closer()
 		:: else
 		fi
 	}
