@@ -61,14 +61,15 @@ func (r Reclaimer) Run(ctx context.Context) {
 			s.skips--
 			return nil
 		}
-		work := s.look()
-		if work == nil {
-			s.skips = min(len(shards)/shardsPerSkip, mostSkips)
+		s.skips = min(len(shards)/shardsPerSkip, mostSkips)
+		if _, leading := r.Local.Leading(s.shard); !leading {
 			return nil
 		}
 		return func() {
-			for work != nil && s.pass(ctx, work) && ctx.Err() == nil {
-				work = s.look()
+			for work := s.look(); work != nil; work = s.look() {
+				if s.skips = 0; !s.pass(ctx, work) || ctx.Err() != nil {
+					return
+				}
 			}
 		}
 	})
@@ -99,7 +100,7 @@ type workList struct {
 	localWork []*catalog.Command
 }
 
-// look returns nil if the shard has nothing to do, or another leader. It sends no message.
+// look returns nil if the shard has nothing to do, or another leader. It sends no message, but may wait.
 // What it sees may be a little stale, which is no worse than a reclaimer that is a little late.
 func (s *shardGC) look() *workList {
 	term, leading := s.Local.Leading(s.shard)

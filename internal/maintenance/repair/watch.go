@@ -48,7 +48,7 @@ func (r *Repairer) watchShards(ctx context.Context) {
 	})
 }
 
-// due reports whether a check would have anything to do. It sends no message.
+// due reports whether a check would have anything to do. It waits for nothing.
 func (w *watch) due() bool {
 	stores, now := w.observeStores(), w.Runtime.Elapsed()
 	if _, leading := w.local.Leading(w.shard); !leading {
@@ -59,9 +59,6 @@ func (w *watch) due() bool {
 		return false
 	}
 	w.lastLed = now
-	if w.suspectsDue(now) && w.suspects.unrepaired() == 0 && !w.hasSuspects(w.shard) {
-		w.nextSuspects = now + troubledScanPause
-	}
 	return w.suspectsDue(now) || stores != w.scannedAt || now >= w.nextScan || len(w.waiting) > 0 || w.moves.plan != nil
 }
 
@@ -73,7 +70,7 @@ func (w *watch) check(ctx context.Context) {
 	now, began := w.observeStores(), w.Runtime.Elapsed()
 	if w.suspectsDue(began) {
 		w.nextSuspects = began + troubledScanPause
-		if w.examineSuspects(ctx, w.shard, &w.suspects) {
+		if (w.suspects.unrepaired() > 0 || w.hasSuspects(w.shard)) && w.examineSuspects(ctx, w.shard, &w.suspects) {
 			w.nextScan = 0
 		}
 		now = w.observeStores() // But not the time: suspects must not use up the pause in which moves are made.
