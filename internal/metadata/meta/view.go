@@ -97,8 +97,7 @@ func (s *Server) fillIn(ctx context.Context, view shardView, class queryClass, q
 }
 
 // Local is what background work on a meta node may ask of that node's own replicas. Neither
-// method sends a message. Peek waits until the shard's applied changes have been written back,
-// which a stuck shard may never do. So it must not be called from a loop that serves other shards too.
+// method sends a message. Peek may wait up to a second, until the shard's applied changes have been written back.
 type Local interface {
 	Leading(group uint32) (term uint64, ok bool)
 	Peek(shard uint32, query *catalog.Query) (answer *catalog.Answer, leading bool)

@@ -37,6 +37,8 @@ type cluster struct {
 	segmentBytes int64
 	// overhear, if set, sees each envelope that is sent, and says whether it is lost.
 	overhear func(to string, e *raftgroup.Envelope) (lost bool)
+	// beforeApply, if set, runs once, in the next machine that applies a command.
+	beforeApply func()
 }
 
 type node struct {

@@ -17,6 +17,10 @@ type list struct {
 }
 
 func (l *list) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
+	if hook := l.cluster.beforeApply; hook != nil {
+		l.cluster.beforeApply = nil
+		hook()
+	}
 	applied := fmt.Sprintf("%.8q as number %d at %d", command, l.length, now.UnixNano())
 	if earlier, ok := l.cluster.history[index]; ok {
 		l.cluster.check(earlier == applied, "index %d was applied as %s and as %s", index, earlier, applied)

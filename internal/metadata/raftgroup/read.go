@@ -38,7 +38,7 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 	if round.err != nil {
 		return nil, round.err
 	}
-	return h.view(g)
+	return h.view(g, task.Forever)
 }
 
 func (g *group) joinRead() (*readRound, error) {
@@ -57,8 +57,11 @@ func (g *group) widenRead(round *readRound) {
 	}
 }
 
+// peekTimeout keeps a group whose applier is stuck from holding up a caller that visits every group.
+const peekTimeout = time.Second
+
 // Peek returns a view on a node that believes it leads, without asking the
-// others. It may be stale.
+// others. It may be stale. After peekTimeout it answers as if the node did not lead.
 func (h *Host) Peek(group uint32) (*View, error) {
 	var err error = &NotLeaderError{}
 	g := h.group(group)
@@ -70,15 +73,15 @@ func (h *Host) Peek(group uint32) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.view(g)
+	return h.view(g, peekTimeout)
 }
 
-func (h *Host) view(g *group) (*View, error) {
+func (h *Host) view(g *group, timeout time.Duration) (*View, error) {
 	if !h.enter() {
 		return nil, &NotLeaderError{}
 	}
 	defer h.leave()
-	if !h.awaitWriteBack(g) {
+	if !h.awaitWriteBack(g, timeout) {
 		return nil, &NotLeaderError{}
 	}
 	snapshot := h.config.Store.NewSnapshot()

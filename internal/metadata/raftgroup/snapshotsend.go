@@ -64,7 +64,7 @@ func (h *Host) sendSnapshot(ctx context.Context, to uint64, page *Page) error {
 		return err
 	}
 	defer turn.Release()
-	if !h.awaitWriteBack(h.group(page.Group)) {
+	if !h.awaitWriteBack(h.group(page.Group), task.Forever) {
 		return errTermOver
 	}
 	snapshot := h.config.Store.NewSnapshot()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/kv"
-	"fernhill.example/quarry/internal/base/task"
 )
 
 // A busy leader applies a few commands at a time, hundreds of times a second, and each such run
@@ -111,8 +110,8 @@ func (a *applier) wantWriteBack() <-chan struct{} {
 }
 
 // awaitWriteBack returns once the store has all that a group had applied before the call.
-// It reports false if the host stops first, or has no such group.
-func (h *Host) awaitWriteBack(g *group) bool {
+// It reports false if the host has no such group, or if it stops or the timeout passes first.
+func (h *Host) awaitWriteBack(g *group, timeout time.Duration) bool {
 	h.mu.RLock()
 	ctx := h.running
 	if h.mu.RUnlock(); ctx == nil || g == nil {
@@ -127,7 +126,7 @@ func (h *Host) awaitWriteBack(g *group) bool {
 	}
 	if wanted := a.wantWriteBack(); a.taken {
 		p.mu.Unlock()
-		return h.rt.Wait(ctx, wanted, task.Forever)
+		return h.rt.Wait(ctx, wanted, timeout)
 	}
 	a.taken = true // To do it here is cheaper than to wake a worker.
 	p.release(a)

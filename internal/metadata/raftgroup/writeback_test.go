@@ -1,8 +1,11 @@
 package raftgroup_test
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // openBatch saves commands until the leader has answered one that its store does not have yet.
@@ -55,5 +58,22 @@ func TestCheckpointsKeepTheLogOfAnOpenBatch(t *testing.T) {
 			_, err := c.read(c.settle(c.nodes...))
 			c.must(err)
 		}
+	})
+}
+
+func TestPeekDoesNotWaitForAStuckApplier(t *testing.T) {
+	play(t, 1, func(c *cluster) {
+		leader := c.settle(c.nodes...)
+		c.openBatch(leader)
+		c.beforeApply = func() { task.Sleep(context.Background(), leader.process, time.Minute) }
+		leader.process.Go(func() { _, _ = leader.host.Propose(context.Background(), theGroup, []byte("slow")) })
+		c.sleep(50 * time.Millisecond)
+		began := c.world.Elapsed()
+		c.on(leader, func(context.Context) {
+			if view, err := leader.host.Peek(theGroup); err == nil {
+				view.Close()
+			}
+		})
+		c.check(c.world.Elapsed()-began < 2*time.Second, "Peek took %v", c.world.Elapsed()-began)
 	})
 }
