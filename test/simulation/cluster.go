@@ -46,7 +46,8 @@ func newCluster(world *sim.World, director *sim.Process, record *record, log io.
 	}
 	// Under the small limits a file of a few pieces is a long one, and most edits take several commits.
 	c.limits = oneOf(world, catalog.Limits{}, catalog.Limits{},
-		catalog.Limits{Budget: 4, FreeExtents: 1, PageBytes: 1}, catalog.Limits{Budget: 12, FreeExtents: 2, PageBytes: 100})
+		catalog.Limits{Budget: 4, FreeExtents: 1, PageBytes: 1, DecodedRecords: 1024},
+		catalog.Limits{Budget: 12, FreeExtents: 2, PageBytes: 100, DecodedRecords: 1024})
 	record.granularity = c.config.ExpiryGranularity
 	c.add(config.Meta, metas)
 	c.add(config.Store, oneOf(world, 3, 4, 4, 5, oneOf(world, 6, 7), oneOf(world, 9, 10, 12)))

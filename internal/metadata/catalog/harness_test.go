@@ -43,8 +43,11 @@ func (h *harness) withLimits(limits Limits) *harness {
 }
 
 // drawLimits returns the defaults, or limits so small that every path for long files is taken.
+// Each comes with decoded records that outlive a flush, and without.
 func drawLimits(t *rapid.T) Limits {
-	return rapid.SampledFrom([]Limits{{}, {Budget: 2, FreeExtents: 1, PageBytes: 1}, {Budget: 20, FreeExtents: 2, PageBytes: 60}, {Budget: 150, FreeExtents: 8, PageBytes: 200, DecodedRecords: 1024}}).Draw(t, "limits")
+	limits := rapid.SampledFrom([]Limits{defaultLimits, {Budget: 2, FreeExtents: 1, PageBytes: 1}, {Budget: 20, FreeExtents: 2, PageBytes: 60}, {Budget: 150, FreeExtents: 8, PageBytes: 200}}).Draw(t, "limits")
+	limits.DecodedRecords = rapid.SampledFrom([]int{defaultLimits.DecodedRecords, 0}).Draw(t, "decoded records")
+	return limits
 }
 
 // commitLate is commit, in half of the cases at the end of a log entry that has used up its budget.

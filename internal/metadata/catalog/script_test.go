@@ -107,7 +107,7 @@ func (s *script) play(verb, subject string, o options) string {
 	case "restart":
 		s.restart()
 	case "budget": // A file of so many extents is a long one, and each has a page of its own.
-		s.withLimits(Limits{Budget: int(parseNumber(subject)), FreeExtents: 1, PageBytes: 1})
+		s.withLimits(Limits{Budget: int(parseNumber(subject)), FreeExtents: 1, PageBytes: 1, DecodedRecords: defaultLimits.DecodedRecords})
 	case "continue":
 		e, _ := s.file(subject)
 		return outcome(s.do(&Command_ContinueEdit{e.Id}))
