@@ -21,6 +21,8 @@ type body struct {
 	uninvited bool
 	// err is io.EOF after the last byte. After any other, the next request's place is unknown.
 	err error
+	// discarded is set once bytes were skipped, so that the handler cannot take what it has read for all.
+	discarded bool
 }
 
 // begin takes the place of a request's body.
@@ -34,6 +36,9 @@ func (b *body) begin(s *session, r *http.Request) {
 }
 
 func (b *body) Read(buffer []byte) (count int, _ error) {
+	if b.discarded {
+		return 0, errBodyLeft
+	}
 	if b.err != nil {
 		return 0, b.err
 	}
@@ -54,7 +59,8 @@ func (b *body) ended() bool { return b.err == io.EOF } //nolint:errorlint // Onl
 // discard reads what is left, unless that is much, and reports whether the body has ended.
 func (b *body) discard() bool {
 	if b.err == nil && b.unread < mostDiscardedBytes {
-		_, _ = io.CopyN(io.Discard, b, mostDiscardedBytes+1) // An error stays in b.
+		count, _ := io.CopyN(io.Discard, b, mostDiscardedBytes+1) // An error stays in b.
+		b.discarded = count > 0
 	}
 	if b.err == nil {
 		b.err = errBodyLeft

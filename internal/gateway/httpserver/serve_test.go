@@ -82,3 +82,25 @@ func TestALongHandshakeWaitsForATurnAsALongHeadDoes(t *testing.T) {
 		s.awaitWaitingHeads(1)
 	})
 }
+
+// A handler that took the end of a discarded body for its real end would store a part as the whole.
+func TestABodyThatTheAnswerHasOvertakenFails(t *testing.T) {
+	l, client := listen(t)
+	failures := make(chan error, 1)
+	serve(t, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		_, err := io.ReadAll(r.Body)
+		failures <- err
+	}))
+	for range 2 { // The connection is kept all the same.
+		_, _ = io.WriteString(client, "PUT / HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\nab")
+		select {
+		case err := <-failures:
+			if !errors.Is(err, errBodyLeft) {
+				t.Fatalf("reading the body gave %v", err)
+			}
+		case <-time.After(20 * time.Second):
+			t.Fatal("the request was not served")
+		}
+	}
+}
