@@ -372,7 +372,7 @@ Read by someone who made none of them, together with two earlier changes that ha
 
 ## Changes that came with the gateway's own loop
 
-Not yet read by anyone else.
+The verdicts are [below](#every-change-to-an-existing-test-or-harness-from-9ecb012-to-b6c3093).
 
 | change | why |
 |---|---|
@@ -381,9 +381,38 @@ Not yet read by anyone else.
 
 ## Changes that came with the package `raftgroup/wal`
 
-Not yet read by anyone else.
+The verdicts are [below](#the-changes-to-tests-that-came-with-the-new-packages-and-words).
 
 | change | why |
 |---|---|
 | The four tests of replay and `FuzzReplay` moved to `raftgroup/wal`, and their frames hold plain bytes | That package does not know Raft's records. They cut and flip the same places, and now compare the replayed payloads where they compared the log's last index. The new `TestReplayJoinsRecordsAndRefusesAGap` checks that index |
 | `FuzzReplayFrame` also passes its input through the check of the schema | It calls the function that a restart calls, which now includes that check |
+
+## Every change to an existing test or harness from 9ecb012 to b6c3093
+
+Read by someone who made none of them.
+
+| change | verdict |
+|---|---|
+| `TestTheWatchAfterABodyIsRecognised` is removed | Nothing is lost: it guarded a saving of CPU in code that is gone, and no promise. A hang-up after bodies is still tested, with the same steps |
+| The other tests of the HTTP server use `Serve`, `r.Body` and the new `UntilHangUp` | Stricter: the steps and limits are the same, and they now run the server that a gateway runs, with its bound on a head and its way of stopping |
+| The catalog's `Limits` gained `DecodedRecords`, which most small limits of the tests left at zero | **A different workload, and restored.** With zero, a shard forgets its decoded records at every flush. So two of the four limits of the property tests, the scripts with a `budget`, and half of the simulation's seeds no longer met a record that had stayed in memory, where a change that is never stored would hide. The scripts and the simulation keep 1,024 records, as a node does, and the property tests draw both values for every limit. All pass so |
+| The catalog's harness encodes each batch and decodes it with the `Decoder`, where it cloned it | Stricter: every test of the catalog now also meets the reuse of commands |
+| `Flush` takes no callback, `Committed` became `Applied`, and the throttle is told of one repacker | As strict: only the calls changed |
+| The tests of receipts and of outages, and the planted bugs | Only added to. The two new bugs, about closing a slab without a silent shard, are caught within 145 and 115 seeds |
+| A process of the simulation can have a core that takes time | As strict: it has none unless a test asks |
+
+**Found on the way.** When an answer began before its request's body had been read, the server skipped the rest of the body, and the handler's next read gave a clean end. No handler answers that early, but one that did would have stored a part as the whole. That read now fails, as it does in net/http (`TestABodyThatTheAnswerHasOvertakenFails`).
+
+The simulation was also run with the newest code forced on: every run left its batch open, a cadence was kept half of the time, and a generation of the record cache held 600 bytes. 600 seeds of `TestSeeds` and 24 of `TestReshaping` passed.
+
+## The changes to tests that came with the new packages and words
+
+From bbadd92 to 781df11, read by someone who made none of them. No limit, timing, workload or seed changed.
+
+| change | verdict |
+|---|---|
+| The tests of replay moved to `raftgroup/wal` | As strict: they cut at every length and flip every byte as before, and compare whole payloads. `FuzzReplay` no longer reaches Raft's records, which `FuzzReplayFrame` does with the same seed and checks |
+| The tests of buckets and of latency outliers moved, and one of them was renamed | As strict: only names changed, and no test is missing |
+| The planted bugs name the code's new places | As strict: each makes the same edit, and still fits the code |
+| `make test` passes `-short` and leaves out the attacks, faults and life cycle, and the shedder's simulated tests are skipped under `-short` | **`make test` is now weaker, and CI is nearly as strict.** `make test-long` is the old command, and CI runs it. The shedder's simulated tests, which run one goroutine at a time, no longer run under the race detector as well |
