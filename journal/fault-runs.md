@@ -413,3 +413,20 @@ exactly the digest of the failed read, so the cluster had returned what it was g
 
 A cell's last byte now says which kind it is, and no cell can be read in both ways (`TestNoiseIsNeverTakenForAnotherWrite`). I should first have decoded what was sent.
 With that, both tests of `test/faults` ran once on 36c1778, and passed.
+
+## The new path of an append, checked from outside
+
+Someone who had read only the documents wrote a load generator and a checker of their own, and ran them against b6c3093. The checker caught all 12 corruptions that were put into a record.
+Seven runs recorded 5.08 million requests, of which 3.32 million were acknowledged appends, through three gateways. **No promise was broken,** and `fsck` was clean after each run.
+
+| where | faults |
+|---|---|
+| one machine, three and five replicas | 54 kills, freezes of up to 52 s, old and empty disks; surges; 6 of 17 groups down for 90 s with a dead store |
+| separate machines | power cuts of single nodes, of all stores, of all meta nodes and of everything, twice with two of five stores wiped; 12 partitions; lost packets; slow disks |
+
+All 86,507 appends that got only 429 were absent, 140,000 repeats got their first answer, and 30,008 bodies that broke off stored nothing. The check did not cover S3, keys,
+the cold tier, changes of members, clocks, full or rotten disks, or any timing. It found two sentences that promised too much or too little, about clients that hang up and about `?layout`
+while a shard is down. Both are mended.
+
+*A false alarm.* In that check, and in one run of `test/lifecycle`, frozen nodes died without a word. Each time, the shell that had started the run in the background had
+just ended, and stopped processes then got SIGHUP. A stopped `sleep` dies in the same way, and a running one does not. Start such runs with `setsid`.

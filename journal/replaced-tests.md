@@ -396,7 +396,7 @@ Read by someone who made none of them.
 |---|---|
 | `TestTheWatchAfterABodyIsRecognised` is removed | Nothing is lost: it guarded a saving of CPU in code that is gone, and no promise. A hang-up after bodies is still tested, with the same steps |
 | The other tests of the HTTP server use `Serve`, `r.Body` and the new `UntilHangUp` | Stricter: the steps and limits are the same, and they now run the server that a gateway runs, with its bound on a head and its way of stopping |
-| The catalog's `Limits` gained `DecodedRecords`, which most small limits of the tests left at zero | **A different workload, and restored.** With zero, a shard forgets its decoded records at every flush. So two of the four limits of the property tests, the scripts with a `budget`, and half of the simulation's seeds no longer met a record that had stayed in memory, where a change that is never stored would hide. The scripts and the simulation keep 1,024 records, as a node does, and the property tests draw both values for every limit. All pass so |
+| The catalog's `Limits` gained `DecodedRecords`, which most small limits of the tests left at zero | **A different workload, and restored.** With zero, a shard forgets its decoded records at every flush. So two of the four limits of the property tests, the scripts with a `budget`, and half of the simulation's seeds no longer met a record that had stayed in memory, where a change that is never stored would hide. The scripts and the simulation keep 1,024 records, as a node does, and the property tests draw both values for every limit. All pass so. A second reader checked the restoring change: it brings back the earlier workload, and the property tests keep the other one too |
 | The catalog's harness encodes each batch and decodes it with the `Decoder`, where it cloned it | Stricter: every test of the catalog now also meets the reuse of commands |
 | `Flush` takes no callback, `Committed` became `Applied`, and the throttle is told of one repacker | As strict: only the calls changed |
 | The tests of receipts and of outages, and the planted bugs | Only added to. The two new bugs, about closing a slab without a silent shard, are caught within 145 and 115 seeds |
