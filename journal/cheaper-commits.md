@@ -42,7 +42,7 @@ Single runs at 45,000 a second on a busy machine, of 100 s before and 70 s after
 | memtable, share of the profile | 19 % | 11 % |
 | flushes and compactions | 23 % | 7 % |
 
-The alternating and the long runs are in [docs/performance.md](../docs/performance.md).
+The alternating and the long runs are in [the earlier figures](earlier-figures.md).
 
 ## Followers take their time
 

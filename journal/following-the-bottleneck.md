@@ -2,7 +2,7 @@
 
 All figures are single runs of `scripts/bench.sh appends --quick`, of 45 to 120 s, on 32 virtual cores with the driver on
 eight of them. The host had other tenants, and runs of the same code differed by a factor of three at p99, so these
-guided the work and prove little. The alternating runs are in [docs/performance.md](../docs/performance.md).
+guided the work and prove little. The alternating runs are in [the earlier figures](earlier-figures.md).
 
 **The start** (5716094). It could already take 50,000 appends a second, at a p99 of 199 ms and 385 µs each. At 5,000 a
 second it used 1,793 µs each: nine cores for a tenth of the work. So the cost was per batch, not per append.
