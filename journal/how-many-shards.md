@@ -24,4 +24,4 @@ Each shard had just been given a cache of 8 MiB, which would have been 2 GiB on 
 
 **That was wrong, and the default is 64 again.** I had measured CPU on one machine, and not the p99 on [small ones](small-machines.md). With meta nodes of two cores, 64 shards
 held 6,000 appends a second (p99 43, 48 and 56 ms), while 256 missed the bound of 50 ms at 6,000 (90 ms) and even at 4,000 (65 ms). So 256 would cost every small cluster
-more than a third of its rate, for the sake of clusters larger than Quarry aims at. The cluster of 400 stores had 16 meta nodes, and 64 shards serve about twice as many.
+more than a third of its rate, for the sake of clusters larger than Quarry aims at. The cluster of 400 machines had 22 meta nodes, and 64 shards serve about 30.
