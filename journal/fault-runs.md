@@ -430,3 +430,11 @@ while a shard is down. Both are mended.
 
 *A false alarm.* In that check, and in one run of `test/lifecycle`, frozen nodes died without a word. Each time, the shell that had started the run in the background had
 just ended, and stopped processes then got SIGHUP. A stopped `sleep` dies in the same way, and a running one does not. Start such runs with `setsid`.
+
+## Healthy too early
+
+`TestAKeyAndItsRevocationSurviveFaultsUnderLoad` failed once on fb57a85: the appends stopped for good. It restarts a meta node, waits until the status is healthy, and kills the next.
+The logs show the first node serving again a fifth of a second after it was killed. With three replicas, one dead and one unconfirmed stop a shard, as the documents say. But the status should not have been healthy.
+
+The status went by the leaders' word alone. A leader that has not yet heard from a node's new incarnation still counts the old one as confirmed and answering, for up to 2 s. So an operator who
+followed the runbook quickly enough could have stopped a shard in the same way. I found this by reading, and did not reproduce the timing. Each replica now also reports whether it is confirmed, and the status needs both to agree. The test is unchanged.

@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/repair"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 // MetaDisk is a meta node's storage.
@@ -48,7 +49,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 				Group: g.Group, Term: g.Term, Waiting: g.Waiting, TimeUnknown: g.TimeUnknown, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
 				ScannedEpoch: health.Epoch, UnderReplicatedSlabs: health.UnderReplicated, UnreadableSlabs: health.Unreadable,
 				NoQuorum: g.NoQuorum, BacklogSeconds: g.Backlog.Seconds(),
-				Objection: g.Objection.Kind, ObjectingStore: g.Objection.Witness, Founded: g.Founded,
+				Objection: g.Objection.Kind, ObjectingStore: g.Objection.Witness, Founded: g.Founded, Unconfirmed: g.RecoveryState != raftgroup.Confirmed,
 				Remainders: remainders(health), RebalancedRound: health.RebalancedRound,
 			})
 		}

@@ -29,8 +29,10 @@ func (o observation) problems() []Problem {
 	for i, node := range o.roster.Nodes {
 		report := o.reports[i]
 		behind := 0
-		for _, leader := range leaders {
-			if slices.Contains(leader.Voters, node.Id) && !slices.Contains(leader.CaughtUp, node.Id) {
+		for group, leader := range leaders {
+			// For a moment after a quick restart, a leader still goes by what the node's last incarnation said.
+			unconfirmed := slices.ContainsFunc(report.GetGroups(), func(own *GroupReport) bool { return own.Group == group && own.Unconfirmed })
+			if slices.Contains(leader.Voters, node.Id) && (unconfirmed || !slices.Contains(leader.CaughtUp, node.Id)) {
 				behind++
 			}
 		}
