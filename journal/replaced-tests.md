@@ -416,3 +416,8 @@ From bbadd92 to 781df11, read by someone who made none of them. No limit, timing
 | The tests of buckets and of latency outliers moved, and one of them was renamed | As strict: only names changed, and no test is missing |
 | The planted bugs name the code's new places | As strict: each makes the same edit, and still fits the code |
 | `make test` passes `-short` and leaves out the attacks, faults and life cycle, and the shedder's simulated tests are skipped under `-short` | **`make test` is now weaker, and CI is nearly as strict.** `make test-long` is the old command, and CI runs it. The shedder's simulated tests, which run one goroutine at a time, no longer run under the race detector as well |
+
+## Spare files in the tests of wrong metadata
+
+`TestMetaNodesThatAreFoundedAgainTouchNothing` failed once under the race detector, because three spare files were gone after the stores had restarted. `wantStandstill` now lets a spare that was there before disappear.
+**Accepted** by someone who did not write the change. A spare is made only of a copy that is being deleted, and a store removes all of them when it starts. A copy that is wrongly deleted still fails the test, as does any new or resized file.

@@ -42,7 +42,13 @@ func wantStandstill(t *testing.T, cluster *testcluster.Cluster, saying string, a
 		cluster.File(t, "refused").Do("POST", "?append", []byte("x")).Want(t, 503)
 		cluster.File(t, "later/0").Do("GET", "", nil).Want(t, 503)
 	}
-	if after := measureDisk(cluster); !maps.Equal(before, after) {
+	// A spare is the file of a copy that was deleted earlier, and a store drops it by itself. No new one may appear.
+	after := measureDisk(cluster)
+	maps.DeleteFunc(before, func(path string, _ int64) bool {
+		_, kept := after[path]
+		return filepath.Ext(path) == ".spare" && !kept
+	})
+	if !maps.Equal(before, after) {
 		t.Errorf("the stores had %v, and have %v", before, after)
 	}
 }
