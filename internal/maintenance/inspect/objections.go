@@ -19,7 +19,7 @@ func Objections(known *roster.Roster, reports []*Report) map[uint32]*GroupReport
 		answered[known.Nodes[i].Id] = report != nil
 		for _, group := range report.GetGroups() {
 			held[group.Group] = held[group.Group] || len(group.Voters) > 0
-			if leaders[group.Group] == nil && group.Objection > objections[group.Group].GetObjection() {
+			if leaders[group.Group] == nil && outweighs(group, objections[group.Group]) {
 				objections[group.Group] = group
 			}
 		}
@@ -34,11 +34,21 @@ func Objections(known *roster.Roster, reports []*Report) map[uint32]*GroupReport
 	if slices.ContainsFunc(slices.Collect(maps.Values(objections)), outdated) {
 		for group, report := range objections {
 			if report.Objection == timeline.Objection_OBJECTION_OTHER_GROUP {
-				objections[group] = &GroupReport{Group: group, Objection: timeline.Objection_OBJECTION_OUTDATED}
+				objections[group] = report.CloneVT()
+				objections[group].Objection = timeline.Objection_OBJECTION_OUTDATED
 			}
 		}
 	}
 	return objections
+}
+
+// outweighs reports whether a replica's objection stands for its group rather than another's, which may be nil.
+// A founded replica comes first, because the group can go on from it whatever the others lack.
+func outweighs(report, other *GroupReport) bool {
+	if report.Objection != timeline.Objection_OBJECTION_NONE && other != nil && report.Founded != other.Founded {
+		return report.Founded
+	}
+	return report.Objection > other.GetObjection()
 }
 
 func (o observation) objectionProblems() (problems []Problem) {

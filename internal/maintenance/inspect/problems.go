@@ -31,8 +31,9 @@ func (o observation) problems() []Problem {
 		behind := 0
 		for group, leader := range leaders {
 			// For a moment after a quick restart, a leader still goes by what the node's last incarnation said.
-			unconfirmed := slices.ContainsFunc(report.GetGroups(), func(own *GroupReport) bool { return own.Group == group && own.Unconfirmed })
-			if slices.Contains(leader.Voters, node.Id) && (unconfirmed || !slices.Contains(leader.CaughtUp, node.Id)) {
+			// So the node must say so too. On an empty disk, it may have no replica yet.
+			confirmed := slices.ContainsFunc(report.GetGroups(), func(own *GroupReport) bool { return own.Group == group && !own.Unconfirmed })
+			if slices.Contains(leader.Voters, node.Id) && (!confirmed || !slices.Contains(leader.CaughtUp, node.Id)) {
 				behind++
 			}
 		}

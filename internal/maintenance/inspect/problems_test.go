@@ -38,6 +38,7 @@ func TestEachTroubleIsNamedOnce(t *testing.T) {
 		"a new start":      {func(o observation) { o.reports[2].Incarnation = 7 }, []string{"store-1 has not yet reported"}},
 		"a replica lags":   {func(o observation) { o.reports[0].Groups[1].CaughtUp = []uint64{1} }, []string{"meta-2 is behind in 1 groups"}},
 		"a quick restart":  {func(o observation) { o.reports[1].Groups[1].Unconfirmed = true }, []string{"meta-2 is behind in 1 groups"}},
+		"an empty disk":    {func(o observation) { o.reports[1].Groups = o.reports[1].Groups[:1] }, []string{"meta-2 is behind in 1 groups"}},
 		"a shard waits":    {func(o observation) { o.reports[0].Groups[1].Waiting = "for meta-2" }, []string{"for meta-2"}},
 		"a full store":     {func(o observation) { o.roster.Nodes[2].Disk = roster.Disk_DISK_FULL }, []string{"store-1 is full"}},
 		"a leader changed": {handOver, nil},

@@ -75,7 +75,7 @@ func (s *Server) compareReplicas(ctx context.Context, points []*timeline.Point) 
 	metas := known.WithRole(config.Meta)
 	answers := make([]*Comparison, len(metas))
 	task.Each(s.rt, len(metas), len(metas), func(i int) {
-		if answer := (&Comparison{}); s.client.network.Call(ctx, metas[i].Target(), compareRoute, &CompareRequest{Points: points}, answer) == nil {
+		if answer := (&Comparison{}); s.client.network.Call(ctx, s.address(metas[i].Id), compareRoute, &CompareRequest{Points: points}, answer) == nil {
 			answers[i] = answer
 		}
 	})

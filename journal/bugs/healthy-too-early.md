@@ -1,0 +1,13 @@
+# The status said healthy before an emptied meta node had its replicas
+
+**How it showed.** A meta node was killed, emptied and started at once. For less than a heartbeat the status said healthy. A script
+that then stopped the next meta node, as the runbook allows, stopped some shards.
+
+**Cause.** The leader still went by what the node's last incarnation had said. The status corrected that only if the node reported an
+unconfirmed replica, but an emptied node has no replica to report until a leader has sent it something.
+
+**Fix.** A voter counts as caught up only if its leader says so, and the node itself reports a confirmed replica of that group.
+
+**Tests.** `TestHealthyMeansThatAnotherMetaNodeMayGo` in `metadata/meta`, and "an empty disk" in `TestEachTroubleIsNamedOnce`.
+
+**Cost.** None.
