@@ -66,8 +66,7 @@ func (c *Client) AppendAll(ctx context.Context, appends []Append) []AppendResult
 // batchEntry is an append on its way, and in the end its result.
 type batchEntry struct {
 	encoded []byte
-	// inDoubt is set once the cluster may have acted on an attempt.
-	inDoubt bool
+	doubt   doubt
 	// done is closed when a Batcher has the result.
 	done chan struct{}
 	AppendResult

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,13 +21,15 @@ func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp e
 		var failure error
 		for i, attempt := range c.attemptBatch(ctx, entries) {
 			e := entries[i]
-			if e.inDoubt = e.inDoubt || attempt.inDoubt; attempt.transient {
+			if e.doubt.add(attempt); attempt.transient {
 				undecided, failure = append(undecided, e), attempt.err
+			} else if errors.Is(attempt.err, errKeyTooOld) {
+				gaveUp = attempt.err
 			}
 			e.fail(attempt.err)
 		}
 		if entries = undecided; len(entries) == 0 {
-			return nil
+			return gaveUp
 		}
 		if err := backoff.wait(ctx, failure); err != nil {
 			for _, e := range entries {
@@ -37,11 +40,7 @@ func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp e
 	}
 }
 
-func (e *batchEntry) fail(err error) {
-	if e.Err = err; err != nil && e.inDoubt {
-		e.Err = unknownOutcome(err)
-	}
-}
+func (e *batchEntry) fail(err error) { e.Err = e.doubt.qualify(err) }
 
 // batchResult is what a gateway says of one append.
 type batchResult struct {
@@ -54,12 +53,16 @@ type batchResult struct {
 // attemptBatch returns each entry's outcome, and describes those that succeeded.
 func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outcome {
 	encoded := make([][]byte, len(entries))
+	var oldest doubt
 	for i, e := range entries {
-		encoded[i] = e.encoded
+		if encoded[i] = e.encoded; oldest.since.IsZero() || !e.doubt.since.IsZero() && e.doubt.since.Before(oldest.since) {
+			oldest = e.doubt
+		}
 	}
 	gateway, began := c.balancer.Pick(), time.Now()
 	whole := c.attempt(ctx, gateway, &request{
 		method: http.MethodPost, path: batchPath, token: c.cluster.Token, header: http.Header{}, body: bytesPayload(slices.Concat(encoded...)),
+		doubt: oldest,
 	})
 	var results []batchResult
 	if whole.err == nil {
@@ -76,7 +79,9 @@ func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outc
 			e.Appended = results[i].Appended
 		default:
 			refusal := &Error{Status: results[i].Status, Code: results[i].Code, Message: results[i].Message, retryAfter: time.Second}
-			outcomes[i] = outcome{err: refusal, transient: refusal.transient(), inDoubt: refusal.Status >= http.StatusInternalServerError}
+			outcomes[i] = outcome{
+				err: refusal, transient: refusal.transient(), inDoubt: refusal.Status >= http.StatusInternalServerError, sentAt: whole.sentAt,
+			}
 		}
 	}
 	// An append that fails among others that land is a sign of its shard's trouble, not of the gateway's.

@@ -69,7 +69,9 @@ func TestOnlyUndecidedAppendsAreRepeated(t *testing.T) {
 		t.Fatalf("sent %q, and got %+v", bodies, results)
 	}
 	for i, result := range results[1:] {
-		if !errors.Is(result.Err, client.ErrPreconditionFailed) || errors.Is(result.Err, client.ErrUnknownOutcome) != (i == 2) {
+		last, refused := errors.AsType[*client.Error](result.Err)
+		if !refused || last.Code != client.ErrPreconditionFailed ||
+			errors.Is(result.Err, client.ErrPreconditionFailed) != (i != 2) || errors.Is(result.Err, client.ErrUnknownOutcome) != (i == 2) {
 			t.Errorf("append %d: %v", i+1, result.Err)
 		}
 	}

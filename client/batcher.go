@@ -42,7 +42,7 @@ func (b *Batcher) Append(ctx context.Context, file File, data []byte, options ..
 	if b.withdraw(e) {
 		return Appended{}, ctx.Err()
 	}
-	return Appended{}, unknownOutcome(ctx.Err())
+	return Appended{}, doubt{raised: true}.qualify(ctx.Err())
 }
 
 func (b *Batcher) enqueue(e *batchEntry) {

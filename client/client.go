@@ -61,6 +61,8 @@ type Client struct {
 	repeats bool
 	// retrySlots is the semaphore of maxConcurrentRetries.
 	retrySlots chan struct{}
+	// now tells how old an idempotency key is.
+	now func() time.Time
 }
 
 // New returns a client. It does not contact the cluster.
@@ -83,7 +85,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 			DisableCompression:  true,
 		}
 	}
-	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries)}
+	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries), now: time.Now}
 	for _, gateway := range cluster.Gateways {
 		parsed, err := url.Parse(gateway)
 		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {

@@ -3,7 +3,6 @@ package client
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -43,7 +42,8 @@ const (
 var (
 	// ErrUnknownOutcome means that an attempt at a write got no clear answer,
 	// so it may have happened or may still happen. Repeating it under the same
-	// [WithIdempotencyKey] is safe.
+	// [WithIdempotencyKey] is safe for ten minutes. If a later attempt was refused, the error does not
+	// match a code such as [ErrNotFound], which callers take to mean that nothing will happen. [errors.As] still finds the [Error].
 	ErrUnknownOutcome = errors.New("the write may or may not have happened")
 	// ErrChanged means that the version being read or followed has been replaced.
 	ErrChanged = errors.New("the file changed")
@@ -60,12 +60,17 @@ type Error struct {
 	Message string `json:"message"`
 
 	retryAfter time.Duration
+	// inconclusive says that an earlier attempt may have succeeded, or still may.
+	inconclusive bool
 }
 
 func (e *Error) Error() string { return e.Message }
 
 // Is lets [errors.Is] see the code.
 func (e *Error) Is(target error) bool {
+	if e.inconclusive {
+		return false
+	}
 	switch e.Code {
 	case ErrNotFound, ErrNoSuchBucket:
 		return target == e.Code || target == fs.ErrNotExist
@@ -126,5 +131,3 @@ func codeOf(status int) Code {
 	}
 	return ErrBadRequest
 }
-
-func unknownOutcome(err error) error { return fmt.Errorf("%w (%w)", err, ErrUnknownOutcome) }

@@ -19,13 +19,12 @@ const overlapBytes = 4 << 10
 // It never returns [io.EOF]. It ends with [ErrChanged] when the content changes
 // in any other way, and with [ErrNotFound] when the file is deleted or expires.
 //
-// When its gateway goes away it resumes on another, having checked that the file
-// is the same one and still has the last 4 KiB that were read. An overwrite of
-// only earlier bytes, during that gap, goes unnoticed.
+// When its gateway goes away it resumes on another, having checked that the name
+// leads to the same file, which has only been appended to and still has the last 4 KiB that were read.
 type Follower struct {
 	ctx      context.Context
 	file     File
-	fileID   string
+	began    Info
 	position int64
 	// recent holds the bytes just before position.
 	recent   []byte
@@ -41,6 +40,9 @@ func (f File) Follow(ctx context.Context, offset int64) (*Follower, error) {
 	}
 	return follower, nil
 }
+
+// Info describes the version at which following began.
+func (f *Follower) Info() Info { return f.began }
 
 // Read implements [io.Reader]. It blocks until there are bytes.
 func (f *Follower) Read(buffer []byte) (int, error) {
@@ -121,14 +123,16 @@ func (f *Follower) connect() error {
 	}
 	f.response = response
 	info, err := parseInfo(response.Header)
-	if err == nil && f.fileID != "" && (info.FileID != f.fileID || len(f.recent) > 0 && info.Size < f.position) {
+	if err == nil && f.began.FileID != "" && (!info.Extends(f.began) || len(f.recent) > 0 && info.Size < f.position) {
 		err = ErrChanged
 	}
 	if err != nil {
 		f.disconnect()
 		return err
 	}
-	f.fileID = info.FileID
+	if f.began.FileID == "" {
+		f.began = info
+	}
 	return nil
 }
 

@@ -13,10 +13,12 @@ type Info struct {
 	// FileID is never reused. It survives renames, links and replaced content.
 	FileID string `json:"file_id"`
 	// Version rises with each change by a user. A repack changes nothing here but Extents.
-	Version  int64     `json:"version"`
-	ETag     string    `json:"etag"`
-	Size     int64     `json:"size"`
-	Modified time.Time `json:"modified"`
+	Version int64 `json:"version"`
+	// RewriteVersion is the last version that changed the content other than by an append, or zero.
+	RewriteVersion int64     `json:"rewrite_version,omitempty"`
+	ETag           string    `json:"etag"`
+	Size           int64     `json:"size"`
+	Modified       time.Time `json:"modified"`
 	// Expires is zero for a permanent file.
 	Expires time.Time `json:"expires,omitzero"`
 	// Extents is how many separately stored pieces the file has. Only reads report it.
@@ -29,6 +31,11 @@ type Info struct {
 	ContentDisposition string `json:"content_disposition,omitempty"`
 }
 
+// Extends reports whether this is the earlier version of the same file, with at most some appends.
+func (i Info) Extends(earlier Info) bool {
+	return i.FileID == earlier.FileID && i.RewriteVersion == earlier.RewriteVersion && i.Size >= earlier.Size
+}
+
 func (i Info) sameContent(other Info) bool { return i.FileID == other.FileID && i.ETag == other.ETag }
 
 func parseInfo(header http.Header) (Info, error) {
@@ -38,7 +45,7 @@ func parseInfo(header http.Header) (Info, error) {
 	if mediaType := header.Get("Content-Type"); mediaType != "application/octet-stream" { // That is what a file without one gets.
 		info.ContentType = mediaType
 	}
-	var errs [5]error
+	var errs [6]error
 	info.Version, errs[0] = strconv.ParseInt(header.Get("Quarry-Version"), 10, 64)
 	info.Size, errs[1] = strconv.ParseInt(header.Get("Quarry-Size"), 10, 64)
 	info.Modified, errs[2] = http.ParseTime(header.Get("Last-Modified"))
@@ -47,6 +54,9 @@ func parseInfo(header http.Header) (Info, error) {
 	}
 	if extents := header.Get("Quarry-Extents"); extents != "" {
 		info.Extents, errs[4] = strconv.ParseInt(extents, 10, 64)
+	}
+	if rewritten := header.Get("Quarry-Rewrite-Version"); rewritten != "" {
+		info.RewriteVersion, errs[5] = strconv.ParseInt(rewritten, 10, 64)
 	}
 	if err := errors.Join(errs[:]...); err != nil {
 		return Info{}, fmt.Errorf("the answer does not describe a file: %w", err)

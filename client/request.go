@@ -11,7 +11,6 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/client/balance"
@@ -23,7 +22,7 @@ const (
 	batchPath         = "/v1/appends"
 )
 
-// request is what stays the same from one attempt to the next.
+// request is what is kept from one attempt to the next.
 type request struct {
 	method string
 	path   string
@@ -37,6 +36,7 @@ type request struct {
 	slowAnswer, quietBody bool
 	// wholeAnswer has an attempt last until all of its answer is in memory.
 	wholeAnswer bool
+	doubt       doubt
 }
 
 // outcome is the end of one attempt.
@@ -47,6 +47,8 @@ type outcome struct {
 	// cluster may have acted on this one.
 	transient, inDoubt bool
 	signal             healthSignal
+	// sentAt is when the request's last byte was about to leave, or zero if it never will.
+	sentAt time.Time
 }
 
 // healthSignal is what an attempt says about its gateway. The zero value says nothing.
@@ -80,19 +82,38 @@ func (r *request) small() bool {
 	return !r.slowAnswer && r.body.size != unknownSize && r.body.size <= maxBatchBytes
 }
 
+// writes tells whether a request is a change that a cluster applies at most once.
+func (r *request) writes() bool { return r.path == batchPath || r.header.Get(idempotencyHeader) != "" }
+
 // idempotent tells whether a request is a read, or is applied at most once.
 func (r *request) idempotent() bool {
-	return r.method == http.MethodGet || r.method == http.MethodHead || r.path == batchPath || r.header.Get(idempotencyHeader) != ""
+	return r.method == http.MethodGet || r.method == http.MethodHead || r.writes()
 }
 
 func (c *Client) attempt(parent context.Context, gateway *balance.Gateway, r *request) outcome {
-	var connected atomic.Bool
+	if r.doubt.olderThan(maxRetryFor, c.now()) {
+		return outcome{err: errKeyTooOld}
+	}
+	d := &departure{now: c.now, earlier: r.doubt}
+	result := c.exchange(parent, gateway, r, d)
+	// The transport itself repeats a request without a body, if a connection that was in use breaks.
+	result.inDoubt, result.sentAt = result.inDoubt || d.connections.Load() > 1, d.sentAt()
+	return result
+}
+
+func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *request, d *departure) outcome {
 	ctx, watch := startWatchdog(parent, c.options.StallTimeout)
 	if c.repeats && len(c.gateways) > 1 && r.small() && r.idempotent() {
 		watch.alsoAsk(ctx, gateway.Frozen)
 	}
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
-		connected.Store(true)
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		// A program that stands still after this check loses its connection, as gateways close silent ones.
+		if d.connections.Add(1); r.writes() && d.tooLate() {
+			watch.cancel(errKeyTooOld)
+			_ = got.Conn.Close()
+		} else if r.body.size == 0 {
+			d.noteSent()
+		}
 		if r.slowAnswer {
 			watch.pause()
 		}
@@ -108,18 +129,19 @@ func (c *Client) attempt(parent context.Context, gateway *balance.Gateway, r *re
 	}
 	if r.body.size != 0 {
 		message.ContentLength = r.body.size
-		message.Body = &sentBody{source: r.body.open(), watch: watch, progress: r.progress}
+		message.Body = &sentBody{ctx: ctx, source: r.body.open(), size: r.body.size, watch: watch, progress: r.progress, departure: d}
 	}
 
 	response, err := c.options.Transport.RoundTrip(message)
 	// A stream that has begun to leave cannot be sent again.
-	repeatable := r.body.size != unknownSize || !connected.Load()
+	connected := d.connections.Load() > 0
+	repeatable := r.body.size != unknownSize || !connected
 	if err != nil {
 		watch.end()
 		if parent.Err() != nil || isLocalFailure(err) {
-			return outcome{err: err, inDoubt: connected.Load()}
+			return outcome{err: err, inDoubt: connected}
 		}
-		return outcome{err: err, transient: repeatable, inDoubt: connected.Load(), signal: silence}
+		return outcome{err: err, transient: repeatable, inDoubt: connected, signal: silence}
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		refusal := readError(response)

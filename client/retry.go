@@ -12,7 +12,7 @@ import (
 // do repeats a request until it succeeds, is refused for good, or
 // RetryFor runs out. The caller closes the response's body.
 func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
-	backoff, inDoubt := c.newBackoff(), false
+	backoff := c.newBackoff()
 	defer backoff.end()
 	for {
 		gateway, began := c.balancer.Pick(), time.Now()
@@ -21,17 +21,16 @@ func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
 		if attempt.err == nil {
 			return attempt.response, nil
 		}
-		inDoubt = inDoubt || attempt.inDoubt
+		if r.writes() {
+			r.doubt.add(attempt)
+		}
 		err := attempt.err
 		if attempt.transient {
 			if err = backoff.wait(ctx, err); err == nil {
 				continue
 			}
 		}
-		if inDoubt && r.header.Get(idempotencyHeader) != "" {
-			return nil, unknownOutcome(err)
-		}
-		return nil, err
+		return nil, r.doubt.qualify(err)
 	}
 }
 

@@ -94,7 +94,7 @@ func TestErrorsSayWhetherAWriteMayHaveHappened(t *testing.T) {
 		"not built":             {[]http.HandlerFunc{refuse(501, client.ErrNotImplemented, ""), accept}, client.ErrNotImplemented, false},
 		"overloaded for long":   {[]http.HandlerFunc{refuse(429, client.ErrOverloaded, "3600"), accept}, client.ErrOverloaded, false},
 		"unavailable for long":  {[]http.HandlerFunc{refuse(503, client.ErrUnavailable, "3600"), accept}, client.ErrUnavailable, true},
-		"refused after silence": {[]http.HandlerFunc{hangUp, missing, accept}, client.ErrNotFound, true},
+		"refused after silence": {[]http.HandlerFunc{hangUp, missing, accept}, client.ErrUnknownOutcome, true},
 	} {
 		_, err := script(t, test.steps...).file(t, client.Options{}).Append(t.Context(), []byte("x"))
 		if !errors.Is(err, test.want) || errors.Is(err, client.ErrUnknownOutcome) != test.inDoubt {

@@ -25,10 +25,9 @@ const (
 // are full. It is for one goroutine at a time.
 //
 // An attempt may get no answer, and the outage may outlast the cluster's memory of its
-// idempotency key. So a Shipper remembers where each file ended, and in that case looks
-// at what the file has gained before it sends anything again. That is exact if it is
-// the file's only writer, or if its key may read and no other writer sends the same bytes.
-// Where it cannot tell, it sends the data again and says so: see [Shipped].
+// idempotency key. The Shipper then sends the data again. It remembers where each file ended,
+// and unless what the file has gained since shows that the attempt did not land, it says
+// that the data may be there twice: see [Shipped]. It never takes bytes that it finds for its own.
 type Shipper struct {
 	// Waiting, if set, hears of each failure that the Shipper will wait out, and of
 	// how long the call has been failing. By returning false it makes the call give up.
@@ -53,10 +52,9 @@ type shipment struct {
 	*Shipped
 	key string
 	// end is where the file ended before any attempt that may have landed.
-	end *fileEnd
-	// doubtedSince is when the first such attempt began.
-	doubtedSince time.Time
-	finished     bool
+	end      *fileEnd
+	doubt    doubt
+	finished bool
 }
 
 // Shipper returns a new Shipper, for files of this client.
@@ -100,12 +98,7 @@ func (s *Shipper) AppendAll(ctx context.Context, appends []Append) []Shipped {
 
 // ready reports whether sending the append now cannot store it twice.
 func (s *Shipper) ready(p *shipment) bool {
-	if p.end == nil || p.doubtedSince.IsZero() {
-		return p.end != nil
-	}
-	// The monotonic clock stops while the machine sleeps, and the wall clock may be set back.
-	now := s.now()
-	return max(now.Sub(p.doubtedSince), now.Round(0).Sub(p.doubtedSince)) < trustKeyFor
+	return p.end != nil && !p.doubt.olderThan(trustKeyFor, s.now())
 }
 
 // lookUp looks at the files of the appends that are not ready, until it meets an outage.
@@ -123,7 +116,7 @@ func (s *Shipper) lookUp(ctx context.Context, pending []*shipment) {
 			if p.Err = p.inspect(ctx); Temporary(p.Err) {
 				return p.Err
 			}
-			p.finished = p.finished || p.Err != nil
+			p.finished = p.Err != nil
 			return nil
 		})
 	}
@@ -143,9 +136,9 @@ func (s *Shipper) send(ctx context.Context, pending []*shipment) {
 	for i, result := range s.client.AppendAll(ctx, appends) {
 		p := sent[i]
 		p.AppendResult, p.finished = result, !Temporary(result.Err)
-		if errors.Is(result.Err, ErrUnknownOutcome) && p.doubtedSince.IsZero() {
-			p.doubtedSince = began
-		}
+		// The program may have stood still since the append was found ready.
+		p.Repeated = p.Repeated || result.Err == nil && p.doubt.olderThan(maxRetryFor, s.now())
+		p.doubt.add(outcome{inDoubt: errors.Is(result.Err, ErrUnknownOutcome), sentAt: began})
 	}
 }
 
@@ -153,15 +146,12 @@ func (s *Shipper) send(ctx context.Context, pending []*shipment) {
 func (s *Shipper) conclude(p *shipment) {
 	name := p.File.String()
 	if p.Err == nil {
-		end := p.Offset + int64(len(p.Data))
-		s.ends[name] = fileEnd{id: p.FileID, size: end, shared: p.end.shared || p.Offset != p.end.size}
+		s.ends[name] = endOf(p.Info)
 		return
 	}
 	delete(s.ends, name)
-	if (p.Repeated || !p.doubtedSince.IsZero()) && !errors.Is(p.Err, ErrUnknownOutcome) {
-		p.Err = unknownOutcome(p.Err)
-	}
-	p.Repeated = false
+	p.doubt.raised = p.doubt.raised || p.Repeated
+	p.Err, p.Repeated = p.doubt.qualify(p.Err), false
 }
 
 // Temporary reports whether an error comes from an outage, overload or full stores,

@@ -6,51 +6,49 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 )
 
 const searchBytes = 1 << 20
 
 // fileEnd is where a file was seen to end. A missing file has no id.
 type fileEnd struct {
-	id   string
-	size int64
-	// shared says that others have been seen to write to it.
-	shared bool
+	id            string
+	size, version int64
 }
 
-// inspect learns where the file ends, and whether an attempt without an answer has landed.
+func endOf(info Info) fileEnd { return fileEnd{info.FileID, info.Size, info.Version} }
+
+// inspect learns where the file ends, and whether an attempt without an answer can have landed.
 func (p *shipment) inspect(ctx context.Context) error {
 	info, readable, err := p.describe(ctx)
 	if err != nil {
 		return err
 	}
-	now, before := fileEnd{id: info.FileID, size: info.Size}, p.end
-	if before == nil {
-		p.end = &now
-		return nil
-	}
-	gained, length, landedAt := now.size-before.size, int64(len(p.Data)), int64(-1)
-	switch {
-	case before.id != "" && before.id != now.id || gained < 0: // The bytes may have left with the old content.
-		p.Repeated = true
-	case gained < length:
-	case readable:
-		if landedAt, err = p.File.find(ctx, p.Data, before.size, now.size); err != nil {
+	if p.end != nil {
+		possible, err := p.mayHaveLanded(ctx, info, readable)
+		if err != nil {
 			return err
 		}
-	case gained == length && !before.shared:
-		landedAt = before.size
-	default:
-		p.Repeated = true
+		p.Repeated = p.Repeated || possible
 	}
-	if landedAt >= 0 {
-		p.Appended, p.finished = Appended{info, landedAt}, true
-		return nil
-	}
-	now.shared = before.shared || gained != 0
-	p.end, p.doubtedSince = &now, time.Time{}
+	p.end, p.doubt = new(endOf(info)), doubt{}
 	return nil
+}
+
+// mayHaveLanded is false only if the file has kept all that was appended to it, and the data is not among that.
+func (p *shipment) mayHaveLanded(ctx context.Context, now Info, readable bool) (bool, error) {
+	before := p.end
+	switch {
+	case len(p.Data) == 0:
+		return false, nil
+	case before.id == "" || before.id != now.FileID || now.RewriteVersion > before.version:
+		return true, nil // The data may have left with another file, or with the old content.
+	case now.Size-before.size < int64(len(p.Data)):
+		return false, nil
+	case !readable:
+		return true, nil
+	}
+	return p.File.mayContain(ctx, p.Data, before.size, now)
 }
 
 // describe asks with an empty append if the key may not read.
@@ -67,27 +65,29 @@ func (p *shipment) describe(ctx context.Context) (info Info, readable bool, err 
 	return info, false, err
 }
 
-// find returns the first offset of data within a span of the file, or -1.
-func (f File) find(ctx context.Context, data []byte, from, to int64) (int64, error) {
-	if len(data) == 0 {
-		return -1, nil
-	}
+// mayContain searches a version of the file from an offset on. It is also true if that version is gone.
+func (f File) mayContain(ctx context.Context, data []byte, from int64, version Info) (bool, error) {
 	reader, err := f.OpenAt(ctx, from)
-	if err != nil {
-		return 0, err
+	if errors.Is(err, ErrNotFound) {
+		return true, nil
+	} else if err != nil {
+		return false, err
 	}
 	defer reader.Close()
+	if !reader.Info().Extends(version) {
+		return true, nil
+	}
 	var window bytes.Buffer
-	for unread := to - from; unread > 0; {
+	for unread := version.Size - from; unread > 0; {
 		read, err := io.CopyN(&window, reader, min(unread, int64(len(data)+searchBytes)))
 		if err != nil {
-			return 0, errors.Join(ErrUnavailable, err) // The next look sees what has become of the file.
+			return false, errors.Join(ErrUnavailable, err) // The next look sees what has become of the file.
 		}
-		if at := bytes.Index(window.Bytes(), data); at >= 0 {
-			return from + int64(at), nil
+		if bytes.Contains(window.Bytes(), data) {
+			return true, nil
 		}
 		unread -= read
-		from += int64(len(window.Next(max(0, window.Len()-len(data)))))
+		window.Next(max(0, window.Len()-len(data)))
 	}
-	return -1, nil
+	return false, nil
 }

@@ -56,9 +56,9 @@ func TestAShipperOutlastsItsIdempotencyKeys(t *testing.T) {
 		want          string
 		repeated      bool
 	}{
-		{"alone, landed", client.RightAppend, true, "", "", "same\nsame\n", false},
+		{"alone, landed", client.RightAppend, true, "", "", "same\nsame\nsame\n", true},
 		{"alone, lost", client.RightAppend, false, "", "", "same\nsame\n", false},
-		{"a reader among others, landed", client.RightWrite, true, long, "other\n", "same\n" + long + "same\nother\n", false},
+		{"a reader among others, landed", client.RightWrite, true, long, "other\n", "same\n" + long + "same\nother\nsame\n", true},
 		{"a reader among others, lost", client.RightWrite, false, "", "else\n", "same\nelse\nsame\n", false},
 		{"blind among others, landed", client.RightAppend, true, "", "other\n", "same\nsame\nother\nsame\n", true},
 		{"blind among others, lost", client.RightAppend, false, "", "other\n", "same\nother\nsame\n", true},

@@ -77,10 +77,12 @@ func (e *sourceError) Unwrap() error { return e.error }
 
 // sentBody is a request's body. The gateway is waited for between its reads.
 type sentBody struct {
-	source   io.Reader
-	watch    *watchdog
-	progress func(sentBytes int64)
-	sent     int64
+	ctx        context.Context
+	source     io.Reader
+	size, sent int64
+	watch      *watchdog
+	progress   func(sentBytes int64)
+	departure  *departure
 }
 
 func (b *sentBody) Read(buffer []byte) (int, error) {
@@ -89,6 +91,12 @@ func (b *sentBody) Read(buffer []byte) (int, error) {
 	n, err := b.source.Read(buffer)
 	if b.sent += int64(n); b.progress != nil {
 		b.progress(b.sent)
+	}
+	if b.sent == b.size || errors.Is(err, io.EOF) {
+		// The transport may read on after the attempt has ended, which by then passes for incomplete.
+		if b.departure.noteSent(); b.ctx.Err() != nil {
+			return 0, context.Cause(b.ctx)
+		}
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = &sourceError{err}

@@ -421,3 +421,11 @@ From bbadd92 to 781df11, read by someone who made none of them. No limit, timing
 
 `TestMetaNodesThatAreFoundedAgainTouchNothing` failed once under the race detector, because three spare files were gone after the stores had restarted. `wantStandstill` now lets a spare that was there before disappear.
 **Accepted** by someone who did not write the change. A spare is made only of a copy that is being deleted, and a store removes all of them when it starts. A copy that is wrongly deleted still fails the test, as does any new or resized file.
+
+## Three tests of the client that required a bug
+
+- `TestErrorsSayWhetherAWriteMayHaveHappened` ("refused after silence") and `TestOnlyUndecidedAppendsAreRepeated` required that a write with an unknown
+  outcome also match the code of its last refusal. That is the cause of [rm-force-deletes-a-later-file](bugs/rm-force-deletes-a-later-file.md). They
+  still require `ErrUnknownOutcome`. The second, and `TestARefusalAfterSilenceDoesNotPassForARefusal`, require that `errors.As` finds the code and `errors.Is` does not.
+- Two cases of `TestAShipperOutlastsItsIdempotencyKeys` required that a Shipper take bytes in the file for its own, which is
+  [shipper-takes-others-bytes-for-its-own](bugs/shipper-takes-others-bytes-for-its-own.md). They now require the exact content with the second copy, and `Repeated`.

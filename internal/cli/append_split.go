@@ -12,6 +12,7 @@ import (
 var (
 	errNoKey    = errors.New("it has no tab after its key")
 	errEmptyKey = errors.New("its key names no file")
+	errHalfLine = errors.New("the run ended before the line did")
 	errLongLine = fmt.Errorf("it is longer than %s", formatBytes(maxPortionBytes))
 )
 
@@ -33,7 +34,17 @@ func (s *stream) splitInto(prefix string) (err error) {
 		}
 	}
 	split := &splitter{stream: s, prefix: prefix}
-	return s.run(split.take, func() { split.send(split.unfinished) })
+	return s.run(split.take, split.finish)
+}
+
+// finish stores a last line without a newline only if the input itself ended there.
+// Otherwise its end is still to come, and the next append would be joined to its start.
+func (s *splitter) finish() {
+	if s.input.exhausted {
+		s.send(s.unfinished)
+	} else {
+		s.losses.record(s.unfinished, failed(errHalfLine))
+	}
 }
 
 func (s *splitter) take(portion []byte) {
@@ -130,8 +141,8 @@ func (s *splitter) parse(line []byte) (file client.File, text []byte, err error)
 
 // concernsAll reports whether a failure lies with more than the line's key.
 func (s *splitter) concernsAll(err error) bool {
-	_, refused := errors.AsType[*client.Error](err)
-	return !refused || client.Temporary(err) || errors.Is(err, client.ErrUnauthorized)
+	refusal, refused := errors.AsType[*client.Error](err)
+	return !refused || client.Temporary(err) || refusal.Code == client.ErrUnauthorized
 }
 
 type namedAppend struct {

@@ -140,3 +140,15 @@ func TestABadKeyCostsOnlyItsOwnLines(t *testing.T) {
 	cluster.File(t, folder+"a").WantContent([]byte(good))
 	wantFile(t, unstored, bad)
 }
+
+func TestASignalStoresNoHalfLineOfASplitStream(t *testing.T) {
+	t.Parallel()
+	cluster, folder, unstored := shared.Get(t), rand.Text()+"/", filepath.Join(t.TempDir(), "unstored")
+	p := start(t, cluster.Dir, "append", "default/"+folder, "--split", "--json", "--unstored", unstored)
+	p.write("alice\tpaid 100\nalice\tpaid 25")
+	p.await("alice")
+	check(t, p.Process.Signal(syscall.SIGTERM))
+	p.exits(9, "not stored: line 2 ")
+	cluster.File(t, folder+"alice").WantContent([]byte("paid 100\n"))
+	wantFile(t, unstored, "alice\tpaid 25")
+}

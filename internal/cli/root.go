@@ -2,15 +2,18 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // defaultRetryFor outlasts an election, yet tells a person soon that a cluster is down.
@@ -32,7 +35,7 @@ func Main() int {
 		if err := cmd.ValidateRequiredFlags(); err != nil {
 			return err
 		}
-		err := cmd.ValidateFlagGroups()
+		err := cmp.Or(cmd.ValidateFlagGroups(), refuseEmptyValues(cmd.Flags()))
 		begun = err == nil
 		return err
 	}
@@ -49,6 +52,17 @@ func Main() int {
 		fmt.Fprintln(os.Stderr, advice)
 	}
 	return code
+}
+
+// refuseEmptyValues catches a script's variable that was never set. It would otherwise pass for a
+// flag left out, and so drop a condition or a lifetime, or send the command to another cluster.
+func refuseEmptyValues(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		if value := flag.Value.String(); flag.DefValue == "" && strings.TrimSpace(value) == "" {
+			err = fmt.Errorf("--%s is empty", flag.Name)
+		}
+	})
+	return err
 }
 
 func newRootCommand() *cobra.Command {

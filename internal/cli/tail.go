@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 
@@ -10,8 +11,12 @@ import (
 	"fernhill.example/quarry/client"
 )
 
-// firstWindowBytes is how far from the end tail first looks for its lines.
-const firstWindowBytes = 16 << 10
+const (
+	// firstWindowBytes is how far from the end tail first looks for its lines.
+	firstWindowBytes = 16 << 10
+	// tailTries is how often tail begins, if the file is rewritten before it has printed anything.
+	tailTries = 20
+)
 
 func (a *app) tailCommand() *cobra.Command {
 	var lines uint16
@@ -28,22 +33,31 @@ the file changes in another way (exit code 4), or is deleted or expires (3).`,
 			if lastBytes < 0 || from < 0 {
 				return usagef("--bytes and --from cannot be negative")
 			}
+			start := func(file client.File, version client.Info) (int64, error) {
+				switch {
+				case cmd.Flags().Changed("bytes"):
+					return max(0, version.Size-lastBytes), nil
+				case cmd.Flags().Changed("from"):
+					return from, nil
+				default:
+					return startOfLastLines(cmd.Context(), file, version, int(lines))
+				}
+			}
+			open := openEnd
+			if follow {
+				open = followEnd
+			}
 			return a.withFiles(cmd, args, func(file client.File) error {
-				info, err := file.Stat(cmd.Context())
+				end, err := findEnd(cmd.Context(), file, start, open)
+				for try := 1; try < tailTries && errors.Is(err, client.ErrChanged); try++ {
+					end, err = findEnd(cmd.Context(), file, start, open)
+				}
 				if err != nil {
 					return err
 				}
-				if cmd.Flags().Changed("bytes") {
-					from = max(0, info.Size-lastBytes)
-				} else if !cmd.Flags().Changed("from") {
-					if from, err = startOfLastLines(cmd.Context(), file, info.Size, int(lines)); err != nil {
-						return err
-					}
-				}
-				if follow {
-					return followFrom(cmd, file, from)
-				}
-				return copyRange(cmd, file, from, max(0, info.Size-from))
+				defer end.Close()
+				_, err = io.Copy(cmd.OutOrStdout(), end)
+				return err
 			})
 		},
 	}
@@ -55,28 +69,59 @@ the file changes in another way (exit code 4), or is deleted or expires (3).`,
 	return cmd
 }
 
-func followFrom(cmd *cobra.Command, file client.File, offset int64) error {
-	follower, err := file.Follow(cmd.Context(), offset)
+// An opener reads a version from an offset on. It fails with client.ErrChanged if that version has been rewritten.
+type opener func(ctx context.Context, file client.File, version client.Info, offset int64) (io.ReadCloser, error)
+
+// findEnd ties all of its requests to one version, since an offset means nothing in another.
+func findEnd(ctx context.Context, file client.File, start func(client.File, client.Info) (int64, error), open opener) (io.ReadCloser, error) {
+	version, err := file.Stat(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer follower.Close()
-	_, err = io.Copy(cmd.OutOrStdout(), follower)
-	return err
+	offset, err := start(file, version)
+	if err != nil {
+		return nil, err
+	}
+	return open(ctx, file, version, offset)
 }
 
-// startOfLastLines searches backwards from size. Each window is a read of its
+func openEnd(ctx context.Context, file client.File, version client.Info, offset int64) (io.ReadCloser, error) {
+	reader, err := file.OpenAt(ctx, offset)
+	if err != nil {
+		return nil, err
+	}
+	if !reader.Info().Extends(version) {
+		return nil, errors.Join(client.ErrChanged, reader.Close())
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.LimitReader(reader, version.Size-offset), reader}, nil
+}
+
+func followEnd(ctx context.Context, file client.File, version client.Info, offset int64) (io.ReadCloser, error) {
+	follower, err := file.Follow(ctx, offset)
+	if err != nil {
+		return nil, err
+	}
+	if !follower.Info().Extends(version) {
+		return nil, errors.Join(client.ErrChanged, follower.Close())
+	}
+	return follower, nil
+}
+
+// startOfLastLines searches backwards from a version's end. Each window is a read of its
 // own, since a reader of one version could not seek in a file that is growing.
-func startOfLastLines(ctx context.Context, file client.File, size int64, lines int) (int64, error) {
+func startOfLastLines(ctx context.Context, file client.File, version client.Info, lines int) (int64, error) {
 	if lines == 0 {
-		return size, nil
+		return version.Size, nil
 	}
 	// The last byte is left out: a newline there begins no line.
-	end, windowBytes := size-1, int64(firstWindowBytes)
+	end, windowBytes := version.Size-1, int64(firstWindowBytes)
 	for ; end > 0; windowBytes = min(2*windowBytes, maxPortionBytes) {
 		window := make([]byte, min(windowBytes, end))
 		end -= int64(len(window))
-		if err := readWindow(ctx, file, end, window); err != nil {
+		if err := readWindow(ctx, file, version, end, window); err != nil {
 			return 0, err
 		}
 		for index, character := range slices.Backward(window) {
@@ -91,15 +136,12 @@ func startOfLastLines(ctx context.Context, file client.File, size int64, lines i
 	return 0, nil
 }
 
-func readWindow(ctx context.Context, file client.File, offset int64, window []byte) error {
-	reader, err := file.OpenAt(ctx, offset)
+func readWindow(ctx context.Context, file client.File, version client.Info, offset int64, window []byte) error {
+	reader, err := openEnd(ctx, file, version, offset)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	if reader.Info().Size < offset+int64(len(window)) {
-		return client.ErrChanged
-	}
 	_, err = io.ReadFull(reader, window)
 	return err
 }

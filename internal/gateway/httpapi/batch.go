@@ -30,6 +30,8 @@ type landing struct {
 	Size     int64     `json:"size"`
 	Modified time.Time `json:"modified"`
 	Expires  string    `json:"expires,omitempty"`
+
+	RewriteVersion uint64 `json:"rewrite_version,omitempty"`
 }
 
 func (x *exchange) batch() error {
@@ -71,7 +73,7 @@ func resultOf(a files.Appended) batchResult {
 	info := a.Info
 	landed := &landing{
 		Offset: info.Offset, FileID: formatFileID(info.File), Version: info.Version, ETag: info.ETag(), Size: info.Size,
-		Modified: time.Unix(0, info.ModifiedAt).UTC().Truncate(time.Second),
+		Modified: time.Unix(0, info.ModifiedAt).UTC().Truncate(time.Second), RewriteVersion: info.RewriteVersion,
 	}
 	if info.ExpiresAt != 0 {
 		landed.Expires = formatTime(info.ExpiresAt)

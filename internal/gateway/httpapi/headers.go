@@ -20,6 +20,9 @@ func (x *exchange) showVersion(info *catalog.Info) {
 	for i, name := range [...]string{"Quarry-File-Id", "Quarry-Version", "Quarry-Size", "Etag", "Last-Modified"} {
 		header[name] = values[i : i+1 : i+1]
 	}
+	if info.RewriteVersion != 0 {
+		header.Set("Quarry-Rewrite-Version", strconv.FormatUint(info.RewriteVersion, 10))
+	}
 	if info.ExpiresAt != 0 {
 		header.Set("Quarry-Expires-At", formatTime(info.ExpiresAt))
 	}

@@ -1,0 +1,73 @@
+package cli_test
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"fernhill.example/quarry/client"
+)
+
+// interpose returns a cluster.json whose requests reach the shared cluster only after before has seen them, with their numbers.
+func interpose(t *testing.T, before func(number int64)) (path string, direct *client.Client) {
+	t.Helper()
+	cluster, err := client.LoadCluster(filepath.Join(shared.Get(t).Dir, "cluster.json"))
+	check(t, err)
+	direct, err = client.New(cluster, client.Options{})
+	check(t, err)
+	t.Cleanup(direct.Close)
+	gateway, err := url.Parse(cluster.Gateways[0])
+	check(t, err)
+	var requests atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		before(requests.Add(1))
+		httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	description, err := json.Marshal(map[string]any{"gateways": []string{proxy.URL}, "token": cluster.Token})
+	check(t, err)
+	path = filepath.Join(t.TempDir(), "cluster.json")
+	check(t, os.WriteFile(path, description, 0o600))
+	return path, direct
+}
+
+func TestForcedRemovalSaysThatAnAttemptMayStillLand(t *testing.T) {
+	t.Parallel()
+	cluster, _ := interpose(t, func(number int64) {
+		if number == 1 {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	start(t, cluster, "rm", "-f", "default/"+rand.Text()).exits(7, "may or may not have happened")
+}
+
+func TestTailPrintsTheEndOfOneVersion(t *testing.T) {
+	t.Parallel()
+	for replacedBefore := range int64(2) {
+		var file atomic.Pointer[client.File]
+		put := func(content string) {
+			if _, err := file.Load().Put(t.Context(), strings.NewReader(content)); err != nil {
+				t.Error(err)
+			}
+		}
+		cluster, direct := interpose(t, func(number int64) {
+			if number == 2+replacedBefore {
+				put("a longer line 1\na longer line 2\na longer line 3\n")
+			}
+		})
+		file.Store(new(direct.File("default", rand.Text())))
+		put("old 1\nold 2\nold 3\n")
+		p := start(t, cluster, "tail", "-n", "2", file.Load().String())
+		if p.exits(0); p.output() != "a longer line 2\na longer line 3\n" {
+			t.Errorf("replaced before request %d, it printed %q", 2+replacedBefore, p.output())
+		}
+	}
+}

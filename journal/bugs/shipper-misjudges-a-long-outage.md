@@ -1,0 +1,13 @@
+# A Shipper misjudged a long outage, and did not say so
+
+**How it showed.** After an outage of over eight minutes, a line was dropped because it was found inside another writer's, or stored twice without `Repeated` because the file
+that it had made was rotated.
+
+**Cause.** A match at any offset counted as proof that the attempt had landed, and a file that was missing or no longer than before as proof that it had not.
+
+**Fix.** [A match proves nothing any more](shipper-takes-others-bytes-for-its-own.md). Absence is proof only if the same file existed before the attempt and has only been
+appended to since, which the new header `Quarry-Rewrite-Version` shows. So a truncation, as by logrotate's `copytruncate`, is noticed too.
+
+**Tests.** `TestAShipperSaysSoWhenItCannotTell`, `TestAShipperSaysSoIfItsDataMayHaveLeftWithATruncation`.
+
+**Cost.** The first append to a new file is named as perhaps stored twice after such an outage, even if it had not landed. The API gains a header.

@@ -1,0 +1,14 @@
+# A signal made `quarry append --split` store half a line
+
+**How it showed.** A producer that buffers its output stood in mid-line at SIGTERM. The half was stored, with exit code 0, and the next append was joined to it.
+
+**Cause.** The unfinished line was sent at the end, whether the input had ended or a signal had ended the run.
+
+**Fix.** It is sent only at the input's own end. Otherwise it is named as not stored, goes to `--unstored`, and the exit code is 9.
+
+**Tests.** `TestASignalStoresNoHalfLineOfASplitStream`.
+
+**Cost.** None.
+
+**What remains.** The line's second half stays in the pipe, so whoever takes the pipe over must be given the first half before it. Without `--split` the input is a stream of bytes
+that need not have lines, so all that was read is stored, and the next reader of the pipe continues it.
