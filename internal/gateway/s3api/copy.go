@@ -114,8 +114,12 @@ func (x *exchange) copyPart() error {
 	if partial && part.To > from.info.Size {
 		return invalidArgument("the source has only %d bytes", from.info.Size)
 	}
+	fields, err := x.noteSource(from, part)
+	if err != nil {
+		return err
+	}
 	b := newBody(from, from.length, a)
-	info, err := x.storePart(b, number, noteSource(from))
+	info, err := x.storePart(b, number, fields)
 	if err != nil {
 		return err
 	}

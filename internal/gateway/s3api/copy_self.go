@@ -53,7 +53,7 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ti
 	request.Attributes = attributes
 	info, err := x.Files.Change(x.ctx, request)
 	if errors.Is(err, files.ErrConditionFailed) {
-		return problem.New(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
+		return errChangedDuringCopy
 	} else if err != nil {
 		return err
 	}
@@ -68,11 +68,58 @@ func (x *exchange) hasConditions() bool {
 	return slices.ContainsFunc(strings.Fields(matchHeaders+sourceHeaders), x.has)
 }
 
-// Clients copy a large object in parts. Each such part notes its source's file in this field.
-const sourceField = "copied from"
+// Clients copy a large object in parts. Each such part notes its source in these fields.
+const (
+	// sourceField is the source's file.
+	sourceField = "copied from"
+	// originalField is the source's ETag, if the source is the object that the upload is to replace.
+	originalField = "copied version"
+	// endField is there if the client knows where that object ends: it has copied the last byte, or has named the ETag.
+	endField = "knows the end"
+)
 
-func noteSource(from *source) []*entry.Field {
-	return []*entry.Field{{Name: sourceField, Value: strconv.FormatUint(from.info.File, 10)}}
+var errChangedDuringCopy = problem.New(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
+
+// noteSource returns the fields of a part that is copied from a range of a source.
+func (x *exchange) noteSource(from *source, part files.Range) ([]*entry.Field, error) {
+	fields := []*entry.Field{{Name: sourceField, Value: strconv.FormatUint(from.info.File, 10)}}
+	if ontoItself, err := x.isDestination(from); err != nil || !ontoItself {
+		return fields, err
+	}
+	fields = append(fields, &entry.Field{Name: originalField, Value: from.info.ETag()})
+	if part.To >= from.info.Size || slices.Contains(x.conditions("x-amz-copy-source-").Match, from.info.ETag()) {
+		fields = append(fields, &entry.Field{Name: endField, Value: "yes"})
+	}
+	return fields, nil
+}
+
+// guardOriginal returns the conditions of a completion. An upload with parts of the object that it replaces
+// may replace only the version that they were copied from, or it would undo what was written since.
+func guardOriginal(parts []*catalog.Part, asked *catalog.Conditions) (*catalog.Conditions, error) {
+	var original *catalog.Info
+	mayCutOff := true
+	for _, part := range parts {
+		tag := strings.Trim(part.Attributes.Field(originalField), `"`)
+		if mayCutOff = mayCutOff && tag != "" && part.Attributes.Field(endField) == ""; tag == "" {
+			continue
+		}
+		file, _ := strconv.ParseUint(part.Attributes.Field(sourceField), 10, 64) // noteSource wrote it.
+		if original == nil {
+			original = &catalog.Info{File: file, Tag: tag}
+		} else if original.File != file || original.Tag != tag {
+			return nil, errChangedDuringCopy
+		}
+	}
+	switch {
+	case original == nil:
+		return asked, nil
+	case !asked.Met(original):
+		return nil, files.ErrConditionFailed
+	case mayCutOff: // The client may have taken the size before an append.
+		return nil, problem.New(http.StatusConflict, "ConditionalRequestConflict",
+			"the object is longer than its copy: try again, or to shorten it, copy its parts with x-amz-copy-source-if-match")
+	}
+	return &catalog.Conditions{File: &original.File, Match: []string{original.ETag()}}, nil
 }
 
 // commonSource returns the file that all of some parts were copied from, or zero.

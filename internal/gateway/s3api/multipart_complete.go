@@ -64,17 +64,23 @@ func (x *exchange) completeUpload() error {
 	}
 	whole := &catalog.Assembly{Parts: chosen}
 	upload, err := x.Files.FindUpload(x.ctx, x.name(), x.uploadID(), 0, catalog.MaxParts)
+	var parts []*catalog.Part
 	if err == nil {
-		err = x.describeWhole(whole, upload, c)
+		parts, err = x.describeWhole(whole, upload, c)
 	}
 	// An upload that is gone may have been completed by an earlier attempt, whose answer is then repeated.
 	if err != nil && !errors.Is(err, files.ErrNoSuchUpload) {
 		return err
 	}
-	request := files.Request{Name: x.name(), Conditions: x.conditions(""), IdempotencyKey: fmt.Sprint(c.Part)}
+	asked, request := x.conditions(""), files.Request{Name: x.name(), IdempotencyKey: fmt.Sprint(c.Part)}
+	if request.Conditions, err = guardOriginal(parts, asked); err != nil {
+		return err
+	}
 	info, err := x.Files.CompleteUpload(x.ctx, request, x.uploadID(), whole)
-	if err != nil {
-		return explainCondition(request.Conditions, err)
+	if unmet, ok := errors.AsType[*files.UnmetError](err); ok && asked.Met(unmet.Found) {
+		return errChangedDuringCopy
+	} else if err != nil {
+		return explainCondition(asked, err)
 	}
 	result := struct {
 		Location, Bucket, Key, ETag string
@@ -93,8 +99,8 @@ func (x *exchange) location() string {
 	return "http://" + x.r.Host + x.r.URL.EscapedPath()
 }
 
-// describeWhole checks what the client says of the parts, and describes the object that they make.
-func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c completion) error {
+// describeWhole checks what the client says of the parts, describes the object that they make, and returns them.
+func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c completion) ([]*catalog.Part, error) {
 	p := planOf(upload.Info)
 	attributes, tags := &entry.Attributes{Fields: p.fields}, md5.New()
 	var parts []*catalog.Part
@@ -102,11 +108,11 @@ func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c
 	for i, choice := range whole.Parts {
 		at, found := slices.BinarySearchFunc(upload.Parts, choice.Number, func(p *catalog.Part, n int64) int { return cmp.Compare(p.Number, n) })
 		if !found || upload.Parts[at].Attributes.Tag != choice.Tag || !hasChecksums(upload.Parts[at], c.Part[i].Checksums) {
-			return fmt.Errorf("%w: number %d with that ETag and checksum", files.ErrNoSuchPart, choice.Number)
+			return nil, fmt.Errorf("%w: number %d with that ETag and checksum", files.ErrNoSuchPart, choice.Number)
 		}
 		part := upload.Parts[at]
 		if part.Length < leastPartBytes && i < len(whole.Parts)-1 {
-			return badRequest("EntityTooSmall", "every part but the last has at least %d bytes", leastPartBytes)
+			return nil, badRequest("EntityTooSmall", "every part but the last has at least %d bytes", leastPartBytes)
 		}
 		tag, _ := hex.DecodeString(choice.Tag) // It is the part's own.
 		tags.Write(tag)
@@ -114,11 +120,11 @@ func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c
 		parts, size = append(parts, part), size+part.Length
 	}
 	if x.has("X-Amz-Mp-Object-Size") && x.header("X-Amz-Mp-Object-Size") != strconv.FormatInt(size, 10) {
-		return invalidRequest("the parts have %d bytes, not x-amz-mp-object-size", size)
+		return nil, invalidRequest("the parts have %d bytes, not x-amz-mp-object-size", size)
 	}
 	attributes.Tag = fmt.Sprintf("%x-%d", tags.Sum(nil), len(parts))
 	whole.Attributes, whole.CopyOf = attributes, commonSource(parts)
-	return x.sumWhole(attributes, p, c, parts)
+	return parts, x.sumWhole(attributes, p, c, parts)
 }
 
 func hasChecksums(part *catalog.Part, declared []element) bool {

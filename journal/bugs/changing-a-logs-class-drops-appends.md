@@ -1,0 +1,18 @@
+# Changing a live log's class with awscli dropped acknowledged appends
+
+**How it showed.** `aws s3 cp s3://b/log s3://b/log --storage-class STANDARD_IA` copies a log of over 8 MiB onto itself in parts. An append that
+came before the completion got 200 and was then gone. An overwrite, a put or a deletion was undone in the same way.
+
+**Cause.** A copied part noted its source's file, but not its version, so the completion replaced whatever the name held by then.
+
+**Fix.** A part that is copied from the object that its upload will replace, under any of its names, notes that object's ETag. All such parts must agree, and the
+completion commits only if the name still leads to that file with that ETag. Otherwise it gets 409 `ConditionalRequestConflict`.
+An append can also land between the client's `HEAD` and its first part, which then copies too little. That looks just like a wish to shorten the object.
+So an upload of only such parts, none of which reaches the object's end, is refused unless one names the ETag in `x-amz-copy-source-if-match`.
+
+**Tests.** `TestACopyOntoItselfInPartsUndoesNoWrite` and `TestACopyInPartsShortensAnObjectThatItHasSeen` in test/s3.
+
+**Cost.** The class of a busy log of over 8 MiB cannot be changed with awscli; `?tier` does it. A client that shortens an object by copying must name its ETag.
+A part that is copied from another name costs one more lookup.
+
+**What remains.** A completion still makes a new file, so other links keep the old one, as docs/s3.md says. Neither file loses a write.
