@@ -1,6 +1,9 @@
 package entry
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 const (
 	// MaxFieldBytes bounds the names and values of a file's fields, which each write to its file rewrites.
@@ -38,15 +41,28 @@ func (a *Attributes) Amended(by *Attributes) *Attributes {
 	return amended
 }
 
+// DescribesContent reports whether a field is one in which a well-known S3 tool keeps the content's
+// checksum or time of modification. Such a tool trusts it, and would overlook a change of the content.
+func (f *Field) DescribesContent() bool {
+	name, isUsers := strings.CutPrefix(f.Name, "x-amz-meta-")
+	return isUsers && slices.Contains(contentFields, name)
+}
+
+var contentFields = []string{"mtime", "md5chksum", "s3cmd-attrs", "mc-attrs", "file-mtime", "goog-reserved-file-mtime", "src_last_modified_millis"}
+
 // AfterChange returns what stays true of the attributes once the content has changed.
 func (a *Attributes) AfterChange() *Attributes {
+	fields := a.GetFields()
+	if slices.ContainsFunc(fields, (*Field).DescribesContent) {
+		fields = slices.DeleteFunc(slices.Clone(fields), (*Field).DescribesContent)
+	}
 	switch {
-	case len(a.GetFields()) == 0:
+	case len(fields) == 0:
 		return nil
-	case a.Tag == "" && len(a.Sums) == 0 && len(a.Parts) == 0:
+	case a.Tag == "" && len(a.Sums) == 0 && len(a.Parts) == 0 && len(fields) == len(a.Fields):
 		return a
 	}
-	return &Attributes{Fields: a.Fields}
+	return &Attributes{Fields: fields}
 }
 
 // AddPart notes one more part in attributes that are still being made.

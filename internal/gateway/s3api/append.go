@@ -56,7 +56,9 @@ func (x *exchange) attributesOfAppend(request *files.Request, offset int64) (*en
 	if err != nil {
 		return nil, err
 	}
-	isNew := func(f *entry.Field) bool { return !slices.ContainsFunc(info.Attributes.GetFields(), f.EqualVT) }
+	isNew := func(f *entry.Field) bool { // One that describes the content was dropped by the second append.
+		return !f.DescribesContent() && !slices.ContainsFunc(info.Attributes.GetFields(), f.EqualVT)
+	}
 	if slices.ContainsFunc(fields, isNew) || x.has("X-Amz-Storage-Class") && tier != info.Tier {
 		return nil, invalidRequest("an append cannot change an object's headers, metadata or storage class")
 	}

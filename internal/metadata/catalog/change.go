@@ -165,7 +165,10 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 
 // write records a change of content, and lays its chunks over what was there.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
-	e.ContentVersion, e.ModifiedAt, e.Attributes = e.Version, s.summary.Now, e.Attributes.AfterChange()
+	e.ContentVersion, e.ModifiedAt = e.Version, s.summary.Now
+	if c.Verb != Verb_VERB_PUT_PART { // An upload's attributes describe the file that it will become.
+		e.Attributes = e.Attributes.AfterChange()
+	}
 	s.layouts.prepareToGrow(e, len(c.Chunks))
 	s.coverExpiry(e)
 	if len(c.Chunks) > 0 {

@@ -1,0 +1,16 @@
+# After a PATCH, S3 still gave the old content's MD5 and time
+
+**How it showed.** rclone keeps a file's time and MD5 in user metadata. After a `PATCH` that kept the size, `rclone sync` copied nothing, and `rclone move`
+deleted the only new copy. After an append to a file that rclone had uploaded in parts, `rclone copy` called it corrupted.
+
+**Cause.** A change of content dropped S3's ETag and checksums, but kept all user metadata.
+
+**Fix.** The commit that changes the content also drops the fields in which well-known tools describe it (`Field.DescribesContent`). They are dropped, not
+hidden, so that a copy cannot bring them back, and a tool can set them anew. A part of an upload drops nothing.
+
+**Tests.** `TestAChangeDropsTheMetadataThatDescribesTheOldContent` in test/s3.
+
+**Cost.** s3cmd and mc keep a file's owner and mode in the same field, so those go too.
+
+**What remains.** Quarry cannot know what other user metadata means, and keeps it. A tool that compares only sizes when it finds no MD5 still overlooks
+a change that keeps the size, though the ETag and `Last-Modified` show it.
