@@ -15,8 +15,8 @@ func storeMetrics(server *store.Server) prometheus.Collector {
 			metrics.Number("quarry_store_free_bytes", "Free bytes on this store's disk.", func(u store.Usage) int64 { return u.FreeBytes }),
 			metrics.Number("quarry_store_copies", "Copies of slabs on this store.", func(u store.Usage) int64 { return u.Copies }),
 			metrics.Flag("quarry_store_full", "Whether the store refuses new bytes.", func(u store.Usage) bool { return u.Full }),
-			metrics.Flag("quarry_store_failed", "Whether its disk is out of service, having failed a write or belonging to other metadata.",
-				func(u store.Usage) bool { return u.Failed || u.Suspended }),
+			metrics.Flag("quarry_store_failed", "Whether its disk is out of service, having failed a write, hanging, or belonging to other metadata.",
+				func(u store.Usage) bool { return u.Failed || u.Suspended || u.Unusable || u.Stalled }),
 		},
 	}
 }

@@ -18,6 +18,7 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 	server.Register(n.Mux)
 	n.guard.Granted = server.Granted
 	n.always(server.Recount)
+	n.always(server.Probe)
 	n.always(reclaim.StoreSweeper{Runtime: w.Runtime, Meta: n.Meta, Logger: w.Logger, Name: w.Config.Name, Inventory: server.Inventory()}.Run)
 	n.always(reclaim.ReservationRestorer{Runtime: w.Runtime, Meta: n.Meta, Inventory: server.Inventory()}.Run)
 	n.collectors = append(n.collectors, storeMetrics(server))
@@ -27,6 +28,10 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 			return roster.Disk_DISK_FAILED
 		case usage.Suspended:
 			return roster.Disk_DISK_FOREIGN
+		case usage.Stalled:
+			return roster.Disk_DISK_STALLED
+		case usage.Unusable:
+			return roster.Disk_DISK_UNUSABLE
 		case usage.Full:
 			return roster.Disk_DISK_FULL
 		default:

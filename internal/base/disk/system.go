@@ -14,7 +14,43 @@ func Open(path string) (Dir, error) {
 	if err := makeDirectory(filepath.Clean(path)); err != nil {
 		return nil, err
 	}
-	return systemDir(path), nil
+	spare, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return openDir{systemDir(path), spare}, nil
+}
+
+// openDir keeps a descriptor of its directory, so that Sync needs no free one.
+// Its callers must take every error of Sync for a failed fsync.
+type openDir struct {
+	systemDir
+	spare *os.File
+}
+
+func (d openDir) Sync() error {
+	// The path comes first, as it may have come to lead to another directory.
+	directory, err := os.Open(string(d.systemDir))
+	if IsShortage(err) {
+		return d.spare.Sync()
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// IsShortage reports whether a call failed for want of descriptors or memory, which says nothing about the disk.
+func IsShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// Descriptors returns how many files the process may have open, or most if that is fewer.
+func Descriptors(most int) int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return most
+	}
+	return int(min(limit.Cur, uint64(most)))
 }
 
 func makeDirectory(path string) error {
@@ -46,6 +82,9 @@ func (d systemDir) Rename(from, to string) error     { return os.Rename(d.path(f
 
 func (d systemDir) open(name string, flags int) (File, error) {
 	file, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+	if errors.Is(err, syscall.EROFS) && flags == 0 {
+		file, err = os.Open(d.path(name)) // What a disk held when it turned read-only can still be saved.
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -48,6 +48,10 @@ func (o observation) problems() []Problem {
 			problems = append(problems, Problem{node.Name + "'s folder belongs to newer metadata than the cluster runs on, or to another founding's.",
 				"It serves nothing, and leaves its folder untouched. The metadata groups stop while it answers.",
 				"If the meta nodes run on the wrong folders, stop all nodes, put the right ones back, and start again. If not, start the store on an empty directory."})
+		case node.Disk == roster.Disk_DISK_UNUSABLE:
+			problems = append(problems, badDisk(node.Name+"'s disk cannot be used: it is read-only, gone, or fails its calls."))
+		case node.Disk == roster.Disk_DISK_STALLED:
+			problems = append(problems, badDisk(node.Name+"'s disk has stopped answering."))
 		case node.Disk == roster.Disk_DISK_FULL:
 			problems = append(problems, Problem{node.Name + " is full.",
 				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", "Delete files, or add stores."})
@@ -61,6 +65,11 @@ func (o observation) problems() []Problem {
 		}
 	}
 	return problems
+}
+
+func badDisk(what string) Problem {
+	return Problem{what, "Writes go to the other stores. After a minute its slabs are copied to them, unless the disk works again.",
+		"Read the store's log and the kernel's. Mend the disk, or replace it and start the store on an empty directory."}
 }
 
 func down(node *roster.Node) Problem {

@@ -49,7 +49,10 @@ type NodeStatus struct {
 	Appends     *Appends `json:"appends,omitempty"`
 }
 
-var diskTrouble = map[roster.Disk]string{roster.Disk_DISK_FULL: "full", roster.Disk_DISK_FAILED: "failed", roster.Disk_DISK_FOREIGN: "foreign"}
+var diskTrouble = map[roster.Disk]string{
+	roster.Disk_DISK_FULL: "full", roster.Disk_DISK_FAILED: "failed", roster.Disk_DISK_FOREIGN: "foreign",
+	roster.Disk_DISK_UNUSABLE: "unusable", roster.Disk_DISK_STALLED: "stalled",
+}
 
 // diskOf returns the state of a node's disk. The report may be nil.
 func diskOf(node *roster.Node, report *Report) roster.Disk {

@@ -79,7 +79,7 @@ func (s *shardGC) seal(ctx context.Context, slabs []*catalog.Slab) error {
 		}
 		if err == nil {
 			commands[i] = &catalog.Command{Kind: &catalog.Command_MarkSealed{MarkSealed: &catalog.MarkSealed{Slab: slab.Id}}}
-		} else if errors.Is(err, store.ErrMissing) {
+		} else if errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrDamaged) {
 			commands[i] = &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: slab.Id}}
 		}
 	})

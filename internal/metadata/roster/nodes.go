@@ -80,7 +80,10 @@ func (r *Roster) Able(role config.Role) []*Node {
 }
 
 // Serving reports whether a store is believed to answer and to have its disk.
-func (n *Node) Serving() bool { return n != nil && !n.Down && !n.Disk.OutOfService() }
+func (n *Node) Serving() bool { return n != nil && !n.Down && n.Disk.Works() }
+
+// Works reports whether a disk keeps its copies, though it may have no room for more.
+func (d Disk) Works() bool { return d == Disk_DISK_FINE || d == Disk_DISK_FULL }
 
 // OutOfService reports whether a store refuses every request for its copies.
 func (d Disk) OutOfService() bool { return d == Disk_DISK_FAILED || d == Disk_DISK_FOREIGN }

@@ -30,6 +30,9 @@ const (
 	Disk_DISK_FAILED Disk = 2
 	// Its copies belong to other metadata than the cluster runs on.
 	Disk_DISK_FOREIGN Disk = 3
+	// The store's own probe fails, or hangs. The store serves what it can, and both end when the disk works again.
+	Disk_DISK_UNUSABLE Disk = 4
+	Disk_DISK_STALLED  Disk = 5
 )
 
 // Enum value maps for Disk.
@@ -39,12 +42,16 @@ var (
 		1: "DISK_FULL",
 		2: "DISK_FAILED",
 		3: "DISK_FOREIGN",
+		4: "DISK_UNUSABLE",
+		5: "DISK_STALLED",
 	}
 	Disk_value = map[string]int32{
-		"DISK_FINE":    0,
-		"DISK_FULL":    1,
-		"DISK_FAILED":  2,
-		"DISK_FOREIGN": 3,
+		"DISK_FINE":     0,
+		"DISK_FULL":     1,
+		"DISK_FAILED":   2,
+		"DISK_FOREIGN":  3,
+		"DISK_UNUSABLE": 4,
+		"DISK_STALLED":  5,
 	}
 )
 
@@ -1749,12 +1756,14 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
-	"\tcaught_up\x18\x03 \x01(\x04R\bcaughtUp*G\n" +
+	"\tcaught_up\x18\x03 \x01(\x04R\bcaughtUp*l\n" +
 	"\x04Disk\x12\r\n" +
 	"\tDISK_FINE\x10\x00\x12\r\n" +
 	"\tDISK_FULL\x10\x01\x12\x0f\n" +
 	"\vDISK_FAILED\x10\x02\x12\x10\n" +
-	"\fDISK_FOREIGN\x10\x03*[\n" +
+	"\fDISK_FOREIGN\x10\x03\x12\x11\n" +
+	"\rDISK_UNUSABLE\x10\x04\x12\x10\n" +
+	"\fDISK_STALLED\x10\x05*[\n" +
 	"\x05Right\x12\x0e\n" +
 	"\n" +
 	"RIGHT_NONE\x10\x00\x12\x0e\n" +

@@ -141,7 +141,9 @@ func (w *hedgedWrite) pickStores(ctx context.Context) ([]string, error) {
 	if stores = c.picker.PickAny(w.code); stores == nil && w.pace == Freeing {
 		stores = c.picker.PickReserves(w.code)
 	}
-	if stores == nil {
+	if stores == nil && !placement.AnyFull(c.meta.Roster()) {
+		return nil, fmt.Errorf("%w with a disk that works", ErrUnavailable)
+	} else if stores == nil {
 		return nil, ErrNoSpace
 	}
 	if w.failure != nil {

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -11,11 +13,12 @@ import (
 
 // Full reports whether full disks leave no place for a user's write.
 func Full(current *roster.Roster) bool {
-	stores, anyFull := current.WithRole(config.Store), false
-	for _, n := range stores {
-		anyFull = anyFull || n.Disk == roster.Disk_DISK_FULL
-	}
-	return anyFull && places(stores, copiesPerRack(current), TakesSlabs) < Copies
+	return AnyFull(current) && places(current.WithRole(config.Store), copiesPerRack(current), TakesSlabs) < Copies
+}
+
+// AnyFull reports whether some store has no room for a user's write.
+func AnyFull(current *roster.Roster) bool {
+	return slices.ContainsFunc(current.Nodes, func(n *roster.Node) bool { return n.Disk == roster.Disk_DISK_FULL })
 }
 
 func hasReserve(n *roster.Node) bool { return n.Serving() && n.InService() }

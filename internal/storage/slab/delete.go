@@ -1,19 +1,25 @@
 package slab
 
-import "context"
+import (
+	"cmp"
+	"context"
+)
 
 // Delete durably removes copies, whether or not they are there. While the file
 // system frees one copy's blocks, no other copy waits for the engine.
+// A file that cannot be removed does not save the others.
 func (e *Engine) Delete(ctx context.Context, ids []ID) error {
 	if err := e.inService(); err != nil {
 		return err
 	}
+	var failure error
 	for _, id := range ids {
-		if err := e.handles.inTurn(ctx, id, e.remove); err != nil {
+		err := e.handles.inTurn(ctx, id, e.remove)
+		if failure = cmp.Or(failure, err); err != nil && ctx.Err() != nil {
 			return err
 		}
 	}
-	return e.syncDirectory()
+	return cmp.Or(e.syncDirectory(), failure)
 }
 
 func (e *Engine) remove(h *handle) error {

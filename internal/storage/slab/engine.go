@@ -26,6 +26,8 @@ type Engine struct {
 	spares  *spares
 
 	failed, suspended atomic.Bool
+	// unusable and stalled are what the probe has found. They end when the disk works again.
+	unusable, stalled atomic.Bool
 	drafts            atomic.Uint64
 	// Syncs of the directory take turns, so that none can succeed on the
 	// strength of another's having taken the error.
@@ -34,6 +36,7 @@ type Engine struct {
 }
 
 // Open indexes the copies in the directory, and removes what a crash left half made.
+// It leaves out a file that it cannot use, so that repair replaces that copy.
 func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	e := &Engine{dir: dir, logger: logger, index: newIndex(), directoryTurn: flow.NewSemaphore(rt, 1)}
 	e.freer = newFreer(rt, dir, e.hasRoom)
@@ -49,7 +52,7 @@ func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	task.Each(rt, len(shares), 16, func(i int) { errs[i] = e.loadIndex(shares[i]) })
 	for _, name := range names {
 		if id, ok := parseMarkerName(name); ok {
-			errs = append(errs, e.measure(id))
+			errs = append(errs, e.unlessBadFile(name, e.measure(id)))
 		}
 	}
 	if err := cmp.Or(errs...); err != nil {
@@ -58,17 +61,27 @@ func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	return e, nil
 }
 
-func (e *Engine) loadIndex(names []string) (err error) {
+func (e *Engine) loadIndex(names []string) error {
 	for _, name := range names {
+		var err error
 		if id, ok := parseFileName(name); ok {
 			err = e.weigh(id)
 		} else if strings.HasSuffix(name, draftSuffix) || strings.HasSuffix(name, spareSuffix) {
 			err = e.dir.Remove(name)
 		}
-		if err != nil {
+		if err := e.unlessBadFile(name, err); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// unlessBadFile logs an error that concerns one file alone, and returns any other.
+func (e *Engine) unlessBadFile(name string, err error) error {
+	if err == nil || disk.IsShortage(err) {
+		return err
+	}
+	e.logger.Warn("a file cannot be used, and is left out", "file", name, "error", err)
 	return nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	"fernhill.example/quarry/internal/base/disk"
 )
 
 // The reasons for which an engine refuses.
@@ -21,4 +23,12 @@ func writeError(err error) error {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
+}
+
+// fileError marks the errors that mean that one copy's file cannot be used.
+func fileError(err error) error {
+	if err = writeError(err); err == nil || errors.Is(err, ErrFull) || disk.IsShortage(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }

@@ -15,7 +15,7 @@ const (
 	// After each step the disk is left alone for up to freeIdleFactor times as long as the
 	// step took. That pause shrinks to nothing as the queue fills, so freeing keeps up.
 	freeIdleFactor = 10
-	// The queue counts steps, which bounds its bytes and its open files alike.
+	// The queue counts steps, which bounds its bytes.
 	mostQueuedSteps = 1024
 )
 
@@ -33,10 +33,13 @@ type freer struct {
 	hasRoom func(SpaceClass) error
 	queue   *task.Batcher[unlinkedFile]
 	steps   atomic.Int64
+	// files is how many more may be kept open.
+	files atomic.Int64
 }
 
 func newFreer(rt task.Runtime, dir disk.Dir, hasRoom func(SpaceClass) error) *freer {
 	f := &freer{rt: rt, dir: dir, hasRoom: hasRoom}
+	f.files.Store(int64(shareOfDescriptors(mostQueuedSteps)))
 	limits := task.BatchLimits{Workers: 1, BatchWeight: 1, QueueWeight: mostQueuedSteps}
 	f.queue = task.NewBatcher(rt, limits, func(_ int, files []unlinkedFile) { f.free(files[0]) })
 	return f
@@ -76,14 +79,16 @@ func (f *freer) cut(file disk.File, size, length int64) error {
 // add takes over a file, and reports whether there was room for it.
 func (f *freer) add(file unlinkedFile) bool {
 	f.steps.Add(file.steps())
-	if f.queue.Add(file, int(file.steps())) {
+	if f.files.Add(-1) >= 0 && f.queue.Add(file, int(file.steps())) {
 		return true
 	}
+	f.files.Add(1)
 	f.steps.Add(-file.steps())
 	return false
 }
 
 func (f *freer) free(file unlinkedFile) {
+	defer f.files.Add(1)
 	defer file.Close()
 	for step := file.steps() - 1; step >= 0; step-- {
 		began := f.rt.Elapsed()

@@ -16,6 +16,9 @@ import (
 // maxIdleHandles bounds the files that stay open while nobody uses them.
 const maxIdleHandles = 1024
 
+// shareOfDescriptors returns most, or a quarter of the process's descriptors if that is less.
+func shareOfDescriptors(most int) int { return disk.Descriptors(4*most) / 4 }
+
 // handle is the meeting point of all who use one copy.
 type handle struct {
 	id   ID
@@ -50,7 +53,7 @@ func (h *handle) open(openFile func(name string) (disk.File, error)) error {
 		return ErrMissing
 	}
 	if err != nil {
-		return err
+		return fileError(err)
 	}
 	h.file = file
 	h.opened.Store(true)
@@ -69,7 +72,7 @@ type handleCache struct {
 }
 
 func newHandleCache(rt task.Runtime, closeFile func(*handle)) *handleCache {
-	return &handleCache{rt: rt, closeFile: closeFile, byID: map[ID]*handle{}, capacity: maxIdleHandles}
+	return &handleCache{rt: rt, closeFile: closeFile, byID: map[ID]*handle{}, capacity: shareOfDescriptors(maxIdleHandles)}
 }
 
 // acquire returns a handle that stays open until it is released.

@@ -3,8 +3,6 @@ package slab
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io/fs"
 	"iter"
 	"slices"
 
@@ -22,13 +20,13 @@ type Info struct {
 	disk.Info
 }
 
-// Stat asks the directory about a copy.
+// Stat asks the directory about a copy. One whose file it cannot describe is absent.
 func (e *Engine) Stat(id ID) (Info, error) {
 	if err := e.inService(); err != nil {
 		return Info{}, err
 	}
 	info, err := e.dir.Stat(id.FileName())
-	if errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !disk.IsShortage(err) {
 		return Info{ID: id}, nil
 	}
 	held, _ := e.index.find(id)
@@ -106,6 +104,9 @@ func (e *Engine) recount(ctx context.Context, id ID) error {
 		if !info.Present {
 			e.index.forget(id)
 			return nil
+		}
+		if _, err := e.dir.Stat(id.markerName()); err == nil && !known {
+			return e.measure(id)
 		}
 		return e.weigh(id)
 	})

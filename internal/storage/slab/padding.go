@@ -93,7 +93,7 @@ func (h *handle) pad(offset, end int64) {
 // unpad durably makes an ordinary file of a closed copy's. The caller has the turn.
 func (e *Engine) unpad(h *handle) error {
 	if _, err := e.dir.Stat(h.id.markerName()); err != nil {
-		return unlessMissing(err)
+		return fileError(unlessMissing(err))
 	}
 	if info, err := e.dir.Stat(h.id.FileName()); err == nil {
 		held, _ := e.index.find(h.id)
@@ -101,21 +101,21 @@ func (e *Engine) unpad(h *handle) error {
 			return err
 		}
 		if err := e.freer.cut(h.file, info.SizeBytes, held.framesEnd(info.SizeBytes)); err != nil {
-			return writeError(err)
+			return fileError(err)
 		}
 		if err := e.sync(h.file); err != nil {
 			return err
 		}
 	} else if unlessMissing(err) != nil {
-		return err
+		return fileError(err)
 	}
 	if err := e.dir.Remove(h.id.markerName()); err != nil {
-		return err
+		return fileError(err)
 	}
 	return e.syncDirectory()
 }
 
-// measure records a copy that has a marker as the engine starts. It takes no more appends.
+// measure records a copy that has a marker, and that the engine did not know. It takes no more appends.
 func (e *Engine) measure(id ID) error {
 	info, err := e.dir.Stat(id.FileName())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -123,17 +123,20 @@ func (e *Engine) measure(id ID) error {
 	} else if err != nil {
 		return err
 	}
+	var end int64
 	file, err := e.dir.Open(id.FileName())
-	if err != nil {
-		return err
+	if err == nil {
+		defer file.Close()
+		end, err = endOfFrames(file, id)
 	}
-	end, err := endOfFrames(file, id)
-	if err != nil {
+	if disk.IsShortage(err) {
+		return err
+	} else if err != nil {
 		e.logger.Warn("a copy cannot be read to its end, and is kept whole", "file", id.FileName(), "error", err)
 		end = info.SizeBytes
 	}
 	e.index.record(indexedCopy{id, entry.Interrupted, end})
-	return file.Close()
+	return nil
 }
 
 // endOfFrames returns where the last sound frame of a padded file ends. It looks past

@@ -25,11 +25,11 @@ func (e *Engine) Seal(ctx context.Context, id ID, shape Shape) error {
 			return err
 		}
 		if err := h.file.Truncate(shape.length); err != nil {
-			return fmt.Errorf("cut to length: %w", writeError(err))
+			return fmt.Errorf("cut to length: %w", fileError(err))
 		}
 		for _, gap := range shape.gaps {
 			if err := h.file.Punch(gap.Offset, gap.Length); err != nil {
-				return fmt.Errorf("free a gap: %w", writeError(err))
+				return fmt.Errorf("free a gap: %w", fileError(err))
 			}
 		}
 		if err := e.flush(h); err != nil {

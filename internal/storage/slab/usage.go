@@ -9,6 +9,9 @@ type Usage struct {
 	RoomBytes int64
 	// Full means that only a repack may write. Failed and Suspended mean that everything is refused.
 	Full, Failed, Suspended bool
+	// Unusable means that the last probe failed, and Stalled that it has not ended in time.
+	// The engine still serves what it can.
+	Unusable, Stalled bool
 }
 
 // Usage makes one cheap call to the disk. A disk that will not tell its space
@@ -19,6 +22,7 @@ func (e *Engine) Usage() Usage {
 	usage := Usage{
 		FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes, RoomBytes: max(room, 0),
 		Full: err != nil || room < 0, Failed: e.failed.Load(), Suspended: e.suspended.Load(),
+		Unusable: e.unusable.Load(), Stalled: e.stalled.Load(),
 	}
 	usage.StoredBytes, usage.Copies = e.index.totals()
 	return usage

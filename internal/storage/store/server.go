@@ -83,6 +83,9 @@ func (s *Server) Register(mux rpc.Mux) {
 // Usage makes one cheap call to the disk.
 func (s *Server) Usage() Usage { return s.engine.Usage() }
 
+// Probe watches the disk until ctx ends. Usage tells what it has found.
+func (s *Server) Probe(ctx context.Context) { s.engine.Probe(ctx, s.rt) }
+
 var errBusy = errors.New("the store has too much work of this kind; try again later")
 
 // within does work once its limit has room for it.

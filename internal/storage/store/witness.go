@@ -42,10 +42,10 @@ func openWitness(rt task.Runtime, engine *slab.Engine, logger *slog.Logger) (*wi
 	content, err := engine.ReadFile(WitnessFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return w, nil
-	} else if err != nil {
+	} else if disk.IsShortage(err) {
 		return nil, fmt.Errorf("read %s: %w", WitnessFile, err)
 	}
-	if encoded, intact := disk.CutChecksum(content); !intact || w.seen.UnmarshalVT(encoded) != nil {
+	if encoded, intact := disk.CutChecksum(content); err != nil || !intact || w.seen.UnmarshalVT(encoded) != nil {
 		// The other stores are witnesses too, and this one learns the points again within seconds.
 		logger.Warn("the record of how far the metadata had come is damaged, and is begun anew", "file", WitnessFile)
 		w.seen = &timeline.Points{}

@@ -1,0 +1,81 @@
+package slab
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	probeName  = "PROBE" + draftSuffix
+	probePause = 5 * time.Second
+	// stalledAfter is far longer than any caller waits for a store.
+	stalledAfter = 30 * time.Second
+)
+
+// Probe tries the disk every few seconds, until ctx ends. A disk seldom dies in an fsync. As a
+// rule its file system shuts down, turns read-only or hangs, and then no fsync is reached.
+func (e *Engine) Probe(ctx context.Context, rt task.Runtime) {
+	for task.Sleep(ctx, rt, task.ToGrain(rt, probePause)) {
+		if e.inService() != nil {
+			continue
+		}
+		var err error
+		ended := make(chan struct{})
+		rt.Go(func() {
+			defer close(ended)
+			err = writeError(e.probe())
+		})
+		if !rt.Wait(ctx, ended, stalledAfter) && ctx.Err() == nil {
+			e.logger.Error("the disk has stopped answering, so its copies will be replaced unless it recovers", "for", stalledAfter)
+			e.stalled.Store(true)
+			rt.Wait(ctx, ended, task.Forever)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		unusable := err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, ErrFailed) && !disk.IsShortage(err)
+		wasUnusable, wasStalled := e.unusable.Swap(unusable), e.stalled.Swap(false)
+		if unusable && !wasUnusable {
+			e.logger.Error("the disk cannot be used, so its copies will be replaced unless it recovers", "error", err)
+		} else if !unusable && (wasUnusable || wasStalled) {
+			e.logger.Info("the disk works again")
+		}
+	}
+}
+
+// probe makes the calls that a copy needs. Its file has lost its name before anything waits for the device.
+func (e *Engine) probe() error {
+	created, err := e.dir.Create(probeName)
+	if err == nil {
+		err = created.Close()
+	} else if _, leftOver := e.dir.Stat(probeName); leftOver == nil {
+		err = nil
+	}
+	if err != nil {
+		return err
+	}
+	_, statErr := e.dir.Stat(probeName)
+	file, openErr := e.dir.Open(probeName)
+	if openErr == nil {
+		defer file.Close()
+	}
+	if err := errors.Join(statErr, openErr, e.dir.Remove(probeName)); err != nil {
+		return err
+	}
+	// Some file systems tell of a lack of space only in the fsync, which would take a full disk out of service.
+	if err := e.hasRoom(SpaceNormal); err != nil {
+		return err
+	}
+	content := []byte{1}
+	if _, err := file.WriteAt(content, 0); err != nil {
+		return err
+	}
+	if err := e.sync(file); err != nil {
+		return err
+	}
+	return readFully(file, content, 0)
+}
