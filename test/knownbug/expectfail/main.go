@@ -6,6 +6,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -16,6 +17,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -25,7 +27,7 @@ import (
 
 var (
 	limit    = flag.Duration("limit", 4*time.Minute, "the time for one test")
-	together = flag.Int("together", max(2, runtime.NumCPU()/2), "how many tests run at once, which bounds the memory")
+	together = flag.Int("together", max(2, runtime.NumCPU()*3/4), "how many tests run at once, which bounds the memory")
 	logs     = flag.String("logs", "", "a folder in which to keep each test's output")
 )
 
@@ -134,6 +136,7 @@ func run(ctx context.Context, work string, mark knownbug.Mark) (verdict string, 
 	}
 	exit := test.Wait()
 	_ = syscall.Kill(-test.Process.Pid, syscall.SIGKILL) // The group is empty unless the test left something behind.
+	killDetached("TMPDIR=" + temporary)
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return "", ctx.Err()
 	}
@@ -145,5 +148,18 @@ func run(ctx context.Context, work string, mark knownbug.Mark) (verdict string, 
 	if err != nil {
 		return "", err
 	}
-	return judge(string(output), exit)
+	return judge(os.DirFS(mark.Folder), string(output), exit)
+}
+
+// killDetached ends the processes that have inherited a test's own variable. "quarry node add" starts
+// its nodes outside the process group.
+func killDetached(variable string) {
+	environments, _ := filepath.Glob("/proc/[0-9]*/environ") // The pattern is valid.
+	for _, path := range environments {
+		environment, _ := os.ReadFile(path) // The process may have ended, or be another user's.
+		pid, err := strconv.Atoi(filepath.Base(filepath.Dir(path)))
+		if err == nil && bytes.Contains(environment, []byte(variable+"\x00")) {
+			_ = syscall.Kill(pid, syscall.SIGKILL)
+		}
+	}
 }

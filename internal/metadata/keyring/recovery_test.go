@@ -1,0 +1,34 @@
+package keyring
+
+import (
+	"errors"
+	"testing"
+
+	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/test/knownbug"
+)
+
+// A key is made after the backup, and so is lost by "quarry recover". The operator makes it anew through one
+// gateway, while another has had no request since.
+func TestAGatewayForgetsAKeyThatARecoveryLost(t *testing.T) {
+	knownbug.Open(t, "stale-keys-after-recovery")
+	play(t, func(_ *sim.Process, maker, other *Ring, way *link, lost *Key) {
+		way.roster = (&roster.Roster{}).Recover(timeline.Floor(1))
+		_, _ = maker.List(t.Context())
+		_, _ = maker.ByToken(t.Context(), secrets.AdminToken)
+		_, made, err := maker.Create(t.Context(), "", "name", Append, []string{"logs"})
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		_, _ = way.RefreshRoster(t.Context()) // As a heartbeat would.
+		if _, err := other.ByToken(t.Context(), made.Token()); err != nil {
+			t.Errorf("the other gateway has the newest roster, and answers the new key with: %v", err)
+		}
+		if _, err := other.ByToken(t.Context(), lost.Token()); !errors.Is(err, ErrUnknown) {
+			t.Errorf("it lets the lost key in, whose revocation gets: %v", maker.Revoke(t.Context(), "", lost.ID()))
+		}
+	})
+}

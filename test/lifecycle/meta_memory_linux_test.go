@@ -1,0 +1,42 @@
+package lifecycle_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/testcluster"
+)
+
+func TestAMetaNodeStaysUnderAGibibyteWithManyFiles(t *testing.T) {
+	knownbug.Open(t, "meta-node-passes-its-memory-bound")
+	if testing.Short() || testcluster.RaceDetector() {
+		t.Skip("it makes 650,000 files, and the race detector multiplies the memory")
+	}
+	cluster := start(t, testcluster.Options{Shards: 16, Gateways: 1})
+	bench := testcluster.Invoke(t, "--cluster", cluster.Dir, "bench", "attacks", "--attack", "listings,batch-flood",
+		"--files", "650000", "--duration", "35s", "--rate", "100", "--keep")
+	for ended, deadline := false, time.Now().Add(10*time.Minute); !ended && time.Now().Before(deadline); {
+		ended = bench.EndsWithin(time.Second)
+		for _, meta := range cluster.Role("meta") {
+			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", meta.PID()))
+			if err != nil {
+				t.Fatal(err)
+			}
+			var peakKiB int
+			_, peak, _ := strings.Cut(string(status), "VmHWM:")
+			if _, err := fmt.Sscan(peak, &peakKiB); err != nil {
+				t.Fatal(err)
+			}
+			if peakKiB > 1<<20 {
+				t.Fatalf("%s has taken %d MiB", meta.Name, peakKiB/kib)
+			}
+		}
+	}
+	if !bench.EndsWithin(0) || !strings.Contains(bench.Output(), "batch-flood") {
+		t.Fatalf("the attacks did not end: %s", bench.Output())
+	}
+}
