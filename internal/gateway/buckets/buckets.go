@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -33,11 +34,26 @@ type Service struct {
 	rt    task.Runtime
 	meta  *meta.Client
 	files *files.Service
+	// changes bounds the changes under way. Each holds a copy of the roster, and sends all rules to every shard.
+	changes *flow.Limit
 }
+
+const (
+	// A change weighs 1 for each changeUnitBytes of the roster and of its own rules, up to heaviestChange.
+	changeUnitBytes, heaviestChange = 16 << 10, 32
+	changeWait                      = 30 * time.Second
+)
 
 // NewService returns a Service that lists a bucket's contents through fileService.
 func NewService(rt task.Runtime, metadata *meta.Client, fileService *files.Service) *Service {
-	return &Service{rt, metadata, fileService}
+	changes := flow.NewLimit(rt, flow.Config{Capacity: 4 * heaviestChange, Queue: flow.Unbounded, Wait: changeWait})
+	return &Service{rt, metadata, fileService, changes}
+}
+
+// admit waits until there is room for a change that brings so many bytes of its own.
+func (s *Service) admit(ctx context.Context, bytes int) (flow.Claim, error) {
+	weight := min(1+(bytes+s.meta.Roster().SizeVT())/changeUnitBytes, heaviestChange)
+	return s.changes.Acquire(ctx, keyring.From(ctx).FlowKey(), int64(weight))
 }
 
 // Call is a request to change a bucket. One command to the root group decides it,
@@ -80,6 +96,11 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 			rule.Bucket = call.Bucket
 		}
 	}
+	permit, err := s.admit(ctx, put.SizeVT())
+	if err != nil {
+		return err
+	}
+	defer permit.Release()
 	receipt := keyring.NewReceipt(ctx, s.rt, fmt.Sprintf("put %s %d", call.Bucket, expected), call.IdempotencyKey, rpc.Marshal(put))
 	then, first, err := s.meta.ChangeRosterOnce(ctx, &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt})
 	switch {
@@ -120,6 +141,6 @@ func (s *Service) FindCached(ctx context.Context, bucket string) error {
 
 // List returns the names of all buckets, sorted. The caller must not change them.
 func (s *Service) List(ctx context.Context) ([]string, error) {
-	current, err := s.meta.RefreshRoster(ctx)
+	current, err := s.meta.RefreshRosterFor(ctx, keyring.From(ctx).FlowKey())
 	return current.GetBuckets(), err
 }

@@ -30,6 +30,11 @@ func (s *Service) Delete(ctx context.Context, call Call) error {
 	if call.Bucket == roster.DefaultBucket {
 		return fmt.Errorf("%w: the bucket %s always exists", files.ErrInvalid, call.Bucket)
 	}
+	permit, err := s.admit(ctx, 8*changeUnitBytes) // It may have many uploads to list and discard.
+	if err != nil {
+		return err
+	}
+	defer permit.Release()
 	command := &roster.Command{Receipt: keyring.NewReceipt(ctx, s.rt, "delete "+call.Bucket, call.IdempotencyKey, nil)}
 	command.Receipt.Note = binary.LittleEndian.AppendUint64(nil, s.rt.Random()) // Tells this attempt from others.
 	intent, uploads, obstacle := s.prepareDelete(ctx, call.Bucket)

@@ -19,6 +19,15 @@ func (s *Service) Rules(ctx context.Context, bucket string) ([]*entry.Rule, erro
 	return current.GetRuleSet().In(bucket), err
 }
 
+// RulesBytes is about the memory of some rules and of a document that is made of them, in
+// which a byte of a name or a prefix may be escaped as six.
+func RulesBytes(rules []*entry.Rule) (bytes int64) {
+	for _, rule := range rules {
+		bytes += int64(768 + 8*(len(rule.Name)+len(rule.Prefix)))
+	}
+	return bytes
+}
+
 // announceRules hands the rules to every shard. One that this misses gets them from its reclaimer.
 func (s *Service) announceRules(ctx context.Context, current *roster.Roster) error {
 	if current.RuleSet == nil {

@@ -77,7 +77,12 @@ func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64,
 	if err != nil {
 		return nil, err
 	}
-	if err := memory.claim.Grow(ctx, int64(len(appends))*batchedAppendBytes); err != nil {
+	// The appends have their own copies of all in the body that is not their data.
+	decodedBytes := len(data)
+	for i := range appends {
+		decodedBytes += batchedAppendBytes - len(appends[i].Data)
+	}
+	if err := memory.claim.Grow(ctx, int64(decodedBytes)); err != nil {
 		return nil, err
 	}
 	return s.appendAll(ctx, appends), nil

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -95,10 +96,20 @@ func (s *Service) check(ctx context.Context, request *Request) error {
 			return err
 		}
 	}
-	if err := checkTags(keyring.From(ctx), request.Conditions); err != nil {
+	if err := cmp.Or(checkConditionBytes(request), checkTags(keyring.From(ctx), request.Conditions)); err != nil {
 		return err
 	}
 	return s.checkName(ctx, request.Name)
+}
+
+// maxConditionBytes has room for over 200 ETags. Conditions go into the log of every replica of a shard.
+const maxConditionBytes = 8 << 10
+
+func checkConditionBytes(request *Request) error {
+	if request.Conditions.SizeVT()+request.DestinationConditions.SizeVT() > maxConditionBytes {
+		return fmt.Errorf("%w: the conditions of a write have at most %d bytes", ErrInvalid, maxConditionBytes)
+	}
+	return nil
 }
 
 // checkTags keeps a key that may not read from testing guesses of a file's content

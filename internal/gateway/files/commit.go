@@ -40,6 +40,17 @@ func (w *write) command(writer uint64) *catalog.Command {
 	}}}
 }
 
+// commandBytes is about the length of its command, as far as its sender chooses that.
+func (w *write) commandBytes() int {
+	const bookkeepingBytes = 256
+	r := w.request
+	bytes := bookkeepingBytes + len(r.Name) + len(r.Destination) + r.Conditions.SizeVT() + w.attributes.SizeVT()
+	for _, field := range r.Fields {
+		bytes += field.SizeVT()
+	}
+	return bytes
+}
+
 // take returns the result of a command that could have made the change.
 func (w *write) take(reply commitReply) (*catalog.Result, error) {
 	w.uncertain = w.uncertain || reply.Uncertain
@@ -69,7 +80,7 @@ func (c *committer) attempt(ctx context.Context, w *write) (*catalog.Result, err
 	shard, weight := c.shardOf(w.route.target), changeWeight(w.request.Verb)
 	staged := len(w.body.small) > 0 && w.body.written == nil
 	if !staged || weight > 1 {
-		permit, err := c.changes[shard].Acquire(ctx, w.request.sender.FlowKey(), weight)
+		permit, err := c.changes[shard].Acquire(ctx, w.request.sender.FlowKey(), weight+lengthWeight(w.commandBytes()))
 		if err != nil {
 			return nil, err
 		}

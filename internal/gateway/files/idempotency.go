@@ -83,7 +83,13 @@ func (s *Service) FirstChoice(ctx context.Context, name, question, idempotencyKe
 	// No append has a destination, so no write has this key.
 	key := s.hashKey(&Request{Name: name, Destination: question, IdempotencyKey: idempotencyKey, sender: keyring.From(ctx)})
 	remember := &catalog.Command{Kind: &catalog.Command_Remember{Remember: &catalog.Remember{Key: key, Note: choice}}}
-	result, err := s.meta.Do(ctx, entry.ShardOfName(name, s.meta.Shards()), remember)
+	shard := entry.ShardOfName(name, s.meta.Shards())
+	permit, err := s.committer.changes[shard].Acquire(ctx, flowKeyOf(ctx), 1+lengthWeight(len(choice)))
+	if err != nil {
+		return "", err
+	}
+	defer permit.Release()
+	result, err := s.meta.Do(ctx, shard, remember)
 	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
 		err = refusal(result)
 	}

@@ -33,9 +33,9 @@ func (ro *router) checkBucket(ctx context.Context, bucket string) error {
 
 // RosterWith fetches the newest roster, and returns ErrNoSuchBucket if a bucket is not in it.
 func RosterWith(ctx context.Context, metadata *meta.Client, bucket string) (*roster.Roster, error) {
-	current, err := metadata.RefreshRoster(ctx)
+	current, err := metadata.RefreshRosterFor(ctx, flowKeyOf(ctx))
 	if err == nil && !current.HasBucket(bucket) {
-		err = fmt.Errorf("%w: %q", ErrNoSuchBucket, bucket)
+		err = fmt.Errorf("%w: %.80q", ErrNoSuchBucket, bucket)
 	}
 	return current, err
 }

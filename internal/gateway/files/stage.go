@@ -73,14 +73,10 @@ func (w stagedWrite) finish(reply commitReply) {
 // stageAndCommit writes small bodies to a staging slab, and makes one attempt to
 // commit them. It leaves each write its reply.
 func (s *stager) stageAndCommit(writes ...*write) {
-	const bookkeepingBytes = 256
 	bytes, commandBytes := 0, 0
 	for _, w := range writes {
 		bytes += len(w.body.small)
-		commandBytes += bookkeepingBytes + len(w.request.Name) + w.request.Conditions.SizeVT() + w.attributes.SizeVT()
-		for _, field := range w.request.Fields {
-			commandBytes += field.SizeVT()
-		}
+		commandBytes += w.commandBytes()
 	}
 	// This one limit protects two queues: the batcher's, and a shard's. The shard's is an eighth
 	// as long, so commands count eightfold. A medium write's bytes are bounded by its memory.

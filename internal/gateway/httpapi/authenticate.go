@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -15,7 +16,7 @@ func (x *exchange) authenticate() (err error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return problem.New(http.StatusUnauthorized, "unauthorized", "send Authorization: Bearer TOKEN, with a token from cluster.json or quarry key create")
 	}
-	if x.caller, err = x.Keys.ByToken(x.ctx, token); err != nil {
+	if x.caller, err = x.Keys.ByToken(httpserver.UntilClosed(x.r), token); err != nil {
 		return err
 	}
 	x.ctx = keyring.With(x.ctx, x.caller)

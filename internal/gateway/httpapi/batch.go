@@ -8,10 +8,15 @@ import (
 
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/gateway/problem"
 )
 
-// batchResultBytes is about the memory that the result of one append takes, with its JSON.
-const batchResultBytes = 512
+const (
+	// batchResultBytes is about the memory that the result of one append takes, with its JSON.
+	batchResultBytes = 512
+	// batchMessageBytes keeps a refusal about as short as any other result.
+	batchMessageBytes = 160
+)
 
 // batchResult is the status and headers, or the error, that a single append would get.
 type batchResult struct {
@@ -68,7 +73,7 @@ func (x *exchange) appendBatch(body io.Reader, length int64) error {
 func resultOf(a files.Appended) batchResult {
 	if a.Err != nil {
 		p := problemOf(a.Err)
-		return batchResult{Status: p.Status, Code: p.Code, Message: p.Message}
+		return batchResult{Status: p.Status, Code: p.Code, Message: problem.Shorten(p.Message, batchMessageBytes)}
 	}
 	info := a.Info
 	landed := &landing{

@@ -1,12 +1,17 @@
 package httpapi
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 )
 
 // maxBucketBytes has room for the most rules, with the longest prefixes.
@@ -14,7 +19,32 @@ const maxBucketBytes = 4 << 20
 
 type bucketJSON struct {
 	// Rules are left as they are if a request has none, and removed by an empty list.
-	Rules []ruleJSON `json:"rules"`
+	Rules ruleList `json:"rules"`
+}
+
+type ruleList []ruleJSON
+
+// UnmarshalJSON counts the rules as it decodes them, since three bytes of a body make one.
+func (l *ruleList) UnmarshalJSON(text []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	switch first, err := decoder.Token(); {
+	case err != nil || first == nil:
+		return err
+	case first != json.Delim('['):
+		return errors.New("the rules must be a list")
+	}
+	for *l = (ruleList{}); decoder.More(); {
+		if len(*l) == entry.MaxRules {
+			return fmt.Errorf("all buckets together have at most %d rules", entry.MaxRules)
+		}
+		var rule ruleJSON
+		if err := decoder.Decode(&rule); err != nil {
+			return err
+		}
+		*l = append(*l, rule)
+	}
+	return nil
 }
 
 type ruleJSON struct {
@@ -46,6 +76,9 @@ func (x *exchange) putBucket() error {
 	if settings.Rules == nil {
 		rules = nil
 	}
+	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)); err != nil {
+		return err
+	}
 	key, _ := x.header(keyHeader)
 	return x.Buckets.Put(x.ctx, buckets.Call{Bucket: x.name, IdempotencyKey: key}, rules)
 }
@@ -53,6 +86,9 @@ func (x *exchange) putBucket() error {
 func (x *exchange) getBucket() error {
 	rules, err := x.Buckets.Rules(x.ctx, x.name)
 	if err != nil {
+		return err
+	}
+	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)); err != nil {
 		return err
 	}
 	settings := bucketJSON{Rules: make([]ruleJSON, len(rules))}

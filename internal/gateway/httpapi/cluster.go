@@ -1,13 +1,11 @@
 package httpapi
 
-import "net/http"
-
 func (x *exchange) listNodes() error {
 	list, err := x.Members.List(x.ctx)
 	if err != nil {
 		return err
 	}
-	return x.answerJSON(http.StatusOK, list)
+	return x.answerReport(list)
 }
 
 func (x *exchange) drainNode() error   { return x.Members.Drain(x.ctx, x.name) }
@@ -25,15 +23,26 @@ func (x *exchange) setReplicas() error {
 }
 
 func (x *exchange) status() error {
-	return x.answerJSON(http.StatusOK, x.Inspector.Status(x.ctx))
+	turn, err := x.statuses.Acquire(x.ctx, x.caller.FlowKey(), 1)
+	if err != nil {
+		return err
+	}
+	status := x.Inspector.Status(x.ctx)
+	turn.Release()
+	return x.answerReport(status)
 }
 
 func (x *exchange) fsck() error {
+	turn, err := x.fscks.Acquire(x.ctx, x.caller.FlowKey(), 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
 	result, err := x.Inspector.Fsck(x.ctx)
 	if err != nil {
 		return err
 	}
-	return x.answerJSON(http.StatusOK, result)
+	return x.answerReport(result)
 }
 
 func (x *exchange) pauseRepacking() error  { return x.Repacker.Pause(x.ctx) }

@@ -58,7 +58,7 @@ func (f fields) expiry() (expiry *entry.Expiry, err error) {
 	case hasAt:
 		moment, err := time.Parse(time.RFC3339Nano, strings.ToUpper(at))
 		if err != nil || !moment.Before(time.Unix(0, entry.LatestExpiry)) {
-			return nil, invalid("Quarry-Expires-At must be an RFC 3339 time before the year 2200, not %q", at)
+			return nil, invalid("Quarry-Expires-At must be an RFC 3339 time before the year 2200, not %.80q", at)
 		}
 		if moment.Unix() < 1 {
 			moment = time.Unix(1, 0) // As long past as any.
@@ -71,7 +71,7 @@ func (f fields) expiry() (expiry *entry.Expiry, err error) {
 	}
 	seconds, err := strconv.ParseFloat(ttl, 64)
 	if err != nil || strings.Trim(ttl, "0123456789.") != "" || seconds > entry.MaxTTL.Seconds() {
-		return nil, invalid("Quarry-TTL must be none, or seconds up to a hundred years, not %q", ttl)
+		return nil, invalid("Quarry-TTL must be none, or seconds up to a hundred years, not %.80q", ttl)
 	}
 	whole, fraction := math.Modf(seconds)
 	expiry = &entry.Expiry{Ttl: int64(whole)*int64(time.Second) + int64(math.Ceil(fraction*float64(time.Second)))}

@@ -13,6 +13,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
@@ -35,11 +36,17 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-type handler struct{ Config }
+// A status holds a report of each node while it is made, and an fsck a number for each slab.
+const statusesAtOnce, fscksAtOnce = 64, 4
+
+type handler struct {
+	Config
+	statuses, fscks *flow.Limit
+}
 
 // New returns the handler of everything under /v1/.
 func New(c Config) http.Handler {
-	return &handler{Config: c}
+	return &handler{Config: c, statuses: flow.NewSemaphore(task.System(), statusesAtOnce), fscks: flow.NewSemaphore(task.System(), fscksAtOnce)}
 }
 
 // exchange is one request and its answer.

@@ -5,18 +5,50 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
+
+	"fernhill.example/quarry/internal/gateway/httpserver"
 )
+
+const (
+	// jsonFactor is how much memory a byte of a body can take while it is buffered and decoded.
+	jsonFactor = 8
+	// A body or a report as short as these fits into what any request counts for. So the
+	// operator's usual requests need no more room than they were admitted with.
+	shortJSONBytes, shortReportBytes = 2 << 10, 16 << 10
+)
+
+// chargedBody charges a request for its body as the bytes arrive.
+type chargedBody struct {
+	request *http.Request
+	from    io.Reader
+	read    int64
+	// refusal is set once there was no room for them.
+	refusal error
+}
+
+func (b *chargedBody) Read(buffer []byte) (int, error) {
+	count, err := b.from.Read(buffer)
+	if b.read += int64(count); b.read > shortJSONBytes {
+		b.refusal = cmp.Or(b.refusal, httpserver.Reserve(b.request, jsonFactor*int64(count)))
+	}
+	if b.refusal != nil {
+		return 0, b.refusal
+	}
+	return count, err
+}
 
 // readJSON leaves the value as it is if there is no body. It refuses all that it would
 // not heed: a misspelt "buckets" must not make a key for all of them.
 func (x *exchange) readJSON(value any, mostBytes int64) error {
-	decoder := json.NewDecoder(io.LimitReader(x.r.Body, mostBytes))
+	body := &chargedBody{request: x.r, from: http.MaxBytesReader(nil, x.r.Body, mostBytes)}
+	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil && !errors.Is(err, io.EOF) {
-		return cmp.Or(x.caller.Revocation(), invalid("the body cannot be read: %v", err))
+		return cmp.Or(x.caller.Revocation(), body.refusal, invalid("the body cannot be read: %v", err))
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return invalid("the body must be one JSON value")
+		return cmp.Or(body.refusal, invalid("the body must be one JSON value"))
 	}
 	return x.caller.Check(x.ctx) // A body can be kept open past a revocation.
 }
@@ -26,4 +58,19 @@ func (x *exchange) answerJSON(status int, value any) error {
 	x.w.WriteHeader(status)
 	x.answering = true
 	return json.NewEncoder(x.w).Encode(value)
+}
+
+// answerReport is answerJSON for what grows with the cluster. It may refuse, so the request must have changed nothing.
+func (x *exchange) answerReport(value any) error {
+	text, err := json.Marshal(value)
+	if err == nil && len(text) > shortReportBytes {
+		err = httpserver.Reserve(x.r, int64(len(text)))
+	}
+	if err != nil {
+		return err
+	}
+	x.w.Header().Set("Content-Type", "application/json")
+	x.answering = true
+	_, err = x.w.Write(append(text, '\n'))
+	return err
 }

@@ -61,7 +61,7 @@ func (x *exchange) listKeys() error {
 	for i, record := range records {
 		keys[i] = listKey(record)
 	}
-	return x.answerJSON(http.StatusOK, map[string][]listedKey{"keys": keys})
+	return x.answerReport(map[string][]listedKey{"keys": keys})
 }
 
 func (x *exchange) revokeKey() error {

@@ -32,5 +32,5 @@ func (x *exchange) records() error {
 	records, current := x.Members.Records(x.ctx)
 	records.Keys = x.Keys.ClusterTokens(current)
 	x.w.Header().Set("Cache-Control", "no-store")
-	return x.answerJSON(http.StatusOK, records)
+	return x.answerReport(records)
 }

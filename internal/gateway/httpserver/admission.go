@@ -78,6 +78,15 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 	return nil
 }
 
+// UntilClosed returns a context for what a request waits for before it is admitted. It ends when
+// the server closes the connection, as to make room, after which no limit counts the request.
+func UntilClosed(r *http.Request) context.Context {
+	if s := sessionOf(r); s != nil {
+		return s.conn.open
+	}
+	return r.Context()
+}
+
 // Reserve charges a request for memory that it will hold while its client takes the
 // answer, or fails with flow.ErrOverloaded.
 func Reserve(r *http.Request, bytes int64) error {

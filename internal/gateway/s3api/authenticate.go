@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -38,7 +39,7 @@ func (x *exchange) authenticate() (err error) {
 	if err != nil {
 		return err
 	}
-	if x.caller, err = x.Keys.ByAccessKey(x.ctx, x.signature.accessKey); err != nil {
+	if x.caller, err = x.Keys.ByAccessKey(httpserver.UntilClosed(x.r), x.signature.accessKey); err != nil {
 		return err
 	}
 	if err := x.signature.verify(x.r, x.query, x.caller.Secret()); err != nil {
@@ -111,8 +112,23 @@ func (s *signature) complete(code, credential, headers string) error {
 		return badRequest(code, "the credential must be KEY/DAY/REGION/s3/aws4_request, with the request's day")
 	case s.last == "" || !slices.Contains(s.headers, "host"):
 		return badRequest(code, "a signature is needed, and must cover the host")
+	case hasRepeats(headers):
+		return badRequest(code, "a signature names each header once")
 	}
 	return nil
+}
+
+// hasRepeats reports whether a list names a header twice, in any case. The text that is signed has a
+// header's value each time that it is named, so it could be thousands of times as long as the request.
+func hasRepeats(headers string) bool {
+	seen := map[string]bool{}
+	for name := range strings.SplitSeq(strings.ToLower(headers), ";") {
+		if seen[name] {
+			return true
+		}
+		seen[name] = true
+	}
+	return false
 }
 
 // checkAllSigned keeps whoever holds a presigned put from making it a copy of something else.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -58,6 +59,9 @@ func emptySetting(root string) func(*exchange) error {
 	}
 }
 
+// listedBucketBytes is about the memory of a bucket in an answer.
+const listedBucketBytes = 128
+
 func (x *exchange) listBuckets() error {
 	limit, err := x.number("max-buckets", roster.MaxBuckets)
 	if err != nil || limit < 1 || limit > roster.MaxBuckets {
@@ -82,6 +86,9 @@ func (x *exchange) listBuckets() error {
 		if len(*listed) == int(limit) {
 			result.ContinuationToken = (*listed)[limit-1].Name
 			break
+		}
+		if err := httpserver.Reserve(x.r, listedBucketBytes); err != nil {
+			return err
 		}
 		*listed = append(*listed, bucket{name, timestamp(0)}) // Clients need a date, and Quarry keeps none.
 	}

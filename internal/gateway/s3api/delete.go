@@ -1,11 +1,14 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"fernhill.example/quarry/internal/gateway/httpheader"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -13,6 +16,10 @@ import (
 const (
 	maxDeletions      = 1000
 	parallelDeletions = 64
+	// maxETagBytes bounds an object's ETag before it is parsed, as each comma in it makes a tag.
+	maxETagBytes = 512
+	// deletionBytes is about the memory of a deletion that is under way, and outcomeBytes that of one that is over.
+	deletionBytes, outcomeBytes = 16 << 10, 256
 )
 
 // remove succeeds on a name that is free, unless an ETag was expected of it.
@@ -58,12 +65,15 @@ func (x *exchange) deleteMany() error {
 	if err := x.Buckets.Find(x.ctx, x.bucket); err != nil {
 		return err
 	}
+	if err := httpserver.Reserve(x.r, int64(min(len(request.Object), parallelDeletions)*deletionBytes+len(request.Object)*outcomeBytes)); err != nil {
+		return err
+	}
 	errs := make([]error, len(request.Object))
 	var deletions errgroup.Group
 	deletions.SetLimit(parallelDeletions)
 	for i, object := range request.Object {
 		deletions.Go(func() error {
-			if errs[i] = object.Unknown.refuse(); errs[i] == nil {
+			if errs[i] = cmp.Or(object.Unknown.refuse(), checkETag(object.ETag)); errs[i] == nil {
 				errs[i] = x.remove(object.Key, &catalog.Conditions{Match: httpheader.ParseTags(object.ETag), Size: object.Size})
 			}
 			return nil
@@ -84,4 +94,11 @@ func (x *exchange) deleteMany() error {
 		}
 	}
 	return x.answerDocument("DeleteResult", result)
+}
+
+func checkETag(values []string) error {
+	if len(strings.Join(values, ",")) > maxETagBytes {
+		return invalidArgument("an object's ETag has at most %d bytes", maxETagBytes)
+	}
+	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 )
 
@@ -126,6 +128,9 @@ func (x *exchange) getLifecycle() error {
 	rules, err := x.Buckets.Rules(x.ctx, x.bucket)
 	if err != nil || len(rules) == 0 {
 		return cmp.Or(err, problem.New(http.StatusNotFound, "NoSuchLifecycleConfiguration", "the bucket has no rules"))
+	}
+	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)); err != nil {
+		return err
 	}
 	var document lifecycle
 	for _, rule := range rules {

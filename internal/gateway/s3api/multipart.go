@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -131,6 +132,9 @@ func (x *exchange) abortUpload() error {
 	return nil
 }
 
+// listedPartBytes is about the memory of a part, and of its place in an answer.
+const listedPartBytes = 1 << 10
+
 func (x *exchange) listParts() error {
 	after, err := x.number("part-number-marker", 0)
 	limit, limitErr := x.number("max-parts", maxPage)
@@ -140,6 +144,9 @@ func (x *exchange) listParts() error {
 	limit = min(limit, maxPage)
 	upload, err := x.Files.FindUpload(x.ctx, x.name(), x.uploadID(), after, int(limit)+1)
 	if err != nil {
+		return err
+	}
+	if err := httpserver.Reserve(x.r, int64(len(upload.Parts))*listedPartBytes); err != nil {
 		return err
 	}
 	type part struct {

@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -64,6 +66,8 @@ func (x *exchange) completeUpload() error {
 	}
 	whole := &catalog.Assembly{Parts: chosen}
 	upload, err := x.Files.FindUpload(x.ctx, x.name(), x.uploadID(), 0, catalog.MaxParts)
+	// Whatever is kept of the upload keeps the shard's whole answer in memory.
+	err = cmp.Or(err, httpserver.Reserve(x.r, int64(len(upload.Parts))*listedPartBytes/4))
 	var parts []*catalog.Part
 	if err == nil {
 		parts, err = x.describeWhole(whole, upload, c)
@@ -72,7 +76,7 @@ func (x *exchange) completeUpload() error {
 	if err != nil && !errors.Is(err, files.ErrNoSuchUpload) {
 		return err
 	}
-	asked, request := x.conditions(""), files.Request{Name: x.name(), IdempotencyKey: fmt.Sprint(c.Part)}
+	asked, request := x.conditions(""), files.Request{Name: x.name(), IdempotencyKey: completionKey(chosen)}
 	if request.Conditions, err = guardOriginal(parts, asked); err != nil {
 		return err
 	}
@@ -90,6 +94,15 @@ func (x *exchange) completeUpload() error {
 	_, checksum := checksumOf(whole.Attributes)
 	result.ChecksumType = checksumType(checksum)
 	return x.answerDocument("CompleteMultipartUploadResult", result)
+}
+
+// completionKey is the idempotency key of all attempts to complete an upload with these parts.
+func completionKey(chosen []*catalog.ChosenPart) string {
+	sum := sha256.New()
+	for _, part := range chosen {
+		_, _ = fmt.Fprintf(sum, "%d %d %s", part.Number, len(part.Tag), part.Tag) // A hash takes all.
+	}
+	return hex.EncodeToString(sum.Sum(nil))
 }
 
 func (x *exchange) location() string {

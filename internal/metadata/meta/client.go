@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
@@ -57,6 +58,8 @@ type Client struct {
 	// informed is closed once the root group has answered.
 	informed     chan struct{}
 	informedOnce sync.Once
+	// refreshes bounds the calls of RefreshRosterFor that are under way.
+	refreshes *flow.Limit
 }
 
 type groupClient struct {
@@ -78,6 +81,7 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), outliers: health.NewOutliers()}
 	c.breakers = health.NewBreakers[uint64](rt, avoidFor, avoidFor)
 	c.informed, c.successorWaits = make(chan struct{}), task.NewJobs[uint64](rt)
+	c.refreshes = flow.NewLimit(rt, flow.Config{Capacity: refreshesAtOnce, Queue: flow.Unbounded, Wait: retryTimeout})
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
 		g := &c.groups[shard]

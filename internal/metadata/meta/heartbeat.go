@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
@@ -27,6 +28,19 @@ func (c *Client) Heartbeat(ctx context.Context, describe func() *roster.Node) {
 func (c *Client) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
 	err := c.fetchRoster(ctx, nil)
 	return c.Roster(), err
+}
+
+const refreshesAtOnce = 64
+
+// RefreshRosterFor is RefreshRoster for an access key's request. Those take turns,
+// since each may be answered with a copy of all buckets, rules and keys.
+func (c *Client) RefreshRosterFor(ctx context.Context, key flow.Key) (*roster.Roster, error) {
+	turn, err := c.refreshes.Acquire(ctx, key, 1)
+	if err != nil {
+		return c.Roster(), unavailable(roster.RootGroup)
+	}
+	defer turn.Release()
+	return c.RefreshRoster(ctx)
 }
 
 func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {

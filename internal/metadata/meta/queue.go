@@ -82,6 +82,8 @@ func (q *queue[Request, T]) serve(c *Client, shard uint32, limits queueLimits) {
 
 // add does not block. It calls done once and in bounded time, provided that its caller then calls take.
 func (q *queue[Request, T]) add(ctx context.Context, requests []Request, weight int, done func(Reply[T])) {
+	// No caller fills the queue alone, or one long batch of appends would have all others refused while it waits.
+	weight = min(weight, q.limits.queueWeight/2)
 	w := waiter[Request, T]{ctx, q.client.rt.Elapsed(), requests, weight, done}
 	q.mu.Lock()
 	allowed := longestWait

@@ -1,0 +1,17 @@
+# One short CompleteMultipartUpload could take gigabytes
+
+**How it showed.** An independent review sent a completion of 140 KB, with a long `xmlns` and 10,000 empty elements. The gateway
+took 2.8 GiB.
+
+**Cause.** The idempotency key was the decoded document as `fmt` prints it. That repeats the namespace for each element, although
+the decoder, and so the charge, has it only once.
+
+**Fix.** The key is a hash of the parts' numbers and bare tags. Relatives are now charged to the key's share of `requests`: the
+parts that a completion or a listing of parts has fetched, a listing of buckets, and the goroutines and results of a batch delete.
+
+**Tests.** `TestACompletionInALongNamespaceTakesLittleMemory` in test/attacks.
+
+**Cost.** One key may have about 300 large batch deletes in progress at a gateway; more get `SlowDown`.
+
+**What remains.** A document is charged 96 bytes for each element, and an empty lifecycle rule takes about twice that until it is
+refused. Only four documents are decoded at once, so that is bounded.
