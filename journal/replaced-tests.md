@@ -429,3 +429,12 @@ From bbadd92 to 781df11, read by someone who made none of them. No limit, timing
   still require `ErrUnknownOutcome`. The second, and `TestARefusalAfterSilenceDoesNotPassForARefusal`, require that `errors.As` finds the code and `errors.Is` does not.
 - Two cases of `TestAShipperOutlastsItsIdempotencyKeys` required that a Shipper take bytes in the file for its own, which is
   [shipper-takes-others-bytes-for-its-own](bugs/shipper-takes-others-bytes-for-its-own.md). They now require the exact content with the second copy, and `Repeated`.
+
+## Tests that required a request with two meanings to be guessed
+
+- `TestRenameSourceIsFirstOfAllAKey` required the guess that is the cause of [rename-source-is-guessed](bugs/rename-source-is-guessed.md).
+  `TestRenameSourceWithoutASlashIsAlwaysAKey` has the same steps and checks. It requires `NoSuchKey` where the guess was, and then goes on with `/bucket/key`.
+  The test of a rename's conditions spells its source with the first slash, and is otherwise unchanged.
+- The tests' helpers send a space in a query as `%20`, because [a bare plus is refused](bugs/plus-in-a-query-means-space.md).
+- One seed of `FuzzServesAsNetHTTPDoes` required that a request with both `Content-Length` and `Transfer-Encoding` be served, and its connection kept, as net/http
+  does and RFC 9112 forbids. `TestABodyWhoseEndIsInDoubtIsRefused` sends the same bytes, and requires that neither it nor the next request is served.

@@ -22,7 +22,8 @@ workload repeats an append with its condition but without its expiry. So a recei
 
 **`x-amz-rename-source: logs/a`** in the bucket `logs` is now the key `logs/a` if that exists, and `a` otherwise. Always taking the key would be
 simpler, but the other spelling is documented and in use. Looking first has a trap: a retry finds `logs/a` gone, and moves `a` over it. So the choice is
-recorded under the request's token. A person who runs the same command twice has no such protection.
+recorded under the request's token. A person who ran the same command twice had no such protection, so the second spelling
+was [dropped later](bugs/rename-source-is-guessed.md).
 
 **A lifecycle** has only days from the last change, so getting and putting one changed an hour from creation into a day. Keeping any existing rule
 whose rounded form comes back was rejected, because someone who really asks for a day would silently keep the hour, and lose files. The exact settings travel in

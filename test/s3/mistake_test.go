@@ -13,7 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
-func TestRenameSourceIsFirstOfAllAKey(t *testing.T) {
+func TestRenameSourceWithoutASlashIsAlwaysAKey(t *testing.T) {
 	b := newBucket(t)
 	nested := *b.name + "/a"
 	b.put("a", []byte("top"))
@@ -25,7 +25,12 @@ func TestRenameSourceIsFirstOfAllAKey(t *testing.T) {
 		b.want("a", []byte("top"))
 	}
 
-	input.ClientToken = new("second")
+	input.ClientToken = new("second") // So must the same command, run again.
+	b.refused("NoSuchKey")(b.RenameObject(t.Context(), input))
+	b.want("moved", []byte("nested"))
+	b.want("a", []byte("top"))
+
+	input.RenameSource = new("/" + nested)
 	must(b.RenameObject(t.Context(), input))(t)
 	b.put(nested, []byte("newer"))
 	must(b.RenameObject(t.Context(), input))(t)

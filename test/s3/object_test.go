@@ -140,7 +140,7 @@ func TestRename(t *testing.T) {
 	}
 	b.want("b", []byte("two"))
 	input := &s3.RenameObjectInput{
-		Bucket: b.name, Key: new("b"), RenameSource: new(*b.name + "/a"), DestinationIfMatch: taken.ETag, SourceIfMatch: source.ETag, ClientToken: new("once"),
+		Bucket: b.name, Key: new("b"), RenameSource: new("/" + *b.name + "/a"), DestinationIfMatch: taken.ETag, SourceIfMatch: source.ETag, ClientToken: new("once"),
 	}
 	must(b.RenameObject(t.Context(), input))(t)
 	must(b.via(1).RenameObject(t.Context(), input))(t)

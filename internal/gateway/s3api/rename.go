@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/url"
 	"strings"
 	"unicode/utf8"
@@ -16,7 +17,7 @@ import (
 func (x *exchange) rename() error {
 	request := x.request(catalog.Verb_VERB_RENAME)
 	request.IdempotencyKey = cmp.Or(x.header("X-Amz-Client-Token"), request.IdempotencyKey)
-	source, err := x.renameSource(request.IdempotencyKey)
+	source, err := x.renameSource()
 	if err != nil {
 		return err
 	}
@@ -26,12 +27,15 @@ func (x *exchange) rename() error {
 	request.Name, request.Destination = source, x.name()
 	request.Conditions, request.DestinationConditions = x.conditions("x-amz-rename-source-"), x.conditions("")
 	_, err = x.Files.Change(x.ctx, request)
+	if errors.Is(err, files.ErrNotFound) && strings.HasPrefix(source, x.bucket+"/"+x.bucket+"/") {
+		return fmt.Errorf("%w: a source is a key of this bucket, or /bucket/key with a first slash", err)
+	}
 	return err
 }
 
-// renameSource takes /bucket/key, or else a key of this bucket. Some clients write
-// bucket/key, which is understood only if no object has that as its key.
-func (x *exchange) renameSource(idempotencyKey string) (string, error) {
+// renameSource takes /bucket/key, or else a key of this bucket. What it means must not depend
+// on which objects exist, or a rename that is run twice would move two of them.
+func (x *exchange) renameSource() (string, error) {
 	given, err := url.PathUnescape(x.header("X-Amz-Rename-Source"))
 	if err != nil || !utf8.ValidString(given) {
 		return "", invalidArgument("x-amz-rename-source is not URL-encoded UTF-8")
@@ -39,16 +43,5 @@ func (x *exchange) renameSource(idempotencyKey string) (string, error) {
 	if name, absolute := strings.CutPrefix(given, "/"); absolute {
 		return name, nil
 	}
-	name := x.bucket + "/" + given
-	if entry.BucketOf(given) != x.bucket || given == x.bucket {
-		return name, nil
-	}
-	switch _, err := x.Files.Stat(x.ctx, name); {
-	case errors.Is(err, files.ErrNotFound), errors.Is(err, files.ErrLongKey) && len(given) <= len(x.bucket)+1+files.MaxKeyBytes:
-		name = given
-	case err != nil:
-		return "", err
-	}
-	// A retry finds the first attempt's source gone, and must not go on to the other one.
-	return x.Files.FirstChoice(x.ctx, x.name(), "the source "+given, idempotencyKey, name)
+	return x.bucket + "/" + given, nil
 }

@@ -1,0 +1,12 @@
+# An S3 rename that was run twice moved an unrelated object over the first
+
+**How it showed.** The bucket `logs` had the keys `logs/a` and `a`. A rename with the source `logs/a` moved the first. Run again, it moved `a` over it, and answered 200.
+
+**Cause.** If no object had the source as its key, the gateway took it for `bucket/key`. So the request's meaning depended on what existed.
+
+**Fix.** A source without a first slash is always a key of the request's bucket. That was already its first meaning, so no request moves another object than before:
+those that relied on the guess now get `NoSuchKey`, with a message that says what to write.
+
+**Tests.** `TestRenameSourceWithoutASlashIsAlwaysAKey` in test/s3. It [replaces](../replaced-tests.md) a test that expected the guess.
+
+**Cost.** A client that wrote `bucket/key` must write `/bucket/key` or `key`.
