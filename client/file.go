@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
-	"net/url"
 )
 
 // File is a name in a cluster, whether or not a file has it.
@@ -33,12 +32,12 @@ func (f File) Delete(ctx context.Context, options ...WriteOption) error {
 // Link gives the file a second name, which must be free. Content, expiry and
 // tier belong to the file, and so to all of its names.
 func (f File) Link(ctx context.Context, name File, options ...WriteOption) (Info, error) {
-	return f.describe(ctx, f.change(http.MethodPost, "link="+url.QueryEscape(name.String()), options))
+	return f.describe(ctx, f.change(http.MethodPost, "link="+escape(name.String()), options))
 }
 
 // Rename moves the name atomically, over any file of the new name unless [IfAbsent].
 func (f File) Rename(ctx context.Context, name File, options ...WriteOption) (Info, error) {
-	return f.describe(ctx, f.change(http.MethodPost, "rename="+url.QueryEscape(name.String()), options))
+	return f.describe(ctx, f.change(http.MethodPost, "rename="+escape(name.String()), options))
 }
 
 // SetExpiry fails with [ErrExpiryInPast] if the file would be gone at once.

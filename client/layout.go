@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net/http"
-	"net/url"
 	"time"
 )
 
@@ -49,7 +48,7 @@ func (f File) Layout(ctx context.Context) (Layout, error) {
 
 // SetTier sets the tier. The bytes follow in the background.
 func (f File) SetTier(ctx context.Context, tier Tier, options ...WriteOption) (Info, error) {
-	return f.describe(ctx, f.change(http.MethodPost, "tier="+url.QueryEscape(string(tier)), options))
+	return f.describe(ctx, f.change(http.MethodPost, "tier="+escape(string(tier)), options))
 }
 
 // Repack merges the file's pieces now, and returns when that is done. If the

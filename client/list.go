@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"unicode"
@@ -29,8 +28,8 @@ type Page struct {
 
 // ListPage returns at most limit of the keys that begin with prefix and sort after after.
 func (c *Client) ListPage(ctx context.Context, bucket, prefix, after string, limit int) (Page, error) {
-	query := url.Values{"prefix": {prefix}, "after": {after}, "limit": {strconv.Itoa(limit)}}
-	return decode[Page](ctx, c, c.File(bucket, "").request(http.MethodGet, "list&"+query.Encode()))
+	query := "list&prefix=" + escape(prefix) + "&after=" + escape(after) + "&limit=" + strconv.Itoa(limit)
+	return decode[Page](ctx, c, c.File(bucket, "").request(http.MethodGet, query))
 }
 
 // List yields the files whose keys begin with prefix, in key order. An error ends it.

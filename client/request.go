@@ -39,6 +39,9 @@ type request struct {
 	doubt       doubt
 }
 
+// escape encodes a value for a query, where a gateway takes no "+" for a space.
+func escape(value string) string { return strings.ReplaceAll(url.QueryEscape(value), "+", "%20") }
+
 // outcome is the end of one attempt.
 type outcome struct {
 	response *http.Response

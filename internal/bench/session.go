@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -111,7 +112,7 @@ func (s *session) removeAll(ctx context.Context) error {
 			Files []struct{ Key string }
 			Next  string
 		}
-		query := "?list&limit=1000&" + url.Values{"prefix": {s.folder}, "after": {after}}.Encode()
+		query := "?list&limit=1000&" + strings.ReplaceAll(url.Values{"prefix": {s.folder}, "after": {after}}.Encode(), "+", "%20")
 		if _, err := s.retry(ctx, &wire.Request{Method: http.MethodGet, Path: bucketPath, Query: query}, decodeInto(&page)); err != nil {
 			return err
 		}

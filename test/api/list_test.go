@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -24,7 +23,7 @@ type listing struct {
 // listPage lists the keys that begin with the file's key.
 func listPage(prefix testcluster.File, query string) (page listing) {
 	prefix.T.Helper()
-	prefix.Gateway.Do(prefix.T, "GET", "/v1/files/default/?list&prefix="+url.QueryEscape(prefix.Key)+query, nil).Want(prefix.T, 200).Decode(prefix.T, &page)
+	prefix.Gateway.Do(prefix.T, "GET", "/v1/files/default/?list&prefix="+testcluster.Escape(prefix.Key)+query, nil).Want(prefix.T, 200).Decode(prefix.T, &page)
 	return page
 }
 
@@ -32,7 +31,7 @@ func wantListing(prefix testcluster.File, limit int, want []listedFile) {
 	prefix.T.Helper()
 	var got []listedFile
 	for after := ""; len(got) <= len(want); {
-		page := listPage(prefix, fmt.Sprintf("&limit=%d&after=%s", limit, url.QueryEscape(after)))
+		page := listPage(prefix, fmt.Sprintf("&limit=%d&after=%s", limit, testcluster.Escape(after)))
 		if len(page.Files) > limit || page.Next != "" && page.Next <= after {
 			prefix.T.Fatalf("after %q with limit %d: %+v", after, limit, page)
 		}
@@ -62,7 +61,7 @@ func TestListingPagesInKeyOrder(t *testing.T) {
 		wantListing(other, limit, want)
 	}
 	wantListing(other.Beside("/"), 7, want[2:len(want)-1])
-	if page := listPage(other, "&after="+url.QueryEscape(base.Key+"/z")); !slices.Equal(page.Files, want[len(want)-3:]) || page.Next != "" {
+	if page := listPage(other, "&after="+testcluster.Escape(base.Key+"/z")); !slices.Equal(page.Files, want[len(want)-3:]) || page.Next != "" {
 		t.Fatalf("after a key that does not exist: %+v", page)
 	}
 }

@@ -38,6 +38,18 @@ func TestRenameSourceWithoutASlashIsAlwaysAKey(t *testing.T) {
 	b.want(nested, []byte("newer"))
 }
 
+func TestABarePlusInASourceIsRefused(t *testing.T) {
+	b := newBucket(t)
+	b.put("a+b", []byte("plus"))
+	b.put("a b", []byte("space"))
+	b.refused("InvalidArgument")(b.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: b.name, Key: new("c"), CopySource: new(*b.name + "/a+b")}))
+	b.refused("InvalidArgument")(b.RenameObject(t.Context(), &s3.RenameObjectInput{Bucket: b.name, Key: new("c"), RenameSource: new("a+b")}))
+	must(b.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: b.name, Key: new("c"), CopySource: new(*b.name + "/a%2Bb")}))(t)
+	b.want("c", []byte("plus"))
+	must(b.RenameObject(t.Context(), &s3.RenameObjectInput{Bucket: b.name, Key: new("c"), RenameSource: new("a%20b")}))(t)
+	b.want("c", []byte("space"))
+}
+
 func TestGettingAndPuttingALifecycleChangesNoRule(t *testing.T) {
 	b := newBucket(t)
 	const rules = `{"rules":[{"name":"hourly","prefix":"a/","ttl_seconds":3600,"ttl_anchor":"created"},` +

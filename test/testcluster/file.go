@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 )
@@ -29,7 +30,10 @@ func (f File) Beside(suffix any) File { return File{f.T, f.Gateway, fmt.Sprint(f
 func (f File) Path() string { return FilePath(f.Key) }
 
 // Argument is the name as ?link and ?rename take it.
-func (f File) Argument() string { return url.QueryEscape("default/" + f.Key) }
+func (f File) Argument() string { return Escape("default/" + f.Key) }
+
+// Escape encodes a value for a query.
+func Escape(value string) string { return strings.ReplaceAll(url.QueryEscape(value), "+", "%20") }
 
 // Do sends any request. The query includes its question mark.
 func (f File) Do(method, query string, body []byte, headers ...string) (answer Answer) {

@@ -88,6 +88,8 @@ func (x *exchange) serve() (operation string, err error) {
 	}
 	if x.r.URL.RawQuery == "append" {
 		x.query = appendQuery
+	} else if strings.Contains(x.r.URL.RawQuery, "+") { // Some clients mean a space by it, and others a plus.
+		return "", invalid("a + in the query has two meanings: write %%2B for a plus, and %%20 for a space")
 	} else if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
 		return "", invalid("the query cannot be read: %v", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/url"
 	"strings"
+	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -21,14 +22,27 @@ type source struct {
 	length int64
 }
 
+// unescapeSource decodes the header that names the source of a copy or a rename. Some clients mean a
+// space by a "+", and others a plus. In a path or a query the signature shows which, but here it does not.
+func unescapeSource(escaped string) (string, error) {
+	name, err := url.PathUnescape(escaped)
+	if err != nil || !utf8.ValidString(name) || strings.Contains(escaped, "+") {
+		return "", invalidArgument("a source is URL-encoded UTF-8, with %%2B for a plus and %%20 for a space")
+	}
+	return name, nil
+}
+
 // openSource starts to read what x-amz-copy-source names, if the caller may.
 func (x *exchange) openSource(part files.Range) (*source, error) {
 	escaped, version, _ := strings.Cut(x.header("X-Amz-Copy-Source"), "?versionId=")
-	name, err := url.PathUnescape(escaped)
+	name, err := unescapeSource(escaped)
+	if err != nil {
+		return nil, err
+	}
 	name = strings.TrimPrefix(name, "/")
 	bucket, key, _ := strings.Cut(name, "/")
 	switch {
-	case err != nil || bucket == "" || key == "":
+	case bucket == "" || key == "":
 		return nil, invalidArgument("x-amz-copy-source is bucket/key, URL-encoded")
 	case version != "":
 		return nil, notImplemented("versions")

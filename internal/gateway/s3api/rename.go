@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/url"
 	"strings"
-	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -36,9 +34,9 @@ func (x *exchange) rename() error {
 // renameSource takes /bucket/key, or else a key of this bucket. What it means must not depend
 // on which objects exist, or a rename that is run twice would move two of them.
 func (x *exchange) renameSource() (string, error) {
-	given, err := url.PathUnescape(x.header("X-Amz-Rename-Source"))
-	if err != nil || !utf8.ValidString(given) {
-		return "", invalidArgument("x-amz-rename-source is not URL-encoded UTF-8")
+	given, err := unescapeSource(x.header("X-Amz-Rename-Source"))
+	if err != nil {
+		return "", err
 	}
 	if name, absolute := strings.CutPrefix(given, "/"); absolute {
 		return name, nil

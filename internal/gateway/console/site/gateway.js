@@ -24,8 +24,11 @@ const path = (bucket, key) => `/v1/files/${encodeURIComponent(`${bucket}/${key}`
 
 export const status = async () => (await request('GET', '/v1/status')).json();
 
+// The gateway takes no "+" for a space.
+const query = (options) => String(new URLSearchParams(options)).replaceAll('+', '%20');
+
 export const list = async (bucket, options, signal) =>
-  (await request('GET', `${path(bucket, '')}?list&${new URLSearchParams(options)}`, signal)).json();
+  (await request('GET', `${path(bucket, '')}?list&${query(options)}`, signal)).json();
 
 export const describe = async (bucket, key, signal) => (await request('HEAD', path(bucket, key), signal)).headers;
 

@@ -1,0 +1,13 @@
+# A `+` in `?rename` meant a space, so the rename replaced another file
+
+**How it showed.** `?rename=default/a+b` got 200 and replaced the file `a b`. `?link`, and `prefix` and `after` in a listing, went the same way.
+
+**Cause.** The query was decoded as a form, where `+` is a space. In a path it is a plus, and many people build both alike.
+
+**Fix.** A bare `+` in a query gets 400, with a message that says what to write. Taking it for a plus would only move the loss to the libraries that mean a space.
+The Go client, the console and `quarry bench` send `%20`. S3's `x-amz-copy-source` and `x-amz-rename-source` had the same two meanings, and refuse it too.
+In an S3 path or query the signature already fails if the two sides disagree.
+
+**Tests.** `TestABarePlusInAQueryIsRefused` in test/api, `TestABarePlusInASourceIsRefused` in test/s3, and `TestNamesInAQueryMayHaveSpacesAndPluses` in client.
+
+**Cost.** A program that sends `+` for a space must send `%20`. That includes the Go client of earlier releases, for names with spaces.

@@ -1,0 +1,22 @@
+package api_test
+
+import "testing"
+
+func TestABarePlusInAQueryIsRefused(t *testing.T) {
+	file, _ := begin(t)
+	spaced, plus := file.Beside("-a b"), file.Beside("-a+b")
+	source, bystander := file.Put(tenBytes), spaced.Put(tenBytes)
+	for _, verb := range []string{"?rename=", "?link="} {
+		file.Do("POST", verb+file.Argument()+"-a+b", nil).WantError(t, 400, "bad_request")
+	}
+	for _, parameter := range []string{"prefix", "after"} {
+		file.Gateway.Do(t, "GET", "/v1/files/default/?list&"+parameter+"=a+b", nil).WantError(t, 400, "bad_request")
+	}
+	wantUntouched(file, source)
+
+	file.Post("?rename=" + plus.Argument())
+	plus.Must("GET", "", nil).WantBody(t, tenBytes)
+	wantUntouched(spaced, bystander)
+	plus.Post("?rename=" + spaced.Argument())
+	wantHeader(t, spaced.Must("GET", "", nil), "Quarry-File-Id", source.Header.Get("Quarry-File-Id"))
+}
