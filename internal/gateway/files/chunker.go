@@ -8,6 +8,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"fernhill.example/quarry/internal/storage/chunks"
 )
 
@@ -53,11 +55,11 @@ func (in *chunker) next(ctx context.Context) (bufferedChunk, error) {
 	began := in.rt.Elapsed()
 	memory := in.streamMemory.Claim(flowKeyOf(ctx))
 	if in.slow || !memory.TryGrow(2*in.chunkLength) { // The chunk, and its frames.
-		length, err := in.gatherOnDisk()
+		length, sum, err := in.gatherOnDisk()
 		if in.slow = in.rt.Elapsed()-began > slowClient; err != nil {
 			return bufferedChunk{}, err
 		}
-		return in.drain(ctx, length)
+		return in.drain(ctx, length, sum)
 	}
 	chunk := in.newBufferedChunk(memory.Release)
 	var err error
@@ -80,32 +82,34 @@ func (in *chunker) newBufferedChunk(giveBack func()) bufferedChunk {
 	}}
 }
 
-func (in *chunker) gatherOnDisk() (length int64, err error) {
+func (in *chunker) gatherOnDisk() (length int64, sum uint64, err error) {
+	hash := xxhash.New()
 	for buffer := make([]byte, spillBufferBytes); length < in.chunkLength; {
 		data, err := fill(buffer[:min(spillBufferBytes, in.chunkLength-length)], in.from)
 		if err != nil {
-			return 0, brokenBody(err)
+			return 0, 0, brokenBody(err)
 		}
 		if len(data) == 0 {
 			break
 		}
 		if err := in.onDisk.writeAt(data, length); err != nil {
-			return 0, fmt.Errorf("%w: neither memory nor disk for a long body: %s", ErrOverloaded, err.Error())
+			return 0, 0, fmt.Errorf("%w: neither memory nor disk for a long body: %s", ErrOverloaded, err.Error())
 		}
+		_, _ = hash.Write(data) // It cannot fail.
 		length += int64(len(data))
 	}
-	return length, nil
+	return length, hash.Sum64(), nil
 }
 
 // drain waits only for chunks that the stores are taking, never for a client.
-func (in *chunker) drain(ctx context.Context, length int64) (bufferedChunk, error) {
+func (in *chunker) drain(ctx context.Context, length int64, sum uint64) (bufferedChunk, error) {
 	permit, err := in.draining.Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
 		return bufferedChunk{}, err
 	}
 	chunk := in.newBufferedChunk(permit.Release)
 	chunk.data = chunk.data[:length]
-	if _, err := in.onDisk.file.ReadAt(chunk.data, 0); err != nil {
+	if err := in.onDisk.readAt(chunk.data, 0, sum); err != nil {
 		chunk.release()
 		return bufferedChunk{}, fmt.Errorf("read a chunk of a long body back: %w", err)
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
@@ -41,6 +43,18 @@ func (f *scratchFile) writeAt(data []byte, offset int64) (err error) {
 	}
 	_, err = f.file.WriteAt(data, offset)
 	return err
+}
+
+// readAt fills a buffer with bytes that had a checksum when they were written. The checksum is kept in
+// memory, so that it also shows a write that the disk has lost, and that left older bytes in its place.
+func (f *scratchFile) readAt(buffer []byte, offset int64, sum uint64) error {
+	if _, err := f.file.ReadAt(buffer, offset); err != nil {
+		return err
+	}
+	if xxhash.Sum64(buffer) != sum {
+		return errors.New("the gateway's disk has damaged a temporary file")
+	}
+	return nil
 }
 
 func (f *scratchFile) remove() {

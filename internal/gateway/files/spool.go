@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -13,8 +15,9 @@ import (
 // spool keeps the pages of a long layout in a temporary file. A nil spool is empty.
 type spool struct {
 	scratchFile
-	// ends holds where each page ends in the file.
+	// ends holds where each page ends in the file, and sums the checksum of each.
 	ends []int64
+	sums []uint64
 }
 
 func (s *scratchSpace) newSpool(ctx context.Context) (*spool, error) {
@@ -27,7 +30,7 @@ func (s *spool) add(page *catalog.Answer) error {
 	if err := s.writeAt(encoded, end); err != nil {
 		return fmt.Errorf("keep a long layout: %w", err)
 	}
-	s.ends = append(s.ends, end+int64(len(encoded)))
+	s.ends, s.sums = append(s.ends, end+int64(len(encoded))), append(s.sums, xxhash.Sum64(encoded))
 	return nil
 }
 
@@ -48,7 +51,7 @@ func (s *spool) page(i int) (*catalog.Answer, error) {
 		return nil, nil
 	}
 	encoded, page := make([]byte, s.ends[i+1]-s.ends[i]), &catalog.Answer{}
-	if _, err := s.file.ReadAt(encoded, s.ends[i]); err != nil {
+	if err := s.readAt(encoded, s.ends[i], s.sums[i]); err != nil {
 		return nil, fmt.Errorf("read a long layout back: %w", err)
 	}
 	return page, page.UnmarshalVTUnsafe(encoded)
