@@ -131,12 +131,15 @@ func (s *Service) Find(ctx context.Context, bucket string) error {
 // FindCached is like Find, but trusts the gateway's copy of the roster if that has the bucket. So
 // a client that asks before each request keeps working while the root group is down.
 func (s *Service) FindCached(ctx context.Context, bucket string) error {
-	ctx, cancel := s.rt.WithTimeout(ctx, time.Second)
-	defer cancel()
-	if roster.CheckBucketName(bucket) != nil || !s.meta.Roster().HasBucket(bucket) && s.Find(ctx, bucket) != nil {
+	if roster.CheckBucketName(bucket) != nil {
 		return noSuchBucket(bucket)
 	}
-	return nil
+	if s.meta.Roster().HasBucket(bucket) {
+		return nil
+	}
+	ctx, cancel := s.rt.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return s.Find(ctx, bucket) // Only the root group can tell that there is none.
 }
 
 // List returns the names of all buckets, sorted. The caller must not change them.
