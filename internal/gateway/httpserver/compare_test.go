@@ -136,7 +136,7 @@ func conversations() (all []string) {
 		for _, rest := range []string{
 			"Content-Length: 2\r\n\r\nab\r\n", "Content-Length: 2\r\nContent-Length: 2\r\n\r\nab", "Content-Length: 2\r\nContent-Length: 3\r\n\r\nabc",
 			"Content-Length : 2\r\n\r\nab", "Content-Length: +2\r\n\r\nab", "Content-Length: -1\r\n\r\n", "Content-Length: 999\r\n\r\n", "Content-Length:\r\n 2\r\n\r\nab",
-			"Content-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", "Transfer-Encoding : chunked\r\n\r\n0\r\n\r\n", "Transfer-Encoding: identity\r\n\r\n",
+			"Transfer-Encoding : chunked\r\n\r\n0\r\n\r\n", "Transfer-Encoding: identity\r\n\r\n",
 			"Transfer-Encoding: chunked\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", "Transfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
 			"Transfer-Encoding: chunked\r\n\r\nx\r\n", "Transfer-Encoding: chunked\r\n\r\n1\r\nab\r\n0\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\n1\na\n0\n\n",
 			"Host: i\r\n\r\n", "A: b\x00\r\n\r\n", "A: b\rContent-Length: 2\r\n\r\n", ": a\r\n\r\n", "Expect: more\r\n\r\n", "A: " + strings.Repeat("a", 40<<10) + "\r\n\r\n",
@@ -158,6 +158,9 @@ var differsOnPurpose = regexp.MustCompile(strings.Join([]string{
 	` [^/\s]\S* HTTP/|CONNECT `, // So a target that names a host needs none, and HTTP/2's preface gets 505.
 	`(?i)(connection|expect):.*[^\s,:][ \t]+[^\s,]`, // Only commas separate their words.
 	`(?i)expect:[^\n]*\n(?s:.*)expect:`,             // A second Expect is heeded.
+	// A body whose end is in doubt is refused.
+	`(?i)content-length:(?s:.*)transfer-encoding:|transfer-encoding:(?s:.*)content-length:`,
+	`(PUT|POST|PATCH) \S+ HTTP/1\.0|HTTP/1\.0(?is:.*transfer-encoding:)`,
 }, "|")).MatchString
 
 // A request could be smuggled if the two disagreed on where one ends, or on whether to go on after it.

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,9 @@ func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
 	if !s.awaitRequest() {
 		return nil, errNoRequest
 	}
+	buffered, _ := s.in.Peek(s.in.Buffered()) // That reads nothing, and cannot fail.
+	s.framing = framing{}
+	_, _ = s.framing.Write(buffered)
 	s.conn.beginHead()
 	r, err := http.ReadRequest(s.in)
 	if s.conn.endHead(); err != nil {
@@ -47,7 +51,7 @@ func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
 	s.limit.N, s.afterPost = math.MaxInt64, r.Method == http.MethodPost
 	*r = *r.WithContext(s.ctx) // Written so, it allocates no second request.
 	r.RemoteAddr, r.TLS = s.remoteAddress, s.security
-	return r, checkHead(r)
+	return r, cmp.Or(checkHead(r), s.framing.check(r))
 }
 
 // awaitRequest waits for the first bytes of a request. It skips the empty lines that some old clients send after a POST.
@@ -104,7 +108,7 @@ func (s *session) refuse(err error) {
 	}
 	status := fmt.Sprint(r.status, " ", http.StatusText(r.status))
 	_, err = io.WriteString(s.stream, "HTTP/1.1 "+status+"\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n"+status+": "+r.reason)
-	if err == nil && r.status == http.StatusRequestHeaderFieldsTooLarge {
+	if err == nil && (r.status == http.StatusRequestHeaderFieldsTooLarge || r.status == http.StatusLengthRequired) {
 		s.linger()
 	}
 }

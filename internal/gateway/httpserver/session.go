@@ -29,6 +29,7 @@ type session struct {
 	// in reads the stream through limit, which bounds a head.
 	in        *bufio.Reader
 	limit     io.LimitedReader
+	framing   framing
 	afterPost bool
 
 	// These are given to each request. The context never ends, and leads back to the session.
@@ -57,7 +58,8 @@ func newSession(server *server, stream net.Conn) *session {
 	if secured, ok := stream.(*tls.Conn); ok {
 		below = secured.NetConn()
 	}
-	s := &session{server: server, stream: stream, conn: below.(*conn), limit: io.LimitedReader{R: stream}, remoteAddress: stream.RemoteAddr().String()}
+	s := &session{server: server, stream: stream, conn: below.(*conn), remoteAddress: stream.RemoteAddr().String()}
+	s.limit.R = io.TeeReader(stream, &s.framing)
 	s.ctx = context.WithValue(context.Background(), sessionKey{}, s)
 	s.arrival = server.arrivals.add(s.conn.address)
 	s.conn.holding.memory = server.heldAnswers.Claim(s.conn.address)

@@ -1,0 +1,51 @@
+package httpserver
+
+import (
+	"strings"
+	"testing"
+
+	"fernhill.example/quarry/internal/base/task"
+)
+
+func TestABodyWhoseEndIsInDoubtIsRefused(t *testing.T) {
+	l, err := NewAdmission(task.System(), 256).Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := &witness{}
+	serve(t, l, h)
+	const (
+		chunks = "Transfer-Encoding: chunked\r\n\r\n5\r\nhello\r\n0\r\n\r\n"
+		next   = "GET /next HTTP/1.1\r\nHost: h\r\n\r\n"
+	)
+	for sent, status := range map[string]string{
+		"PUT / HTTP/1.0\r\n" + chunks:                                                                    "411",
+		"PUT / HTTP/1.0\r\n\r\nhello":                                                                    "411",
+		"POST / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n":                                              "411",
+		"PATCH / HTTP/1.0\r\n\r\nhello":                                                                  "411",
+		"GET / HTTP/1.0\r\nConnection: keep-alive\r\n" + chunks:                                          "411",
+		"PUT / HTTP/1.0\r\ncontent-length: 5\r\n" + chunks:                                               "400",
+		"POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n": "400",
+	} {
+		if got := h.converse(t, l.Addr().String(), sent+next); got != "\n"+status+"\nthen whole: true" {
+			t.Errorf("for %q got %s", sent, got)
+		}
+	}
+
+	// Neither a body nor an earlier request counts as a part of the head.
+	sound := "PUT / HTTP/1.1\r\nHost: h\r\n" + chunks + "PUT / HTTP/1.0\r\nContent-Length: 30\r\n\r\nTransfer-Encoding: chunked\r\n\r\n"
+	if got := h.converse(t, l.Addr().String(), sound); strings.Count(got, "200 OK") != 2 {
+		t.Errorf("sound requests got %s", got)
+	}
+}
+
+func TestFramingIsSeenHoweverAHeadIsCut(t *testing.T) {
+	const sent = "PUT / HTTP/1.1\r\nX: content-length: 1\r\nTRANSFER-ENCODING: chunked\r\n\r\nContent-Length: 1\r\n"
+	for cut := range len(sent) {
+		var f framing
+		_, _ = f.Write([]byte(sent[:cut]))
+		if _, _ = f.Write([]byte(sent[cut:])); !f.ended || !f.hasEncoding || f.hasLength {
+			t.Errorf("cut at %d: %+v", cut, f)
+		}
+	}
+}
