@@ -3,7 +3,10 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 )
 
 // Rule says what becomes of a bucket's files whose keys begin with Prefix. Each
@@ -27,20 +30,60 @@ type bucketSettings struct {
 }
 
 // SetBucketRules replaces a bucket's rules, and makes the bucket if it is missing.
+// To change only some of them, use [Client.UpdateBucketRules].
 func (c *Client) SetBucketRules(ctx context.Context, bucket string, rules []Rule) error {
+	return c.putRules(ctx, c.adminChange(http.MethodPut, "/v1/buckets/"+bucket), rules)
+}
+
+func (c *Client) putRules(ctx context.Context, r *request, rules []Rule) error {
 	body, err := json.Marshal(bucketSettings{append([]Rule{}, rules...)})
 	if err != nil {
 		return err
 	}
-	r := c.adminChange(http.MethodPut, "/v1/buckets/"+bucket)
 	r.body = bytesPayload(body)
 	return c.confirm(ctx, r)
 }
 
+// UpdateBucketRules replaces a bucket's rules with what update makes of them. If someone else
+// changes them meanwhile, it calls update again with the new ones, so that neither change is lost.
+func (c *Client) UpdateBucketRules(ctx context.Context, bucket string, update func([]Rule) []Rule) error {
+	backoff := c.newBackoff()
+	defer backoff.end()
+	for {
+		rules, etag, err := c.taggedRules(ctx, bucket)
+		if err != nil {
+			return err
+		}
+		r := c.adminChange(http.MethodPut, "/v1/buckets/"+bucket)
+		r.header.Set("If-Match", etag)
+		if err = c.putRules(ctx, r, update(rules)); !errors.Is(err, ErrPreconditionFailed) {
+			return err
+		}
+		if err := backoff.wait(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
 // BucketRules returns a bucket's rules.
 func (c *Client) BucketRules(ctx context.Context, bucket string) ([]Rule, error) {
-	settings, err := decode[bucketSettings](ctx, c, c.adminRequest(http.MethodGet, "/v1/buckets/"+bucket))
-	return settings.Rules, err
+	rules, _, err := c.taggedRules(ctx, bucket)
+	return rules, err
+}
+
+func (c *Client) taggedRules(ctx context.Context, bucket string) (rules []Rule, etag string, err error) {
+	r := c.adminRequest(http.MethodGet, "/v1/buckets/"+bucket)
+	r.wholeAnswer = true
+	response, err := c.do(ctx, r)
+	if err != nil {
+		return nil, "", err
+	}
+	defer response.Body.Close()
+	var settings bucketSettings
+	if err := json.NewDecoder(response.Body).Decode(&settings); err != nil {
+		return nil, "", fmt.Errorf("read the answer to %s: %w", r.path, err)
+	}
+	return settings.Rules, strings.TrimPrefix(response.Header.Get("Etag"), "W/"), nil // A proxy that compresses weakens it.
 }
 
 // CreateBucket makes a bucket.

@@ -19,7 +19,8 @@ func (a *app) bucketRuleCommand() *cobra.Command {
 		Use:   "rule BUCKET[/PREFIX]",
 		Short: "Set the default lifetime of new files, and when files go cold",
 		Long: `Set the rule for a bucket's files, or for those whose keys begin with PREFIX.
-It replaces the rule for the same prefix; "none" for both times removes it.
+It replaces both times of the rule for the same prefix, and keeps its name and
+its limit for uploads. "none" for both times removes the rule.
 --ttl counts for files that are made from now on, --cold-after for all.`,
 		Example:           "  quarry bucket rule logs/debug/ --ttl 30d --cold-after 12h\n  quarry bucket rule logs/debug/ --ttl none",
 		Args:              cobra.ExactArgs(1),
@@ -34,15 +35,10 @@ It replaces the rule for the same prefix; "none" for both times removes it.
 				return err
 			}
 			return a.withClient(func(c *client.Client) error {
-				rules, err := c.BucketRules(cmd.Context(), bucket)
-				if err != nil {
+				if err := c.UpdateBucketRules(cmd.Context(), bucket, func(rules []client.Rule) []client.Rule { return withRule(rules, rule) }); err != nil {
 					return fmt.Errorf("%s: %w", bucket, err)
 				}
-				rules = slices.DeleteFunc(rules, func(r client.Rule) bool { return r.Prefix == prefix })
-				if rule != (client.Rule{Prefix: prefix}) {
-					rules = append(rules, rule)
-				}
-				return c.SetBucketRules(cmd.Context(), bucket, rules)
+				return nil
 			})
 		},
 	}
@@ -51,6 +47,25 @@ It replaces the rule for the same prefix; "none" for both times removes it.
 	cmd.Flags().StringVar(&coldAfter, "cold-after", "none", "`time` without a write after which a file goes cold")
 	cmd.MarkFlagsOneRequired("ttl", "cold-after")
 	return cmd
+}
+
+// withRule replaces the rules for a prefix, or removes them if the new one says nothing.
+// It keeps the settings for which the command has no flag.
+func withRule(rules []client.Rule, rule client.Rule) []client.Rule {
+	replaced := func(r client.Rule) bool { return r.Prefix == rule.Prefix }
+	if rule == (client.Rule{Prefix: rule.Prefix}) {
+		return slices.DeleteFunc(rules, replaced)
+	}
+	for _, old := range rules {
+		if !replaced(old) {
+			continue
+		}
+		rule.Name = cmp.Or(rule.Name, old.Name)
+		if old.AbortAfterSeconds != 0 { // Of several, the shortest is in force.
+			rule.AbortAfterSeconds = min(old.AbortAfterSeconds, cmp.Or(rule.AbortAfterSeconds, math.MaxInt64))
+		}
+	}
+	return append(slices.DeleteFunc(rules, replaced), rule)
 }
 
 // ruleSeconds rounds up, and returns zero for "none".

@@ -1,6 +1,8 @@
 package entry
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"sort"
 	"strings"
@@ -24,6 +26,13 @@ func (s *RuleSet) span(bucket string) (from, to int) {
 	from = sort.Search(len(rules), func(i int) bool { return rules[i].Bucket >= bucket })
 	to = sort.Search(len(rules), func(i int) bool { return rules[i].Bucket > bucket })
 	return from, to
+}
+
+// ETagOfRules names a bucket's rules by what they say, so that a change in another bucket leaves it as it is.
+func ETagOfRules(rules []*Rule) string {
+	encoded, _ := (&RuleSet{Rules: rules}).MarshalVT() // It cannot fail.
+	sum := sha256.Sum256(encoded)
+	return fmt.Sprintf(`"%x"`, sum[:16])
 }
 
 // With returns the next revision, in which a bucket has these rules.

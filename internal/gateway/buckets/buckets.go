@@ -62,6 +62,8 @@ type Call struct {
 	Bucket string
 	// IdempotencyKey may be empty.
 	IdempotencyKey string
+	// Match, unless it is empty, lets a call set the rules only if it has "*" or the ETag of the present ones.
+	Match []string
 }
 
 // Put makes a bucket unless it exists. If rules is not nil, it replaces the bucket's rules.
@@ -89,7 +91,7 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if err := checkRules(rules); err != nil {
 		return err
 	}
-	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected}
+	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected, Match: call.Match}
 	if rules != nil {
 		put.Rules = (&entry.RuleSet{Rules: rules}).CloneVT()
 		for _, rule := range put.Rules.Rules {
@@ -111,6 +113,8 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	}
 	// The root group left no receipt, so it refused. Its roster shows why.
 	switch exists := then.HasBucket(call.Bucket); {
+	case !then.RulesMatch(call.Bucket, call.Match):
+		return files.ErrConditionFailed
 	case exists && expected == roster.Expected_EXPECTED_ABSENT:
 		return ErrExists
 	case !exists && expected == roster.Expected_EXPECTED_PRESENT:

@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 )
 
@@ -80,7 +81,7 @@ func (x *exchange) putBucket() error {
 		return err
 	}
 	key, _ := x.header(keyHeader)
-	return x.Buckets.Put(x.ctx, buckets.Call{Bucket: x.name, IdempotencyKey: key}, rules)
+	return x.Buckets.Put(x.ctx, buckets.Call{Bucket: x.name, IdempotencyKey: key, Match: httpheader.ParseTags(x.fields["If-Match"])}, rules)
 }
 
 func (x *exchange) getBucket() error {
@@ -99,6 +100,7 @@ func (x *exchange) getBucket() error {
 			settings.Rules[i].TTLSeconds, settings.Rules[i].TTLAnchor = uint32(r.Expiry.Ttl/int64(time.Second)), anchorNames[r.Expiry.Anchor]
 		}
 	}
+	x.w.Header().Set("Etag", entry.ETagOfRules(rules))
 	return x.answerJSON(http.StatusOK, settings)
 }
 

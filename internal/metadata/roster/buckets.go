@@ -23,10 +23,15 @@ func (r *Roster) HasBucket(name string) bool {
 	return known
 }
 
+// RulesMatch reports whether a bucket meets the condition of a PutBucket.
+func (r *Roster) RulesMatch(bucket string, match []string) bool {
+	return len(match) == 0 || r.HasBucket(bucket) && (slices.Contains(match, "*") || slices.Contains(match, entry.ETagOfRules(r.RuleSet.In(bucket))))
+}
+
 func (r *Roster) putBucket(c *PutBucket) bool {
 	i, known := slices.BinarySearch(r.Buckets, c.GetBucket())
 	switch {
-	case known && c.Expected == Expected_EXPECTED_ABSENT,
+	case !r.RulesMatch(c.GetBucket(), c.GetMatch()), known && c.Expected == Expected_EXPECTED_ABSENT,
 		!known && (c.Expected == Expected_EXPECTED_PRESENT || len(r.Buckets) >= MaxBuckets):
 		return false
 	case !known:

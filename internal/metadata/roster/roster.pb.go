@@ -1358,7 +1358,9 @@ type PutBucket struct {
 	Bucket   string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Expected Expected               `protobuf:"varint,2,opt,name=expected,proto3,enum=quarry.roster.Expected" json:"expected,omitempty"`
 	// Unset, it leaves them as they are. Its revision is ignored.
-	Rules         *entry.RuleSet `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules *entry.RuleSet `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	// If there are any, the bucket must exist, and one of them must be "*" or the ETag of its rules.
+	Match         []string `protobuf:"bytes,4,rep,name=match,proto3" json:"match,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1412,13 @@ func (x *PutBucket) GetExpected() Expected {
 func (x *PutBucket) GetRules() *entry.RuleSet {
 	if x != nil {
 		return x.Rules
+	}
+	return nil
+}
+
+func (x *PutBucket) GetMatch() []string {
+	if x != nil {
+		return x.Match
 	}
 	return nil
 }
@@ -1734,11 +1743,12 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aReceipt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x04R\vfingerprint\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04note\"\x85\x01\n" +
+	"\x04note\x18\x03 \x01(\fR\x04note\"\x9b\x01\n" +
 	"\tPutBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
 	"\bexpected\x18\x02 \x01(\x0e2\x17.quarry.roster.ExpectedR\bexpected\x12+\n" +
-	"\x05rules\x18\x03 \x01(\v2\x15.quarry.entry.RuleSetR\x05rules\";\n" +
+	"\x05rules\x18\x03 \x01(\v2\x15.quarry.entry.RuleSetR\x05rules\x12\x14\n" +
+	"\x05match\x18\x04 \x03(\tR\x05match\";\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
