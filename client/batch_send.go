@@ -21,6 +21,9 @@ func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp e
 		var failure error
 		for i, attempt := range c.attemptBatch(ctx, entries) {
 			e := entries[i]
+			if attempt.err == nil && e.doubt.olderThan(keyLifetime, c.now()) {
+				attempt.err = errKeyTooOld // The program stood still, perhaps before this repeat had left.
+			}
 			if e.doubt.add(attempt); attempt.transient {
 				undecided, failure = append(undecided, e), attempt.err
 			} else if errors.Is(attempt.err, errKeyTooOld) {

@@ -33,9 +33,9 @@ const (
 	idleConnections     = 256
 	idleTimeout         = 30 * time.Second
 
-	// maxRetryFor keeps every repeat inside the ten minutes for which a cluster
-	// remembers an idempotency key.
-	maxRetryFor = 9 * time.Minute
+	// keyLifetime is how long a cluster remembers an idempotency key, and maxRetryFor keeps every repeat inside that.
+	keyLifetime = 10 * time.Minute
+	maxRetryFor = keyLifetime - time.Minute
 )
 
 // Options tune a client. The zero value suits most programs.

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-var errKeyTooOld = fmt.Errorf("cluster %w: it may have forgotten the idempotency key, so the write is not repeated", ErrUnavailable)
+var errKeyTooOld = fmt.Errorf("cluster %w: it may have forgotten the idempotency key", ErrUnavailable)
 
 // doubt is what is known of the attempts at a write that got no clear answer.
 type doubt struct {

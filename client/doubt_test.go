@@ -108,3 +108,16 @@ func TestAShipperSaysSoIfItsDataMayHaveLeftWithATruncation(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAFollowerThatResumesTooLateDoesNotEndAsAWholeOne(t *testing.T) {
+	t.Parallel()
+	breakOff := func(w http.ResponseWriter, _ *http.Request) {
+		describe(w, "1", 3)
+		_ = http.NewResponseController(w).Flush()
+		panic(http.ErrAbortHandler)
+	}
+	file := script(t, breakOff, refuse(404, client.ErrNotFound, "")).file(t, client.Options{})
+	if _, err := io.ReadAll(must(file.Follow(t.Context(), 0))); !errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, client.ErrNotFound) {
+		t.Errorf("it ended with %v", err)
+	}
+}

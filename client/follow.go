@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -14,10 +15,13 @@ import (
 // overlapBytes is how much a follower reads again when it resumes.
 const overlapBytes = 4 << 10
 
+var errGoneUnread = fmt.Errorf("%w: the file was deleted, renamed or expired, perhaps before its last bytes were read", io.ErrUnexpectedEOF)
+
 // Follower reads a file's bytes and then each append as it commits.
 //
 // It never returns [io.EOF]. It ends with [ErrChanged] when the content changes
-// in any other way, and with [ErrNotFound] when the file is deleted or expires.
+// in any other way, and with [ErrNotFound] when the file is deleted or expires and all of it
+// has been read. If it is gone and some bytes may not have been read, the error is [io.ErrUnexpectedEOF].
 //
 // When its gateway goes away it resumes on another, having checked that the name
 // leads to the same file, which has only been appended to and still has the last 4 KiB that were read.
@@ -98,6 +102,8 @@ func (f *Follower) resume(backoff *backoff, failure error) error {
 		}
 		if err := f.connect(); errors.Is(err, ErrRangeNotSatisfiable) {
 			return ErrChanged
+		} else if errors.Is(err, ErrNotFound) {
+			return errGoneUnread
 		} else if err != nil {
 			return err
 		}

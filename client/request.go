@@ -110,7 +110,7 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 		watch.alsoAsk(ctx, gateway.Frozen)
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		// A program that stands still after this check loses its connection, as gateways close silent ones.
+		// A program that stands still for long after this check loses its connection, as gateways close silent ones.
 		if d.connections.Add(1); r.writes() && d.tooLate() {
 			watch.cancel(errKeyTooOld)
 			_ = got.Conn.Close()

@@ -18,7 +18,10 @@ func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
 		gateway, began := c.balancer.Pick(), time.Now()
 		attempt := c.attempt(ctx, gateway, r)
 		attempt.report(gateway, time.Since(began))
-		if attempt.err == nil {
+		if attempt.err == nil && r.small() && r.doubt.olderThan(keyLifetime, c.now()) {
+			_ = attempt.response.Body.Close() // The program stood still, perhaps before this repeat had left.
+			return nil, r.doubt.qualify(errKeyTooOld)
+		} else if attempt.err == nil {
 			return attempt.response, nil
 		}
 		if r.writes() {

@@ -26,7 +26,8 @@ func (a *app) tailCommand() *cobra.Command {
 		Use:   "tail NAME",
 		Short: "Print the end of a file, and with -f each append as it commits",
 		Long: `Print the end of a file. With -f, go on to print each append as it commits, until
-the file changes in another way (exit code 4), or is deleted or expires (3).`,
+the file changes in another way (exit code 4), or is deleted or expires (3). If it
+goes before its last bytes could be read, the exit code is 1.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeEach(a.completeName),
 		RunE: func(cmd *cobra.Command, args []string) error {

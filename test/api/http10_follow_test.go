@@ -9,13 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // All stores die while a follower is far from the end of its file.
 func TestABrokenFollowDoesNotLookWholeInHTTP10(t *testing.T) {
-	knownbug.Open(t, "http10-broken-follow-looks-whole")
 	const size = 48 * mib
 	cluster := testcluster.Start(t, testcluster.Options{Stores: 3, Shards: 2})
 	file := cluster.File(t, "log")

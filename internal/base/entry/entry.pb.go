@@ -484,7 +484,9 @@ type Link struct {
 	FrozenBy uint64 `protobuf:"varint,4,opt,name=frozen_by,json=frozenBy,proto3" json:"frozen_by,omitempty"`
 	// The name lies in another bucket than the file's own, so a right to this name's
 	// bucket is no right to the file. All names that are not guests share one bucket.
-	Guest         bool `protobuf:"varint,5,opt,name=guest,proto3" json:"guest,omitempty"`
+	Guest bool `protobuf:"varint,5,opt,name=guest,proto3" json:"guest,omitempty"`
+	// When a link or a rename gave the file this name, which may have led to newer content before.
+	NamedAt       int64 `protobuf:"varint,6,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (x *Link) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Link) GetNamedAt() int64 {
+	if x != nil {
+		return x.NamedAt
+	}
+	return 0
 }
 
 // Progress is what the repacker still owes a file. It goes through a file in
@@ -1274,7 +1283,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06Expiry\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12,\n" +
-	"\x06anchor\x18\x03 \x01(\x0e2\x14.quarry.entry.AnchorR\x06anchor\"\x85\x01\n" +
+	"\x06anchor\x18\x03 \x01(\x0e2\x14.quarry.entry.AnchorR\x06anchor\"\xa0\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -1282,7 +1291,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06origin\x18\x03 \x01(\x04R\x06origin\x12\x1b\n" +
 	"\tfrozen_by\x18\x04 \x01(\x04R\bfrozenBy\x12\x14\n" +
-	"\x05guest\x18\x05 \x01(\bR\x05guest\"\xe4\x02\n" +
+	"\x05guest\x18\x05 \x01(\bR\x05guest\x12\x19\n" +
+	"\bnamed_at\x18\x06 \x01(\x03R\anamedAt\"\xe4\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +

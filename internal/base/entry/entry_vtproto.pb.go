@@ -122,6 +122,7 @@ func (m *Link) CloneVT() *Link {
 	r.Origin = m.Origin
 	r.FrozenBy = m.FrozenBy
 	r.Guest = m.Guest
+	r.NamedAt = m.NamedAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -484,6 +485,9 @@ func (this *Link) EqualVT(that *Link) bool {
 		return false
 	}
 	if this.Guest != that.Guest {
+		return false
+	}
+	if this.NamedAt != that.NamedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1140,6 +1144,11 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NamedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedAt))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Guest {
 		i--
@@ -1880,6 +1889,9 @@ func (m *Link) SizeVT() (n int) {
 	}
 	if m.Guest {
 		n += 2
+	}
+	if m.NamedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NamedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2976,6 +2988,25 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Guest = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedAt", wireType)
+			}
+			m.NamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5393,6 +5424,25 @@ func (m *Link) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Guest = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedAt", wireType)
+			}
+			m.NamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

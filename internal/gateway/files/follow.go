@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -19,9 +20,12 @@ const (
 	Expired FollowEnd = "expired"
 )
 
+var errLeftBehind = fmt.Errorf("%w: it went before its follower had all of it", ErrNotFound)
+
 // Follow writes a file's bytes from an offset on, and then each append as it
 // commits. It calls begin once the file is found. It stays with the file through
 // renames, and ends when the name is deleted or bytes already there may have changed.
+// It fails if the file is gone and had more bytes than it has written.
 func (s *Service) Follow(ctx context.Context, name string, from int64, begin func(*catalog.Info) error, w io.Writer) (FollowEnd, error) {
 	place, err := s.follows.Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
@@ -44,27 +48,39 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 		if err != nil {
 			return "", err
 		}
-		r, err = s.watcher.openNext(ctx, target, Range{r.Range.To, entry.MaxSize}, watchID{last.File, target.Origin, last.Version, confinement(ctx, name)})
-		switch {
-		case errors.Is(err, ErrNotFound):
-			return s.whyGone(ctx, last), nil
-		case errors.Is(err, errOtherBucket):
-			return Deleted, nil // As far as this key can see.
-		case err != nil:
-			return "", err
-		case r.Info.RewriteVersion != last.RewriteVersion:
-			r.Close()
-			return Changed, nil
+		var end FollowEnd
+		if r, end, err = s.followOn(ctx, name, target, last, r.Range.To); r == nil {
+			return end, err
 		}
 		last = r.Info
 	}
 }
 
-// whyGone goes by the shard's clock, as the gateway's own may be wrong.
-func (s *Service) whyGone(ctx context.Context, last *catalog.Info) FollowEnd {
-	answer, _ := s.meta.Ask(ctx, entry.ShardOf(last.File), catalog.SummaryQuery())
-	if last.ExpiresAt != 0 && last.ExpiresAt <= answer.GetSummary().GetNow() {
-		return Expired
+// followOn opens the rest of a file from an offset on, or says why there is none.
+func (s *Service) followOn(ctx context.Context, name string, target *catalog.Target, last *catalog.Info, from int64) (*Reader, FollowEnd, error) {
+	for confinedTo := confinement(ctx, name); ; {
+		r, err := s.watcher.openNext(ctx, target, Range{from, entry.MaxSize}, watchID{last.File, target.Origin, last.Version, confinedTo})
+		switch {
+		case err == nil && r.Info.RewriteVersion != last.RewriteVersion:
+			r.Close()
+			return nil, Changed, nil
+		case !errors.Is(err, ErrNotFound) && !errors.Is(err, errOtherBucket): // A file that has moved is deleted, as far as this key can see.
+			return r, "", err
+		}
+		answer, err := s.meta.Ask(ctx, entry.ShardOf(last.File), (&catalog.FileQuery{Target: target, ConfinedTo: confinedTo}).Query())
+		switch ending := answer.GetEnding(); {
+		case err != nil:
+			return nil, "", err
+		case ending.GetSuccessor() != 0:
+			target.Origin = ending.Successor
+		case ending != nil && ending.RewriteVersion != last.RewriteVersion:
+			return nil, Changed, nil
+		case ending == nil || ending.Size > from:
+			return nil, "", errLeftBehind
+		case ending.Expired:
+			return nil, Expired, nil
+		default:
+			return nil, Deleted, nil
+		}
 	}
-	return Deleted
 }

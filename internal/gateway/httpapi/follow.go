@@ -26,7 +26,8 @@ func (x *exchange) follow() error {
 		_, err := out.Write(nil)
 		return err
 	}, out)
-	if x.answering && httpserver.Stopping(ctx) {
+	// HTTP/1.0 has no trailer to tell a stop from the file's end, so there it breaks the connection.
+	if x.answering && httpserver.Stopping(ctx) && x.r.ProtoAtLeast(1, 1) {
 		err, end = nil, cmp.Or(end, "shutdown")
 	}
 	if err == nil {

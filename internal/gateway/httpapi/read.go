@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
@@ -69,7 +70,7 @@ func (x *exchange) admitRead(info *catalog.Info) error {
 		}
 		conditions.NoneMatch = nil
 	}
-	if !conditions.Met(info) {
+	if !conditions.Met(info) || len(conditions.GetMatch()) == 0 && x.changedSince(info) {
 		return files.ErrConditionFailed
 	}
 	x.showVersion(info)
@@ -81,6 +82,16 @@ func (x *exchange) admitRead(info *catalog.Info) error {
 		return errNotModified
 	}
 	return nil
+}
+
+// changedSince reports whether If-Unmodified-Since fails. In HTTP, a malformed time is none.
+func (x *exchange) changedSince(info *catalog.Info) bool {
+	text, given := x.header("If-Unmodified-Since")
+	if !given {
+		return false
+	}
+	since, err := http.ParseTime(text)
+	return err == nil && time.Unix(0, info.ChangedAt()).Truncate(time.Second).After(since)
 }
 
 // beginRead sends the head of the answer to a read of a part, or with nil of the whole.

@@ -10,16 +10,12 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpserver"
-	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 // change completes a request from what all writes share, and carries it out.
 func (x *exchange) change(request *files.Request) (err error) {
-	if _, given := x.header("If-Unmodified-Since"); given {
-		return problem.New(http.StatusNotImplemented, "not_implemented", "a time cannot tell versions apart: use If-Match")
-	}
 	request.Name = x.name
 	request.IdempotencyKey, _ = x.header(keyHeader)
 	if request.Conditions, err = x.conditions(); err != nil {

@@ -33,6 +33,8 @@ type answer struct {
 	chunks io.WriteCloser
 	// last is set if the connection ends with this answer, and failed if that is because of a write.
 	last, failed bool
+	// endsByClosing is set while an orderly close would tell the client that the body is whole.
+	endsByClosing bool
 }
 
 // draft is the memory of an answer.
@@ -137,7 +139,8 @@ func (a *answer) endHead(next []byte) {
 		a.chunks = httputil.NewChunkedWriter(a.out)
 		a.sink = a.chunks
 	default:
-		a.last = true // HTTP/1.0 has no other way to end it.
+		a.last, a.endsByClosing = true, true // HTTP/1.0 has no other way to end it.
+		a.session.conn.resetOnClose(true)
 	}
 	if a.request.Method == http.MethodHead {
 		a.sink = io.Discard
@@ -174,6 +177,10 @@ func (a *answer) finish() bool {
 		_, _ = a.out.WriteString("\r\n")
 	}
 	reusable := a.out.Flush() == nil && !a.last && (a.written >= a.length || onlyHead || !a.mayHaveBody())
+	if a.endsByClosing && !a.failed {
+		a.endsByClosing = false
+		a.session.conn.resetOnClose(false)
+	}
 	a.release()
 	return reusable
 }
@@ -182,6 +189,9 @@ func (a *answer) finish() bool {
 func (a *answer) abandon() {
 	if a.draft != nil && a.sink != nil {
 		_ = a.out.Flush() // The connection is closed either way.
+	}
+	if a.endsByClosing {
+		_ = a.session.conn.Close() // Before TLS can announce an orderly end.
 	}
 }
 

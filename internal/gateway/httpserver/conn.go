@@ -116,6 +116,19 @@ func (c *conn) SetReadDeadline(deadline time.Time) error {
 // allowForRead moves the deadline. That fails only on a closed connection, as the read then does.
 func (c *conn) allowForRead(wait time.Duration) { _ = c.SetReadDeadline(time.Now().Add(wait)) }
 
+// resetOnClose makes a close reset the connection, also the one that follows the death of this process.
+func (c *conn) resetOnClose(reset bool) {
+	linger := &syscall.Linger{}
+	if reset {
+		linger.Onoff = 1
+	}
+	if raw, err := c.SyscallConn(); err == nil { // These fail only on a closed connection.
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = syscall.SetsockoptLinger(int(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, linger)
+		})
+	}
+}
+
 func (c *conn) readOverdue() bool { return !c.readBy.IsZero() && time.Until(c.readBy) <= 0 }
 
 // readOn sets the socket's deadline anew, unless the one that was asked for has passed

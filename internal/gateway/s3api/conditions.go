@@ -18,7 +18,7 @@ func (x *exchange) conditions(prefix string) *catalog.Conditions {
 // judgeRead weighs the four conditions that have a prefix as HTTP does: a condition
 // on the ETag overrules its counterpart on the time, and a malformed time is none.
 func (x *exchange) judgeRead(prefix string, info *catalog.Info) (unchanged bool, err error) {
-	c, at := x.conditions(prefix), modified(info.ModifiedAt)
+	c, at := x.conditions(prefix), modified(info.ChangedAt())
 	if before, err := http.ParseTime(x.header(prefix + "if-unmodified-since")); c.Match == nil && err == nil && at.After(before) ||
 		!(&catalog.Conditions{Match: c.Match}).Met(info) {
 		return false, files.ErrConditionFailed

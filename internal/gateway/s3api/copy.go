@@ -108,7 +108,7 @@ func (x *exchange) copy() error {
 	if err != nil {
 		return err
 	}
-	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ModifiedAt), checksumElements(b.attributes(nil)), fullObject})
+	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ChangedAt()), checksumElements(b.attributes(nil)), fullObject})
 }
 
 func (x *exchange) copyPart() error {
@@ -138,5 +138,5 @@ func (x *exchange) copyPart() error {
 		return err
 	}
 	attributes := b.attributes(nil)
-	return x.answerDocument("CopyPartResult", copyResult{ETag: quoted(attributes.Tag), LastModified: timestamp(info.ModifiedAt), Checksums: checksumElements(attributes)})
+	return x.answerDocument("CopyPartResult", copyResult{ETag: quoted(attributes.Tag), LastModified: timestamp(info.ChangedAt()), Checksums: checksumElements(attributes)})
 }

@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -57,7 +58,7 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ti
 	} else if err != nil {
 		return err
 	}
-	result := copyResult{ETag: info.ETag(), LastModified: timestamp(info.ModifiedAt)}
+	result := copyResult{ETag: info.ETag(), LastModified: timestamp(info.ChangedAt())}
 	if _, sum := checksumOf(summed); info.ETag() == from.info.ETag() {
 		result.Checksums, result.ChecksumType = checksumElements(summed), checksumType(sum)
 	}
@@ -76,6 +77,8 @@ const (
 	originalField = "copied version"
 	// endField is there if the client knows where that object ends: it has copied the last byte, or has named the ETag.
 	endField = "knows the end"
+	// placeField is where in that object the part begins, and the object's size.
+	placeField = "copied at"
 )
 
 var errChangedDuringCopy = problem.New(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
@@ -86,7 +89,7 @@ func (x *exchange) noteSource(from *source, part files.Range) ([]*entry.Field, e
 	if ontoItself, err := x.isDestination(from); err != nil || !ontoItself {
 		return fields, err
 	}
-	fields = append(fields, &entry.Field{Name: originalField, Value: from.info.ETag()})
+	fields = append(fields, &entry.Field{Name: originalField, Value: from.info.ETag()}, &entry.Field{Name: placeField, Value: place(part.From, from.info.Size)})
 	if part.To >= from.info.Size || slices.Contains(x.conditions("x-amz-copy-source-").Match, from.info.ETag()) {
 		fields = append(fields, &entry.Field{Name: endField, Value: "yes"})
 	}
@@ -120,6 +123,20 @@ func guardOriginal(parts []*catalog.Part, asked *catalog.Conditions) (*catalog.C
 			"the object is longer than its copy: try again, or to shorten it, copy its parts with x-amz-copy-source-if-match")
 	}
 	return &catalog.Conditions{File: &original.File, Match: []string{original.ETag()}}, nil
+}
+
+func place(offset, size int64) string { return fmt.Sprint(offset, "/", size) }
+
+// isVerbatim reports whether some parts are the whole of the object that they replace, in its order.
+func isVerbatim(parts []*catalog.Part, size int64) bool {
+	offset := int64(0)
+	for _, part := range parts {
+		if part.Attributes.Field(placeField) != place(offset, size) {
+			return false
+		}
+		offset += part.Length
+	}
+	return true
 }
 
 // commonSource returns the file that all of some parts were copied from, or zero.

@@ -93,7 +93,7 @@ func (x *exchange) listObjects(after string, shown *owner) (objectPage, error) {
 	for _, f := range p.files {
 		a, checksum := checksumOf(f.Info.Attributes)
 		objects.Contents = append(objects.Contents, listedObject{
-			p.encode(f.Key), timestamp(f.Info.ModifiedAt), f.Info.ETag(), storageClasses[f.Info.Tier], string(a), checksumType(checksum), f.Size, shown,
+			p.encode(f.Key), timestamp(f.Info.ChangedAt()), f.Info.ETag(), storageClasses[f.Info.Tier], string(a), checksumType(checksum), f.Size, shown,
 		})
 	}
 	return objects, nil

@@ -136,7 +136,7 @@ func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c
 		return nil, invalidRequest("the parts have %d bytes, not x-amz-mp-object-size", size)
 	}
 	attributes.Tag = fmt.Sprintf("%x-%d", tags.Sum(nil), len(parts))
-	whole.Attributes, whole.CopyOf = attributes, commonSource(parts)
+	whole.Attributes, whole.CopyOf, whole.Verbatim = attributes, commonSource(parts), isVerbatim(parts, size)
 	return parts, x.sumWhole(attributes, p, c, parts)
 }
 

@@ -101,7 +101,7 @@ func (x *exchange) beginRead(info *catalog.Info) (bool, error) {
 	}
 	header, status, served := x.w.Header(), http.StatusOK, s.Within(info.Size)
 	x.showVersion(info)
-	header.Set("Last-Modified", modified(info.ModifiedAt).Format(http.TimeFormat))
+	header.Set("Last-Modified", modified(info.ChangedAt()).Format(http.TimeFormat))
 	switch {
 	case unchanged:
 		x.answer(http.StatusNotModified)

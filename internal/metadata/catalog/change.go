@@ -52,7 +52,7 @@ func (s *Shard) change(c *Change) *Result {
 	}
 	offset := s.alter(e, c)
 	s.entries.put(e.Id, e)
-	info := describe(e)
+	info := describeAs(e, link)
 	info.Offset = offset
 	if c.Verb == Verb_VERB_DELETE {
 		s.retire(e, link)

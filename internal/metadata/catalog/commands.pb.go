@@ -1597,7 +1597,9 @@ type Assembly struct {
 	// The file that all of the parts were copied from, or zero.
 	CopyOf uint64 `protobuf:"varint,3,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	// Present if the upload replaces that very file. It then expires as that would have.
-	Inherited     *Lifespan `protobuf:"bytes,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited *Lifespan `protobuf:"bytes,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// The parts are all of that file's content, in order, so its time of modification stays too.
+	Verbatim      bool `protobuf:"varint,5,opt,name=verbatim,proto3" json:"verbatim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1658,6 +1660,13 @@ func (x *Assembly) GetInherited() *Lifespan {
 		return x.Inherited
 	}
 	return nil
+}
+
+func (x *Assembly) GetVerbatim() bool {
+	if x != nil {
+		return x.Verbatim
+	}
+	return false
 }
 
 // Lifespan is all that decides when a file expires.
@@ -3310,14 +3319,15 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"mayReplace\x12\x1c\n" +
 	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x14\n" +
 	"\x05unmet\x18\x05 \x01(\bR\x05unmet\x124\n" +
-	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\"\xc7\x01\n" +
+	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\"\xe3\x01\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x128\n" +
 	"\n" +
 	"attributes\x18\x02 \x01(\v2\x18.quarry.entry.AttributesR\n" +
 	"attributes\x12\x17\n" +
 	"\acopy_of\x18\x03 \x01(\x04R\x06copyOf\x126\n" +
-	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\"x\n" +
+	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\x12\x1a\n" +
+	"\bverbatim\x18\x05 \x01(\bR\bverbatim\"x\n" +
 	"\bLifespan\x12,\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
 	"\n" +

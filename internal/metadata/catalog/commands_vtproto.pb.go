@@ -626,6 +626,7 @@ func (m *Assembly) CloneVT() *Assembly {
 	r := new(Assembly)
 	r.CopyOf = m.CopyOf
 	r.Inherited = m.Inherited.CloneVT()
+	r.Verbatim = m.Verbatim
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*ChosenPart, len(rhs))
 		for k, v := range rhs {
@@ -2391,6 +2392,9 @@ func (this *Assembly) EqualVT(that *Assembly) bool {
 		return false
 	}
 	if !this.Inherited.EqualVT(that.Inherited) {
+		return false
+	}
+	if this.Verbatim != that.Verbatim {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4614,6 +4618,16 @@ func (m *Assembly) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Verbatim {
+		i--
+		if m.Verbatim {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Inherited != nil {
 		size, err := m.Inherited.MarshalToSizedBufferVT(dAtA[:i])
@@ -6843,6 +6857,9 @@ func (m *Assembly) SizeVT() (n int) {
 	if m.Inherited != nil {
 		l = m.Inherited.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Verbatim {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10471,6 +10488,26 @@ func (m *Assembly) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Verbatim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Verbatim = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16873,6 +16910,26 @@ func (m *Assembly) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Verbatim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Verbatim = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

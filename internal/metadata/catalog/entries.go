@@ -56,6 +56,7 @@ func blocked(by *Blocker) *Result { return &Result{Outcome: Outcome_OUTCOME_BLOC
 // retire ends one name of a file, and with the last name the file.
 func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 	e.Links = slices.DeleteFunc(e.Links, func(l *entry.Link) bool { return l == link })
+	s.noteEnding(link.Origin, s.endingOf(e))
 	if entry.IsUpload(link.Name) {
 		s.parts.endUpload(e)
 	}

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"slices"
-
 	"fernhill.example/quarry/internal/base/entry"
 )
 
@@ -15,6 +13,9 @@ func (v *View) queryFile(q *FileQuery) *Answer {
 func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) {
 	a, e := v.find(q)
 	if e == nil {
+		if q.GetTarget().GetOrigin() != 0 {
+			a.Ending = v.ending(q.Target)
+		}
 		return a, true
 	}
 	limit := min(int(q.Limit), MaxPage)
@@ -38,8 +39,7 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 // find begins the answer to a file query. It returns no entry if that is the whole answer.
 func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 	e, link, redirect := v.locate(q.GetTarget())
-	if origin := q.GetTarget().GetOrigin(); origin != 0 && e != nil &&
-		!slices.ContainsFunc(e.Links, func(l *entry.Link) bool { return l.Origin == origin }) {
+	if origin := q.GetTarget().GetOrigin(); origin != 0 && e != nil && !hasOrigin(e, origin) {
 		e = nil
 	}
 	switch {
@@ -59,7 +59,7 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 	case q.Limit > 0 && v.leases.get(q.Reader) == nil:
 		return answered(Outcome_OUTCOME_NO_LEASE), nil
 	}
-	a := &Answer{Result: &Result{Info: describe(e)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
+	a := &Answer{Result: &Result{Info: describeAs(e, link)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
 	a.Result.Info.Attributes = e.Attributes
 	switch {
 	case q.Resume && e.Progress.Cursor != 0:

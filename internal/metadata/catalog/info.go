@@ -20,6 +20,16 @@ func describe(e *entry.Entry) *Info {
 	return info
 }
 
+// describeAs describes a file under one of its names.
+func describeAs(e *entry.Entry, link *entry.Link) *Info {
+	info := describe(e)
+	info.NamedAt = link.GetNamedAt()
+	return info
+}
+
+// ChangedAt is when the name's content last changed, by a write or because the name got this file.
+func (i *Info) ChangedAt() int64 { return max(i.ModifiedAt, i.NamedAt) }
+
 // ETag names the content of this version.
 func (i *Info) ETag() string {
 	if i.Tag != "" {

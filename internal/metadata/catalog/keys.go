@@ -54,6 +54,7 @@ const (
 	placeSpace           space = 'c' // store, bin, slab
 	inventoryDigestSpace space = 'T' // store                  → InventoryDigest
 	// receiptLog.
+	endingSpace  space = 'g' // period, origin         → Ending
 	receiptSpace space = 'z' // period, log index      → a page of Receipts; a long one has a key for each section
 )
 

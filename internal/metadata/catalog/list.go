@@ -78,11 +78,11 @@ func (v *View) list(q *List) *Answer {
 // describeName returns nil for a name that is free.
 func (v *View) describeName(name string, binding *Binding) *Listed {
 	v.names.records.remember(name, decoded[*Binding]{record: binding})
-	switch e, _, redirect := v.locate(&Target{Name: name}); {
+	switch e, link, redirect := v.locate(&Target{Name: name}); {
 	case redirect != nil || e != nil && e.ExpiresAt() <= v.latest:
 		return &Listed{Name: name}
 	case e != nil:
-		info := describe(e)
+		info := describeAs(e, link)
 		if sums := e.Attributes.GetSums(); sums != nil {
 			info.Attributes = &entry.Attributes{Sums: sums}
 		}

@@ -86,7 +86,9 @@ func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string
 	markRewritten(e, 0)
 	s.write(e, e.Size, &Change{})
 	if e.Attributes = a.Attributes; a.Inherited != nil {
-		e.ModifiedAt, e.TierSetAt = a.Inherited.ModifiedAt, s.summary.Now
+		if e.TierSetAt = s.summary.Now; a.Verbatim {
+			e.ModifiedAt = a.Inherited.ModifiedAt
+		}
 		s.coverExpiry(e)
 	}
 	s.layouts.resize(e, size)

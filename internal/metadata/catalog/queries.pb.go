@@ -799,10 +799,12 @@ type Answer struct {
 	Entry   *entry.Entry    `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	Origin  uint64          `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The range as the shard understood it.
-	From  int64   `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
-	To    int64   `protobuf:"varint,6,opt,name=to,proto3" json:"to,omitempty"`
-	Holds []*Hold `protobuf:"bytes,7,rep,name=holds,proto3" json:"holds,omitempty"`
-	Slabs []*Slab `protobuf:"bytes,8,rep,name=slabs,proto3" json:"slabs,omitempty"`
+	From int64 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	To   int64 `protobuf:"varint,6,opt,name=to,proto3" json:"to,omitempty"`
+	// If the target has an origin that is gone: how it ended, unless that is forgotten.
+	Ending *Ending `protobuf:"bytes,50,opt,name=ending,proto3" json:"ending,omitempty"`
+	Holds  []*Hold `protobuf:"bytes,7,rep,name=holds,proto3" json:"holds,omitempty"`
+	Slabs  []*Slab `protobuf:"bytes,8,rep,name=slabs,proto3" json:"slabs,omitempty"`
 	// Of the slabs asked for, those that a long read pins, and those whose deletion is final.
 	Pinned  []uint64 `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Deleted []uint64 `protobuf:"varint,10,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
@@ -903,6 +905,13 @@ func (x *Answer) GetTo() int64 {
 		return x.To
 	}
 	return 0
+}
+
+func (x *Answer) GetEnding() *Ending {
+	if x != nil {
+		return x.Ending
+	}
+	return nil
 }
 
 func (x *Answer) GetHolds() []*Hold {
@@ -1332,14 +1341,15 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"after_hold\x18\x02 \x01(\x04R\tafterHold\"3\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xb4\a\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xe4\a\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
 	"\x05entry\x18\x03 \x01(\v2\x13.quarry.entry.EntryR\x05entry\x12\x16\n" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x06 \x01(\x03R\x02to\x12*\n" +
+	"\x02to\x18\x06 \x01(\x03R\x02to\x12.\n" +
+	"\x06ending\x182 \x01(\v2\x16.quarry.catalog.EndingR\x06ending\x12*\n" +
 	"\x05holds\x18\a \x03(\v2\x14.quarry.catalog.HoldR\x05holds\x12*\n" +
 	"\x05slabs\x18\b \x03(\v2\x14.quarry.catalog.SlabR\x05slabs\x12\x16\n" +
 	"\x06pinned\x18\t \x03(\x04R\x06pinned\x12\x18\n" +
@@ -1415,15 +1425,16 @@ var file_internal_metadata_catalog_queries_proto_goTypes = []any{
 	(*Result)(nil),          // 14: quarry.catalog.Result
 	(*entry.Extent)(nil),    // 15: quarry.entry.Extent
 	(*entry.Entry)(nil),     // 16: quarry.entry.Entry
-	(*Hold)(nil),            // 17: quarry.catalog.Hold
-	(*Slab)(nil),            // 18: quarry.catalog.Slab
-	(*Summary)(nil),         // 19: quarry.catalog.Summary
-	(*Part)(nil),            // 20: quarry.catalog.Part
-	(*InventoryDigest)(nil), // 21: quarry.catalog.InventoryDigest
-	(*Info)(nil),            // 22: quarry.catalog.Info
-	(*Lease)(nil),           // 23: quarry.catalog.Lease
-	(*OutboxMessage)(nil),   // 24: quarry.catalog.OutboxMessage
-	(entry.Code)(0),         // 25: quarry.entry.Code
+	(*Ending)(nil),          // 17: quarry.catalog.Ending
+	(*Hold)(nil),            // 18: quarry.catalog.Hold
+	(*Slab)(nil),            // 19: quarry.catalog.Slab
+	(*Summary)(nil),         // 20: quarry.catalog.Summary
+	(*Part)(nil),            // 21: quarry.catalog.Part
+	(*InventoryDigest)(nil), // 22: quarry.catalog.InventoryDigest
+	(*Info)(nil),            // 23: quarry.catalog.Info
+	(*Lease)(nil),           // 24: quarry.catalog.Lease
+	(*OutboxMessage)(nil),   // 25: quarry.catalog.OutboxMessage
+	(entry.Code)(0),         // 26: quarry.entry.Code
 }
 var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	1,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
@@ -1444,24 +1455,25 @@ var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	14, // 15: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
 	15, // 16: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
 	16, // 17: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	17, // 18: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	18, // 19: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	7,  // 20: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	9,  // 21: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	10, // 22: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	11, // 23: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	19, // 24: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	20, // 25: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	21, // 26: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	22, // 27: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	23, // 28: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	24, // 29: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	25, // 30: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	17, // 18: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	18, // 19: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	19, // 20: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	7,  // 21: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	9,  // 22: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	10, // 23: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	11, // 24: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	20, // 25: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	21, // 26: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	22, // 27: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	23, // 28: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	24, // 29: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	25, // 30: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	26, // 31: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }

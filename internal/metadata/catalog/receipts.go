@@ -218,6 +218,7 @@ func (l *receiptLog) dropOld() {
 	if l.hasOldReceipts() {
 		oldest := oldestReceiptPeriod(l.summary.Now)
 		l.w.DeleteRange(receiptSpace.key(uint64(l.summary.FirstReceiptPeriod)), receiptSpace.key(uint64(oldest)))
+		l.w.DeleteRange(endingKey(l.summary.FirstReceiptPeriod, 0), endingKey(oldest, 0))
 		l.byKey.dropBefore(oldest)
 		l.summary.FirstReceiptPeriod = oldest
 	}

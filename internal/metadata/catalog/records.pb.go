@@ -553,7 +553,9 @@ type Info struct {
 	Tag  string     `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
 	Tier entry.Tier `protobuf:"varint,11,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
 	// Only in the answer to a FileQuery; in a listing, only its sums.
-	Attributes    *entry.Attributes `protobuf:"bytes,12,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Attributes *entry.Attributes `protobuf:"bytes,12,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// When a link or a rename gave the file the name that was asked for, or zero.
+	NamedAt       int64 `protobuf:"varint,13,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +674,83 @@ func (x *Info) GetAttributes() *entry.Attributes {
 	return nil
 }
 
+func (x *Info) GetNamedAt() int64 {
+	if x != nil {
+		return x.NamedAt
+	}
+	return 0
+}
+
+// Ending is the state of a file when one of its links ended.
+type Ending struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Size           int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	RewriteVersion uint64                 `protobuf:"varint,2,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
+	Expired        bool                   `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
+	// If another link of the same file was renamed over this one: its origin.
+	Successor     uint64 `protobuf:"varint,4,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ending) Reset() {
+	*x = Ending{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ending) ProtoMessage() {}
+
+func (x *Ending) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ending.ProtoReflect.Descriptor instead.
+func (*Ending) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Ending) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Ending) GetRewriteVersion() uint64 {
+	if x != nil {
+		return x.RewriteVersion
+	}
+	return 0
+}
+
+func (x *Ending) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
+func (x *Ending) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
 // Part is one part of an upload, and where it lies in the upload's file.
 type Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -686,7 +765,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +777,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +790,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -759,7 +838,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +850,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +863,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -806,7 +885,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +897,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +910,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -867,7 +946,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +958,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +971,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -931,7 +1010,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1022,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1035,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -1001,7 +1080,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1092,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1105,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -1080,7 +1159,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1171,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1184,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -1213,7 +1292,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1304,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1317,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -1323,7 +1402,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1414,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1427,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -1467,7 +1546,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1558,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1571,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -1523,7 +1602,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1614,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1627,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -1589,7 +1668,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1680,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1693,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Copy) GetStore() string {
@@ -1642,7 +1721,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1733,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1746,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -1715,7 +1794,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1806,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1819,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -1865,7 +1944,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1956,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1969,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -1916,7 +1995,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2007,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2020,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -1985,7 +2064,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2076,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2089,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -2070,7 +2149,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\apointer\x18\x01 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1b\n" +
 	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x12F\n" +
 	"\x0fprevious_shards\x18\x03 \x03(\v2\x1d.quarry.catalog.PreviousShardR\x0epreviousShards\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x80\x03\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\x9b\x03\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -2088,7 +2167,13 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04tier\x18\v \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x128\n" +
 	"\n" +
 	"attributes\x18\f \x01(\v2\x18.quarry.entry.AttributesR\n" +
-	"attributes\"\xa7\x01\n" +
+	"attributes\x12\x19\n" +
+	"\bnamed_at\x18\r \x01(\x03R\anamedAt\"}\n" +
+	"\x06Ending\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
+	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +
+	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x1c\n" +
+	"\tsuccessor\x18\x04 \x01(\x04R\tsuccessor\"\xa7\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -2240,7 +2325,7 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
@@ -2249,50 +2334,51 @@ var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(*PreviousShard)(nil),    // 4: quarry.catalog.PreviousShard
 	(*Binding)(nil),          // 5: quarry.catalog.Binding
 	(*Info)(nil),             // 6: quarry.catalog.Info
-	(*Part)(nil),             // 7: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 8: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 9: quarry.catalog.Edit
-	(*Move)(nil),             // 10: quarry.catalog.Move
-	(*Receipt)(nil),          // 11: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 12: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 13: quarry.catalog.Transaction
-	(*Lease)(nil),            // 14: quarry.catalog.Lease
-	(*Hold)(nil),             // 15: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 16: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 17: quarry.catalog.BackRef
-	(*Copy)(nil),             // 18: quarry.catalog.Copy
-	(*Gap)(nil),              // 19: quarry.catalog.Gap
-	(*Slab)(nil),             // 20: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 21: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 22: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 23: quarry.catalog.CordonedStores
-	(entry.Tier)(0),          // 24: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 25: quarry.entry.Attributes
-	(*entry.Extent)(nil),     // 26: quarry.entry.Extent
-	(entry.Code)(0),          // 27: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 28: quarry.entry.Chunk
+	(*Ending)(nil),           // 7: quarry.catalog.Ending
+	(*Part)(nil),             // 8: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 9: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 10: quarry.catalog.Edit
+	(*Move)(nil),             // 11: quarry.catalog.Move
+	(*Receipt)(nil),          // 12: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 13: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 14: quarry.catalog.Transaction
+	(*Lease)(nil),            // 15: quarry.catalog.Lease
+	(*Hold)(nil),             // 16: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 17: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 18: quarry.catalog.BackRef
+	(*Copy)(nil),             // 19: quarry.catalog.Copy
+	(*Gap)(nil),              // 20: quarry.catalog.Gap
+	(*Slab)(nil),             // 21: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 22: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 23: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 24: quarry.catalog.CordonedStores
+	(entry.Tier)(0),          // 25: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 26: quarry.entry.Attributes
+	(*entry.Extent)(nil),     // 27: quarry.entry.Extent
+	(entry.Code)(0),          // 28: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 29: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	4,  // 1: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	24, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	25, // 3: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	25, // 4: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	26, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	10, // 6: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	25, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	26, // 3: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	26, // 4: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	27, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	11, // 6: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
 	6,  // 7: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
 	3,  // 8: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	12, // 9: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	13, // 9: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
 	3,  // 10: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	27, // 11: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	16, // 12: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	28, // 11: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	17, // 12: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
 	0,  // 13: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
 	1,  // 14: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	18, // 15: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	18, // 16: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	19, // 17: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	27, // 18: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	28, // 19: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	19, // 15: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	19, // 16: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	20, // 17: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	28, // 18: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	29, // 19: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -2305,15 +2391,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,7 @@ var recordSchemas = sync.OnceValue(func() map[space]*protocol.Schema {
 		partSpace:            protocol.SchemaOf(&Part{}),
 		cordonedSpace:        protocol.SchemaOf(&CordonedStores{}),
 		ruleSetSpace:         protocol.SchemaOf(&entry.RuleSet{}),
+		endingSpace:          protocol.SchemaOf(&Ending{}),
 		editQueue:            protocol.SchemaOf(&Edit{}),
 		outboxQueue:          protocol.SchemaOf(&OutboxMessage{}),
 	}

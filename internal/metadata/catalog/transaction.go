@@ -130,7 +130,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return ended(Outcome_OUTCOME_NO_SUCH_PART)
 	}
 	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
-	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true}
+	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true, NamedAt: s.summary.Now}
 	e.Links = append(e.Links, link)
 	e.Version++
 	if c.Assembly != nil {
@@ -144,12 +144,13 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	if c.Replaced.GetFile() == e.Id { // Another name of this very file: one change, one version.
 		if replaced := e.Link(c.Replaced.Generation); replaced != nil {
 			s.retire(e, replaced)
+			s.noteEnding(replaced.Origin, &Ending{Successor: link.Origin})
 		}
 	}
 	if own := e.Bucket(); own == "" || own == entry.BucketOf(link.Name) {
 		link.Guest = false
 	}
-	return s.receipts.issue(t, describe(e)).about(e)
+	return s.receipts.issue(t, describeAs(e, link)).about(e)
 }
 
 func (s *Shard) thaw(c *Thaw) {

@@ -1,0 +1,11 @@
+# An upload of other ranges of its own object kept Last-Modified
+
+**How it showed.** An object that was rearranged with UploadPartCopy kept its time, so readers got 304 and a sliding expiry did not move.
+
+**Cause.** Any upload whose parts all came from the file that it replaced counted as a mere copy.
+
+**Fix.** Each such part notes its offset and its source's size. The time of modification is kept only if the parts are the whole of one version, in order.
+
+**Tests.** `TestAnUploadOfOtherRangesOfItsOwnObjectIsAModification`.
+
+**Cost.** None.

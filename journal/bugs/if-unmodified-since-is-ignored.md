@@ -1,0 +1,11 @@
+# A batch and a read ignored `If-Unmodified-Since`
+
+**How it showed.** A batch with the header was carried out, and a ranged read got bytes of a newer version.
+
+**Cause.** Only single writes looked for the header.
+
+**Fix.** Every request that is no read gets 501, in one place before its handler. A read gets 412 if its name has changed since, unless `If-Match` overrules that as in HTTP.
+
+**Tests.** `TestIfUnmodifiedSinceIsNeverIgnored`.
+
+**Cost.** None.

@@ -1,0 +1,14 @@
+# A rename set a name's Last-Modified back
+
+**How it showed.** After an older file was renamed over a newer one, S3 answered `If-Modified-Since` with 304, and a download that resumed with `If-Unmodified-Since` joined two files.
+
+**Cause.** Conditions on time looked at when the file was written, although the name had changed its content later.
+
+**Fix.** A link records when it was made. S3 shows the later of the two times as `Last-Modified`, in reads and listings, and both APIs judge conditions by it. The HTTP API's
+`Last-Modified` stays that of the content, and expiry is not affected.
+
+**Tests.** `TestConditionsOnTimeNoticeANewFileUnderTheName`.
+
+**Cost.** In S3, a renamed object is as new as its rename, as after a copy and a delete. In the HTTP API, `If-Unmodified-Since` with a renamed file's own time gets 412; `If-Match` works.
+
+**What remains.** HTTP's dates count whole seconds, so two versions of one second look the same to them. Only an ETag tells those apart.
