@@ -438,3 +438,12 @@ From bbadd92 to 781df11, read by someone who made none of them. No limit, timing
 - The tests' helpers send a space in a query as `%20`, because [a bare plus is refused](bugs/plus-in-a-query-means-space.md).
 - One seed of `FuzzServesAsNetHTTPDoes` required that a request with both `Content-Length` and `Transfer-Encoding` be served, and its connection kept, as net/http
   does and RFC 9112 forbids. `TestABodyWhoseEndIsInDoubtIsRefused` sends the same bytes, and requires that neither it nor the next request is served.
+
+## Tests that the marks in the identities changed
+
+- `TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt`, `TestHalfOfTheStoresCannotVouchForOldMetadata` and `TestStoppingAStoreWithAWrongFolderLetsTheClusterGoOn`
+  are about what only the stores can notice. They now roll the identities back with the folders, or the marks would stop the cluster first. Their checks are unchanged.
+- `TestWrongMetadata` and `TestGoingOnFromOldMetadataTakesTheOperatorsWord` no longer wait for the stores to hear of a change. The former keeps that wait for three new mistakes, in which whole machines go back.
+- `TestBatchesArePacedUnderLoadButNotForALoneWriter` makes all fsyncs instant, and now does so for the identities too, which a commit did not touch before.
+- The trials of `slowleader_test.go` do the same for the identities alone, so a commit takes as long as it did. Without that, "one of eight" under a light load
+  no longer found its slow node within seven seconds: a stutter stands out less from commits that take two fsyncs. That is a cost of [the marks](bugs/recent-meta-backup-loses-writes.md).

@@ -29,7 +29,7 @@ type World struct {
 	Runtime task.Runtime
 	Network rpc.Network
 	Logger  *slog.Logger
-	// RosterCacheDir is a directory that outlives the node's data.
+	// RosterCacheDir is a directory that outlives the node's data. A meta node also keeps the marks of its Raft log there.
 	RosterCacheDir disk.Dir
 }
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/kv"
@@ -135,5 +136,17 @@ func (c *Cluster) Dropped(name string, group uint32) bool {
 	return state.Dropped
 }
 
-// IdentityDisk returns the disk on which a node keeps its roster.
+// HastenIdentities makes the fsyncs of all identities take next to no time.
+func (c *Cluster) HastenIdentities() {
+	for _, m := range c.machines {
+		m.memory.ShortestSync, m.memory.LongestSync = time.Microsecond, 2*time.Microsecond
+	}
+}
+
+// RestoreIdentity gives a node that is not running a copy of an earlier identity, as when a whole machine goes back.
+func (c *Cluster) RestoreIdentity(name string, backup *sim.Disk) {
+	c.machines[name].memory = backup.Clone()
+}
+
+// IdentityDisk returns the disk on which a node keeps its roster, and a meta node its marks.
 func (c *Cluster) IdentityDisk(name string) *sim.Disk { return c.machines[name].memory }

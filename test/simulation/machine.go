@@ -26,7 +26,7 @@ func newStorage(world *sim.World) storage { return storage{world.NewDisk(), kv.N
 type machine struct {
 	config.Founder
 	storage
-	// identity is the disk that is never replaced.
+	// identity is the disk that is replaced only when a whole machine goes back.
 	identity *sim.Disk
 	cluster  *cluster
 	founding bool

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/placement"
@@ -18,13 +19,18 @@ type mistake struct {
 	prepare func(*nemesis) []storage
 	// founding is set if the nodes take themselves for founders again.
 	founding bool
+	// identities is set if those go back too, so that only the stores can tell.
+	identities bool
 }
 
 func mistakes() []mistake {
 	return []mistake{
-		{"copies of the running nodes", (*nemesis).copyMetas, false},
-		{"copies of the stopped nodes", (*nemesis).copyStoppedMetas, false},
-		{"empty folders, founded again", (*nemesis).emptyFolders, true},
+		{"copies of the running nodes", (*nemesis).copyMetas, false, false},
+		{"copies of the stopped nodes", (*nemesis).copyStoppedMetas, false, false},
+		{"empty folders, founded again", (*nemesis).emptyFolders, true, false},
+		{"copies of the running machines", (*nemesis).copyMetas, false, true},
+		{"copies of the stopped machines", (*nemesis).copyStoppedMetas, false, true},
+		{"new machines, founded again", (*nemesis).emptyFolders, true, true},
 	}
 }
 
@@ -57,13 +63,26 @@ func (n *nemesis) misrestore() {
 	n.staleMeta, n.storeLosses = metas[0], placement.Copies-1 // No other fault may make a node forget.
 	defer n.disturb(n.with(config.Gateway)...)()
 	n.sleepBetween(0, 10*time.Second)
+	var identities []*sim.Disk
+	for _, m := range metas {
+		if kind.founding {
+			identities = append(identities, n.world.NewDisk())
+		} else {
+			identities = append(identities, m.identity.Clone())
+		}
+	}
 	folders := kind.prepare(n)
-	n.writeForAllWitnesses()
+	if n.change(); kind.identities {
+		n.sleep(6 * time.Second) // The window in which some store may not have heard of it.
+	}
 
 	swap := func(founding bool) {
 		for i, m := range metas {
 			m.cutPower()
 			m.storage, folders[i], m.founding = folders[i], m.storage, founding
+			if kind.identities {
+				m.identity, identities[i] = identities[i], m.identity
+			}
 			m.start()
 		}
 	}
@@ -83,16 +102,14 @@ func (n *nemesis) misrestore() {
 	swap(false)
 }
 
-// writeForAllWitnesses makes a change that the folders lack, and waits out the
-// window in which some store may not have heard of it.
-func (n *nemesis) writeForAllWitnesses() {
+// change makes a change that the folders lack.
+func (n *nemesis) change() {
 	change := func() error {
 		return n.tell(func(ctx context.Context, g *node.Gateway) error { return g.Repacker.Resume(ctx) })
 	}
 	if err := n.await(n.world.Elapsed()+time.Minute, change); err != nil {
 		n.world.Fail(err)
 	}
-	n.sleep(6 * time.Second)
 }
 
 func (n *nemesis) saysOutdated() error {

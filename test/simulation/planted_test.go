@@ -87,7 +87,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/raftgroup/wal/segment.go", "return s.file.Sync()", "if s.frames > 1 { return nil }; return s.file.Sync()"},
 		}},
 		{"a vote from an old disk", wrongAnswer, []edit{
-			{"metadata/raftgroup/election.go", "grant{vote, recoveryState}", "grant{vote, Confirmed}"},
+			{"metadata/raftgroup/election.go", "grant{vote, recoveryState, forgotten}", "grant{vote, Confirmed, forgotten}"},
 		}},
 		{"an old disk trusted", wrongAnswer, []edit{
 			{"metadata/raftgroup/group.go", "g.recoveryState = Unconfirmed", "g.recoveryState = Confirmed"},
@@ -145,6 +145,9 @@ func plantedBugs() []plantedBug {
 		}},
 		{"an idle group starts from a backup", wrongFolders, []edit{
 			{"metadata/raftgroup/witnesses.go", "if t.Outdated {", "if false {"},
+		}},
+		{"the marks never rise", wrongAnswer + `|` + wrongFolders, []edit{
+			{"metadata/raftgroup/walowner.go", "if !o.mark(o.host.marks.raise) {", "if false {"},
 		}},
 		{"stores forget what they have witnessed", wrongAnswer + `|` + wrongFolders, []edit{
 			{"storage/store/witness.go", "if !wanted {", "if !wanted || true {"},

@@ -9,6 +9,7 @@ package meta
 import (
 	timeline "fernhill.example/quarry/internal/base/timeline"
 	catalog "fernhill.example/quarry/internal/metadata/catalog"
+	raftgroup "fernhill.example/quarry/internal/metadata/raftgroup"
 	roster "fernhill.example/quarry/internal/metadata/roster"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -1132,6 +1133,7 @@ type Comparison struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Current       []uint32               `protobuf:"varint,1,rep,packed,name=current,proto3" json:"current,omitempty"`
 	Outdated      []uint32               `protobuf:"varint,2,rep,packed,name=outdated,proto3" json:"outdated,omitempty"`
+	Ends          []*raftgroup.LogEnd    `protobuf:"bytes,3,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,11 +1182,18 @@ func (x *Comparison) GetOutdated() []uint32 {
 	return nil
 }
 
+func (x *Comparison) GetEnds() []*raftgroup.LogEnd {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
 var File_internal_metadata_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\x92\x03\n" +
+	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\x92\x03\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x120\n" +
@@ -1254,11 +1263,12 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x13\n" +
 	"\x11AcceptLossRequest\"@\n" +
 	"\x0eCompareRequest\x12.\n" +
-	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\"B\n" +
+	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\"p\n" +
 	"\n" +
 	"Comparison\x12\x18\n" +
 	"\acurrent\x18\x01 \x03(\rR\acurrent\x12\x1a\n" +
-	"\boutdated\x18\x02 \x03(\rR\boutdated*s\n" +
+	"\boutdated\x18\x02 \x03(\rR\boutdated\x12,\n" +
+	"\x04ends\x18\x03 \x03(\v2\x18.quarry.raftgroup.LogEndR\x04ends*s\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_ANSWERED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
@@ -1309,6 +1319,7 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(*catalog.FileQuery)(nil),     // 25: quarry.catalog.FileQuery
 	(*roster.Node)(nil),           // 26: quarry.roster.Node
 	(*timeline.Point)(nil),        // 27: quarry.timeline.Point
+	(*raftgroup.LogEnd)(nil),      // 28: quarry.raftgroup.LogEnd
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
@@ -1324,11 +1335,12 @@ var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	12, // 10: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
 	26, // 11: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
 	27, // 12: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	28, // 13: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_meta_meta_proto_init() }

@@ -69,6 +69,7 @@ func TestBatchesArePacedUnderLoadButNotForALoneWriter(t *testing.T) {
 		for _, disk := range c.Disks {
 			disk.ShortestSync, disk.LongestSync = time.Microsecond, 2*time.Microsecond
 		}
+		c.HastenIdentities()
 		meanTime := func(writers int) time.Duration {
 			const each = 200
 			began := c.Runtime.Elapsed()

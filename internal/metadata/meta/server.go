@@ -25,11 +25,13 @@ type Config struct {
 	Node config.Node
 	// Founding is set at a cluster's first start only. At any other, an empty
 	// disk is one that lost its data.
-	Founding  bool
-	Runtime   task.Runtime
-	Network   rpc.Network
-	Log       disk.Dir
-	Store     kv.Store
+	Founding bool
+	Runtime  task.Runtime
+	Network  rpc.Network
+	Log      disk.Dir
+	Store    kv.Store
+	// Identity outlives those two.
+	Identity  disk.Dir
 	Client    *Client
 	Witnesses Witnesses
 	Logger    *slog.Logger
@@ -95,7 +97,7 @@ func Open(c Config) (*Server, error) {
 	}
 	var err error
 	s.host, err = raftgroup.Open(raftgroup.Config{
-		ID: s.id, Runtime: c.Runtime, Network: c.Network, Dir: c.Log, Store: c.Store, Logger: c.Logger,
+		ID: s.id, Runtime: c.Runtime, Network: c.Network, Dir: c.Log, Identity: c.Identity, Store: c.Store, Logger: c.Logger,
 		Address: s.address, Name: s.client.name, NewMachine: s.newMachine, Founding: founding, MayVote: s.mayVote,
 		CheckCommand: checkCommand, CheckRecord: checkRecord, AskWitnesses: s.askWitnesses,
 		SegmentBytes: c.SegmentBytes, RetainBytes: c.RetainBytes,

@@ -64,23 +64,23 @@ func furthestPoints(witnesses []raftgroup.Witness) (points []*timeline.Point) {
 	return points
 }
 
-// compareReplicas asks the meta nodes whether some group has replicas that are behind the points, and none that holds them.
+// compareReplicas asks the meta nodes whether some group has replicas that are behind the points,
+// and none that holds them, or has gone back from its marks.
 func (s *Server) compareReplicas(ctx context.Context, points []*timeline.Point) (anyOutdated bool, unheard []uint64) {
 	known := s.client.Roster()
-	if current, _ := s.host.Compare(points); len(current) == len(known.Groups) {
-		return false, nil
-	}
 	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	metas := known.WithRole(config.Meta)
 	answers := make([]*Comparison, len(metas))
 	task.Each(s.rt, len(metas), len(metas), func(i int) {
-		if answer := (&Comparison{}); s.client.network.Call(ctx, s.address(metas[i].Id), compareRoute, &CompareRequest{Points: points}, answer) == nil {
+		if metas[i].Id == s.id {
+			answers[i], _ = s.compare(ctx, &CompareRequest{Points: points})
+		} else if answer := (&Comparison{}); s.client.network.Call(ctx, s.address(metas[i].Id), compareRoute, &CompareRequest{Points: points}, answer) == nil {
 			answers[i] = answer
 		}
 	})
 	var outdated []uint32
-	current := map[uint32]bool{}
+	current, ends := map[uint32]bool{}, map[uint32][]*raftgroup.LogEnd{}
 	for i, answer := range answers {
 		if answer == nil {
 			unheard = append(unheard, metas[i].Id)
@@ -89,13 +89,39 @@ func (s *Server) compareReplicas(ctx context.Context, points []*timeline.Point) 
 		for _, group := range answer.GetCurrent() {
 			current[group] = true
 		}
+		for _, end := range answer.GetEnds() {
+			ends[end.Group] = append(ends[end.Group], end)
+		}
+	}
+	for group, members := range known.Groups {
+		if hasForgotten(ends[uint32(group)], len(members.Holders())) {
+			return true, unheard
+		}
 	}
 	return slices.ContainsFunc(outdated, func(group uint32) bool { return !current[group] }), unheard
 }
 
+// hasForgotten reports whether one of a group's logs once went further than any does now, and too
+// few of the replicas can say that theirs never did.
+func hasForgotten(logs []*raftgroup.LogEnd, replicas int) bool {
+	var furthest *raftgroup.Position
+	for _, log := range logs {
+		if log.End.After(furthest) {
+			furthest = log.End
+		}
+	}
+	satisfied := 0
+	for _, log := range logs {
+		if !log.Forgotten.After(furthest) {
+			satisfied++
+		}
+	}
+	return satisfied < len(logs) && 2*satisfied < replicas
+}
+
 func (s *Server) compare(_ context.Context, request *CompareRequest) (*Comparison, error) {
 	current, outdated := s.host.Compare(request.Points)
-	return &Comparison{Current: current, Outdated: outdated}, nil
+	return &Comparison{Current: current, Outdated: outdated, Ends: s.host.LogEnds()}, nil
 }
 
 // witness is what one incarnation of a store has last answered.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/inventory"
@@ -49,6 +50,40 @@ func restart(c *rig.Cluster, names []string, backup folders) folders {
 	return had
 }
 
+type identities map[string]*sim.Disk
+
+func backUpIdentities(c *rig.Cluster, names []string) identities {
+	backup := identities{}
+	for _, name := range names {
+		backup[name] = c.IdentityDisk(name).Clone()
+	}
+	return backup
+}
+
+// machines is a backup of whole machines, after which only the stores can tell that the metadata is old.
+type machines struct {
+	folders
+	identities
+}
+
+func backUpMachines(c *rig.Cluster, names []string) machines {
+	return machines{backUp(c, names), backUpIdentities(c, names)}
+}
+
+// restartMachines is restart for whole machines.
+func restartMachines(c *rig.Cluster, names []string, backup machines) machines {
+	for _, name := range names {
+		c.CutPower(name)
+	}
+	had := backUpMachines(c, names)
+	for _, name := range names {
+		c.Restore(name, backup.folders[name])
+		c.RestoreIdentity(name, backup.identities[name])
+		c.Start(name)
+	}
+	return had
+}
+
 func status(c *rig.Cluster) inspect.Status { return c.Inspector.Status(context.Background()) }
 
 func says(c *rig.Cluster, text string) func() bool {
@@ -68,7 +103,6 @@ func TestGoingOnFromOldMetadataTakesTheOperatorsWord(t *testing.T) {
 		lost := c.NameIn(1)
 		c.Must(c.Append(lost, []byte("lost")))
 		lostID := c.Stat(lost).File
-		c.Sleep(witnessWindow)
 
 		// The gateway runs on, with its leases and an open slab that the backup knows nothing of.
 		newest := restart(c, allMetas, backup)
@@ -95,10 +129,10 @@ func TestGoingOnFromOldMetadataTakesTheOperatorsWord(t *testing.T) {
 	})
 }
 
-// With empty stores, nobody is left to object, and the old metadata overtakes the right one.
+// With old identities and empty stores, nobody is left to object, and the old metadata overtakes the right one.
 func TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt(t *testing.T) {
 	rig.Play(t, replicated, func(c *rig.Cluster) {
-		backup := backUp(c, allMetas)
+		backup := backUpMachines(c, allMetas)
 		c.Must(c.Append("default/kept", []byte("kept")))
 		c.Sleep(2 * time.Minute)
 		intact := backUp(c, allStores)
@@ -107,7 +141,7 @@ func TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt(t *testing.T) {
 			c.Wipe(name)
 			c.Start(name)
 		}
-		right := restart(c, allMetas, backup)
+		right := restartMachines(c, allMetas, backup)
 		for range 20 {
 			c.Sleep(15 * time.Second)
 			_ = c.Append("default/other", []byte("other"))
@@ -136,7 +170,7 @@ func TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt(t *testing.T) {
 			c.Check(len(had) > 0 && slices.Equal(c.Copies(name), had), "%s had %v, and has %v", name, had, c.Copies(name))
 		}
 
-		restart(c, allMetas, right)
+		restartMachines(c, allMetas, right)
 		c.Until("the store to serve again", 5*time.Second, func() bool { return !slices.ContainsFunc(allStores, refuses) })
 		c.Check(string(c.Read("default/kept")) == "kept", "the file is damaged")
 	})
@@ -180,7 +214,7 @@ func TestRestartedMetaNodesWaitForMostStoresButAFailoverDoesNot(t *testing.T) {
 // The stores that know of the change are down when the old folders start, and the others were down when it was made.
 func TestHalfOfTheStoresCannotVouchForOldMetadata(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 6}, func(c *rig.Cluster) {
-		backup := backUp(c, allMetas)
+		backup := backUpMachines(c, allMetas)
 		for _, name := range allStores {
 			c.CutPower(name)
 		}
@@ -189,7 +223,7 @@ func TestHalfOfTheStoresCannotVouchForOldMetadata(t *testing.T) {
 		for _, name := range []string{"store-4", "store-5", "store-6"} {
 			c.CutPower(name)
 		}
-		newest := restart(c, allMetas, backup)
+		newest := restartMachines(c, allMetas, backup)
 		for _, name := range allStores {
 			c.Start(name)
 		}
@@ -200,7 +234,7 @@ func TestHalfOfTheStoresCannotVouchForOldMetadata(t *testing.T) {
 
 		c.Start("store-5")
 		c.Start("store-6")
-		restart(c, allMetas, newest)
+		restartMachines(c, allMetas, newest)
 		c.Check(string(c.Read("default/later")) == "later", "the file is damaged")
 	})
 }
@@ -232,13 +266,13 @@ func TestEmptyFoldersAreNamedAndNeverRecoveredFrom(t *testing.T) {
 func TestStoppingAStoreWithAWrongFolderLetsTheClusterGoOn(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
 		everyone := slices.Concat(allMetas, allStores, []string{"store-4"})
-		backup := backUp(c, everyone)
+		backup := backUpMachines(c, everyone)
 		c.Must(c.Append("default/later", []byte("later")))
 		c.Sleep(time.Minute)
-		ahead := restart(c, everyone, backup)
+		ahead := restartMachines(c, everyone, backup)
 		c.Until("a write", 10*time.Second, func() bool { return c.Write(catalog.Verb_VERB_PUT, "default/empty", 0, nil) == nil })
 
-		restart(c, []string{"store-4"}, ahead)
+		restartMachines(c, []string{"store-4"}, ahead)
 		c.Until("the groups to stop", 10*time.Second, func() bool { return status(c).OutdatedGroups == 2 })
 		c.CutPower("store-4")
 		c.Until("a write", 20*time.Second, func() bool { return c.Write(catalog.Verb_VERB_PUT, "default/empty", 0, nil) == nil })

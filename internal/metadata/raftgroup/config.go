@@ -54,6 +54,9 @@ type Config struct {
 	Network rpc.Network
 	// Dir holds the write-ahead log.
 	Dir disk.Dir
+	// Identity outlives Dir and Store, and holds the marks by which the host notices that those have
+	// gone back. If it is nil, only the witnesses can notice.
+	Identity disk.Dir
 	// Store holds every group's keys. Nothing else may write to it.
 	Store  kv.Store
 	Logger *slog.Logger

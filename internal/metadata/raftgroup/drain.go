@@ -84,7 +84,7 @@ func (g *group) toWire(m *raftpb.Message) *Message {
 	message.Group, message.Incarnation, message.RecoveryState = g.id, g.incarnation, uint32(g.recoveryState)
 	message.Voteless = g.voteless()
 	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
-		message.CandidateIncarnation = g.election.candidateIncarnation
+		message.CandidateIncarnation, message.Forgotten = g.election.candidateIncarnation, g.forgotten
 	}
 	return message
 }

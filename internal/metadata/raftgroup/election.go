@@ -24,6 +24,7 @@ type election struct {
 type grant struct {
 	vote          *raftpb.Message
 	recoveryState RecoveryState
+	forgotten     *Position
 }
 
 // suspectsLeader reports whether the replica follows a node that its host suspects, or will
@@ -91,27 +92,27 @@ func (g *group) gateVoter(from uint64, m *Message) {
 		g.step(toRaftMessage(from, g.self, m))
 	case m.CandidateIncarnation != g.incarnation:
 	case m.kind() == raftpb.MsgPreVoteResp || !g.election.isUnknownIncarnation(from, m):
-		g.gateVote(toRaftMessage(from, g.self, m), RecoveryState(m.RecoveryState))
+		g.gateVote(toRaftMessage(from, g.self, m), RecoveryState(m.RecoveryState), m.Forgotten)
 	case m.Term == g.known.term && g.known.role == raft.StateCandidate:
 		g.timer.retrySoon(g.ticks) // In the next campaign it will count.
 	}
 }
 
 // gateVote takes a granted vote, which the library sees only once countVotes lets it.
-func (g *group) gateVote(vote *raftpb.Message, recoveryState RecoveryState) {
+func (g *group) gateVote(vote *raftpb.Message, recoveryState RecoveryState, forgotten *Position) {
 	k, e := &g.known, &g.election
 	wanted := vote.GetType() == raftpb.MsgPreVoteResp && k.role == raft.StatePreCandidate && vote.GetTerm() == k.term+1 ||
 		vote.GetType() == raftpb.MsgVoteResp && k.role == raft.StateCandidate && vote.GetTerm() == k.term
 	if _, repeated := e.granted(vote.GetFrom()); !wanted || repeated || !k.members.has(vote.GetFrom()) {
 		return
 	}
-	e.grants = append(e.grants, grant{vote, recoveryState})
+	e.grants = append(e.grants, grant{vote, recoveryState, forgotten})
 	g.countVotes()
 }
 
 // countVotes holds granted votes back until they are a quorum, and this replica's own,
 // which says that its term is durable, is among them. If the quorum rests on disks that
-// may be old, the witnesses must agree too.
+// may be old, the voters' marks and the witnesses must agree too.
 func (g *group) countVotes() {
 	voters, e := g.known.members.voters, &g.election
 	if _, own := e.granted(g.self); !own || g.voteless() || !isQuorum(voters, e.granted) {

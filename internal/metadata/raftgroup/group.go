@@ -39,6 +39,7 @@ type group struct {
 	disputed      bool   // a witness has seen what this node lacks, since the last timeline began
 	flushed       uint64 // the store would survive a crash with this index applied
 	recoveryState RecoveryState
+	forgotten     *Position // where the log ended before its folder went back, until it has come that far again
 	ticks         int
 
 	known     known
@@ -67,10 +68,12 @@ type known struct {
 }
 
 func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
+	forgotten := h.marks.reconcile(id, log)
 	g := &group{
 		host: h, id: id, self: h.config.ID, incarnation: h.rt.Random(),
 		logger:    h.config.Logger.With("group", id),
 		log:       log,
+		forgotten: forgotten,
 		applied:   state,
 		known:     known{term: log.term, vote: log.vote, commit: log.commit, lastIndex: log.lastIndex(), members: membersOf(state)},
 		contacts:  map[uint64]contact{},

@@ -17,6 +17,7 @@ type Host struct {
 	config   Config
 	rt       task.Runtime
 	wal      *wal.Log[write]
+	marks    *marks
 	outbox   *outbox
 	cadence  cadence
 	appliers *appliers
@@ -67,7 +68,7 @@ func (h *Host) Run(ctx context.Context) error {
 	for !h.isIdle() {
 		h.rt.Wait(context.WithoutCancel(ctx), h.idle, task.Forever)
 	}
-	return cmp.Or(err, h.halted, h.wal.Close())
+	return cmp.Or(err, h.halted, h.wal.Close(), h.marks.close())
 }
 
 // flush sets off all that stepping the groups has queued. Whoever steps many groups

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,11 +45,17 @@ func Open(config Config) (*Host, error) {
 		}
 	}
 
+	marks, err := openMarks(config)
+	if err != nil {
+		return nil, err
+	}
+
 	clocks := newClocks(config.ID, config.Runtime)
 	h := &Host{
 		config:   config,
 		rt:       config.Runtime,
 		wal:      shared,
+		marks:    marks,
 		clocks:   clocks,
 		liveness: liveness{nodes: map[uint64]*heardNode{}},
 		sendings: flow.NewSemaphore(config.Runtime, maxSendings),
@@ -74,8 +81,11 @@ func Open(config Config) (*Host, error) {
 	sweepSlots(config.Store, states)
 	config.Store.Flush()
 	// The first checkpoint records what recovery decided.
-	if err := h.wal.Start(&walOwner{host: h}); err != nil {
-		return nil, err
+	if err = h.wal.Start(&walOwner{host: h}); err == nil {
+		err = marks.save() // A log may be ahead of its mark, and its entries are acknowledged without another write.
+	}
+	if err != nil {
+		return nil, errors.Join(err, marks.close())
 	}
 	return h, nil
 }
@@ -88,6 +98,9 @@ func (h *Host) recoverGroup(id uint32, log *replicaLog, state *State) {
 	log.reconcile(state)
 	g := newGroup(h, id, log, state)
 	g.flushed = state.Index
+	if g.forgotten != nil {
+		g.logger.Warn("the folder is older than this node's identity remembers, so the replica must catch up", "ends", log.lastIndex(), "ended", g.forgotten.Index)
+	}
 	h.lastSlot.Store(max(h.lastSlot.Load(), state.Slot))
 	h.groups = append(h.groups, g)
 }

@@ -60,6 +60,9 @@ func (g *group) written(job write) {
 	if job.record != nil && !g.log.add(job.record) {
 		panic(fmt.Sprintf("group %d wrote entry %d to a log that ends at %d", g.id, job.record.FirstIndex, g.log.lastIndex()))
 	}
+	if g.forgotten != nil && !g.forgotten.After(g.log.end()) {
+		g.forgotten = nil
+	}
 	g.writes.finished(g.ticks)
 	g.deliver(job.replies)
 }
@@ -68,7 +71,7 @@ func (g *group) deliver(replies []reply) {
 	for _, r := range replies {
 		switch r.local.GetType() {
 		case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-			g.gateVote(r.local, g.recoveryState)
+			g.gateVote(r.local, g.recoveryState, g.forgotten)
 		case raftpb.MsgAppResp:
 			if g.leadsIn(r.local.GetTerm()) {
 				g.lead.takeOwnAppend(r.local)

@@ -114,7 +114,9 @@ type Message struct {
 	// In a vote: the incarnation of the candidate that asked for it.
 	CandidateIncarnation uint64 `protobuf:"fixed64,14,opt,name=candidate_incarnation,json=candidateIncarnation,proto3" json:"candidate_incarnation,omitempty"`
 	// The sender knows that it has left the group, or has yet to be admitted, and must be part of no quorum.
-	Voteless      bool `protobuf:"varint,15,opt,name=voteless,proto3" json:"voteless,omitempty"`
+	Voteless bool `protobuf:"varint,15,opt,name=voteless,proto3" json:"voteless,omitempty"`
+	// In a vote: where the voter's log once ended, if it has gone back from there.
+	Forgotten     *Position `protobuf:"bytes,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *Message) GetVoteless() bool {
 		return x.Voteless
 	}
 	return false
+}
+
+func (x *Message) GetForgotten() *Position {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
 }
 
 // Entry is one position in a group's log.
@@ -517,6 +526,191 @@ func (x *Position) GetTerm() uint64 {
 	return 0
 }
 
+// Marks is what a node keeps of its replicas with its identity.
+type Marks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each write.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Sorted by group.
+	Marks         []*Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Marks) Reset() {
+	*x = Marks{}
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Marks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Marks) ProtoMessage() {}
+
+func (x *Marks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Marks.ProtoReflect.Descriptor instead.
+func (*Marks) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Marks) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Marks) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// Mark is how far one replica's durable log has come.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Vote          uint64                 `protobuf:"varint,3,opt,name=vote,proto3" json:"vote,omitempty"`
+	End           *Position              `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Mark) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Mark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Mark) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *Mark) GetEnd() *Position {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// LogEnd is where a replica's log ends, and where it once ended if it has gone back from there.
+type LogEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	End           *Position              `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Forgotten     *Position              `protobuf:"bytes,3,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnd) Reset() {
+	*x = LogEnd{}
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnd) ProtoMessage() {}
+
+func (x *LogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
+func (*LogEnd) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LogEnd) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *LogEnd) GetEnd() *Position {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *LogEnd) GetForgotten() *Position {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
 // State says how far a replica has applied its log. It changes in the same
 // batch as the machine's keys.
 type State struct {
@@ -539,7 +733,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +745,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +758,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *State) GetIndex() uint64 {
@@ -640,7 +834,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +846,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +859,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Page) GetFrom() uint64 {
@@ -728,7 +922,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +934,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +947,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pair) GetKey() []byte {
@@ -779,7 +973,7 @@ type PageReceipt struct {
 
 func (x *PageReceipt) Reset() {
 	*x = PageReceipt{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +985,7 @@ func (x *PageReceipt) String() string {
 func (*PageReceipt) ProtoMessage() {}
 
 func (x *PageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +998,7 @@ func (x *PageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageReceipt.ProtoReflect.Descriptor instead.
 func (*PageReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{12}
 }
 
 var File_internal_metadata_raftgroup_raftgroup_proto protoreflect.FileDescriptor
@@ -816,7 +1010,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
 	"\bmessages\x18\x03 \x03(\v2\x19.quarry.raftgroup.MessageR\bmessages\x12*\n" +
-	"\x11agreed_unix_nanos\x18\x04 \x01(\x10R\x0fagreedUnixNanos\"\xc4\x03\n" +
+	"\x11agreed_unix_nanos\x18\x04 \x01(\x10R\x0fagreedUnixNanos\"\xfe\x03\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -834,7 +1028,8 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x05reads\x18\f \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06forced\x18\r \x01(\bR\x06forced\x123\n" +
 	"\x15candidate_incarnation\x18\x0e \x01(\x06R\x14candidateIncarnation\x12\x1a\n" +
-	"\bvoteless\x18\x0f \x01(\bR\bvoteless\"X\n" +
+	"\bvoteless\x18\x0f \x01(\bR\bvoteless\x128\n" +
+	"\tforgotten\x18\x1e \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\"X\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
@@ -853,7 +1048,19 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\aentries\x18\b \x03(\v2\x17.quarry.raftgroup.EntryR\aentries\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd5\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"Q\n" +
+	"\x05Marks\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12,\n" +
+	"\x05marks\x18\x02 \x03(\v2\x16.quarry.raftgroup.MarkR\x05marks\"r\n" +
+	"\x04Mark\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12,\n" +
+	"\x03end\x18\x04 \x01(\v2\x1a.quarry.raftgroup.PositionR\x03end\"\x86\x01\n" +
+	"\x06LogEnd\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12,\n" +
+	"\x03end\x18\x02 \x01(\v2\x1a.quarry.raftgroup.PositionR\x03end\x128\n" +
+	"\tforgotten\x18\x03 \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\"\xd5\x01\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -888,7 +1095,7 @@ func file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescData
 }
 
-var file_internal_metadata_raftgroup_raftgroup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_metadata_raftgroup_raftgroup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_metadata_raftgroup_raftgroup_proto_goTypes = []any{
 	(*Envelope)(nil),    // 0: quarry.raftgroup.Envelope
 	(*Message)(nil),     // 1: quarry.raftgroup.Message
@@ -896,24 +1103,32 @@ var file_internal_metadata_raftgroup_raftgroup_proto_goTypes = []any{
 	(*Frame)(nil),       // 3: quarry.raftgroup.Frame
 	(*Record)(nil),      // 4: quarry.raftgroup.Record
 	(*Position)(nil),    // 5: quarry.raftgroup.Position
-	(*State)(nil),       // 6: quarry.raftgroup.State
-	(*Page)(nil),        // 7: quarry.raftgroup.Page
-	(*Pair)(nil),        // 8: quarry.raftgroup.Pair
-	(*PageReceipt)(nil), // 9: quarry.raftgroup.PageReceipt
+	(*Marks)(nil),       // 6: quarry.raftgroup.Marks
+	(*Mark)(nil),        // 7: quarry.raftgroup.Mark
+	(*LogEnd)(nil),      // 8: quarry.raftgroup.LogEnd
+	(*State)(nil),       // 9: quarry.raftgroup.State
+	(*Page)(nil),        // 10: quarry.raftgroup.Page
+	(*Pair)(nil),        // 11: quarry.raftgroup.Pair
+	(*PageReceipt)(nil), // 12: quarry.raftgroup.PageReceipt
 }
 var file_internal_metadata_raftgroup_raftgroup_proto_depIdxs = []int32{
-	1, // 0: quarry.raftgroup.Envelope.messages:type_name -> quarry.raftgroup.Message
-	2, // 1: quarry.raftgroup.Message.entries:type_name -> quarry.raftgroup.Entry
-	4, // 2: quarry.raftgroup.Frame.records:type_name -> quarry.raftgroup.Record
-	5, // 3: quarry.raftgroup.Record.base:type_name -> quarry.raftgroup.Position
-	2, // 4: quarry.raftgroup.Record.entries:type_name -> quarry.raftgroup.Entry
-	8, // 5: quarry.raftgroup.Page.pairs:type_name -> quarry.raftgroup.Pair
-	6, // 6: quarry.raftgroup.Page.state:type_name -> quarry.raftgroup.State
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: quarry.raftgroup.Envelope.messages:type_name -> quarry.raftgroup.Message
+	2,  // 1: quarry.raftgroup.Message.entries:type_name -> quarry.raftgroup.Entry
+	5,  // 2: quarry.raftgroup.Message.forgotten:type_name -> quarry.raftgroup.Position
+	4,  // 3: quarry.raftgroup.Frame.records:type_name -> quarry.raftgroup.Record
+	5,  // 4: quarry.raftgroup.Record.base:type_name -> quarry.raftgroup.Position
+	2,  // 5: quarry.raftgroup.Record.entries:type_name -> quarry.raftgroup.Entry
+	7,  // 6: quarry.raftgroup.Marks.marks:type_name -> quarry.raftgroup.Mark
+	5,  // 7: quarry.raftgroup.Mark.end:type_name -> quarry.raftgroup.Position
+	5,  // 8: quarry.raftgroup.LogEnd.end:type_name -> quarry.raftgroup.Position
+	5,  // 9: quarry.raftgroup.LogEnd.forgotten:type_name -> quarry.raftgroup.Position
+	11, // 10: quarry.raftgroup.Page.pairs:type_name -> quarry.raftgroup.Pair
+	9,  // 11: quarry.raftgroup.Page.state:type_name -> quarry.raftgroup.State
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_raftgroup_raftgroup_proto_init() }
@@ -927,7 +1142,7 @@ func file_internal_metadata_raftgroup_raftgroup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_raftgroup_raftgroup_proto_rawDesc), len(file_internal_metadata_raftgroup_raftgroup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,8 @@ import (
 type walOwner struct {
 	host  *Host
 	frame Frame // reused by each group commit
+	// failed is set for good once the marks could not be written. Nothing is reported durable after that.
+	failed bool
 }
 
 func (o *walOwner) Encode(writes []write) wal.Payload {
@@ -20,13 +22,28 @@ func (o *walOwner) Encode(writes []write) wal.Payload {
 			o.frame.Records = append(o.frame.Records, w.record)
 		}
 	}
-	if len(o.frame.Records) == 0 {
+	if len(o.frame.Records) == 0 || !o.mark(o.host.marks.lower) {
 		return nil
 	}
 	return &o.frame
 }
 
+// mark changes the marks for the present frame, or else halts the host.
+func (o *walOwner) mark(change func([]*Record) error) bool {
+	if o.failed {
+		return false
+	}
+	if err := change(o.frame.Records); err != nil {
+		o.failed = true
+		o.host.halt(err)
+	}
+	return !o.failed
+}
+
 func (o *walOwner) Durable(writes []write) {
+	if !o.mark(o.host.marks.raise) {
+		return
+	}
 	clear(o.frame.Records)
 	o.frame.Records = o.frame.Records[:0]
 	for _, w := range writes {

@@ -1,7 +1,9 @@
 package raftgroup
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,9 +14,10 @@ import (
 )
 
 // The quorum rule tolerates one stale disk. If more are stale, such as all of them after a
-// restore from backups, only witnesses outside the group can tell. So a candidate whose
-// confirmed voters are not a majority is elected only if it has every entry that the
-// witnesses have seen. Outdated replicas therefore never have a leader: they answer
+// restore from backups, only something outside those disks can tell: the voters' marks (marks.go),
+// or witnesses, if the identities have gone back too. So a candidate whose confirmed voters are
+// not a majority is elected only if it has every entry that either knows to be committed.
+// Outdated replicas therefore never have a leader: they answer
 // nothing and add nothing to their logs, and remain the plain old copies that they were.
 
 const (
@@ -32,7 +35,7 @@ type WitnessReport struct {
 	Witnesses []Witness
 	// Enough is set if enough of them have answered.
 	Enough bool
-	// Outdated is set if, in some group, the replicas that answer are all behind the witnesses.
+	// Outdated is set if, in some group, the replicas that answer are all behind the witnesses or their own marks.
 	// The other groups then wait too. They may come from the same backup, and only
 	// have had no change since; if they started, the right disks would be the outdated ones.
 	Outdated bool
@@ -101,7 +104,7 @@ func (g *group) witnessesAllow() bool {
 		g.host.wantWitnessReport.Notify()
 		return false
 	}
-	objection := g.objectionIn(*t)
+	objection := g.withMarks(g.objectionIn(*t))
 	if objection.Kind != timeline.Objection_OBJECTION_NONE && objection.Witness == "" {
 		g.host.wantWitnessReport.Notify() // Those who are missing may be just starting.
 	}
@@ -110,6 +113,23 @@ func (g *group) witnessesAllow() bool {
 	}
 	g.election.objection = objection
 	return objection.Kind == timeline.Objection_OBJECTION_NONE
+}
+
+// withMarks adds what the voters' marks say to the witnesses' objection.
+func (g *group) withMarks(objection Objection) Objection {
+	node := g.forgetfulVoter()
+	if node == 0 || objection.Witness != "" {
+		return objection
+	}
+	witness := "the identity of " + cmp.Or(g.host.config.Name(node), fmt.Sprint("node ", node))
+	switch {
+	case g.history != nil:
+		return Objection{timeline.Objection_OBJECTION_OUTDATED, witness}
+	case objection.Kind == timeline.Objection_OBJECTION_NONE:
+		return Objection{timeline.Objection_OBJECTION_OTHER_FOUNDING, witness}
+	default:
+		return objection
+	}
 }
 
 // objection returns the witnesses' last one, for as long as the group lacks nothing else.

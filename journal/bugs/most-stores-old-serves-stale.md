@@ -1,0 +1,13 @@
+# Old metadata started while the stores that knew better were down
+
+**How it showed.** An independent review put back the folders of all meta nodes and of three stores of five, and started the other two late. Meanwhile reads gave old content, and writes were accepted and later lost.
+
+**Cause.** A majority of the stores was taken at its word, though it was as old as the metadata.
+
+**Fix.** The marks in the meta nodes' identities, as in [recent-meta-backup-loses-writes](recent-meta-backup-loses-writes.md).
+
+**Tests.** `TestOldFoldersStopThoughMostStoresAreAsOldAndTheRestAreDown`.
+
+**Cost.** None beyond that of the marks.
+
+**What remains.** Whole machines that go back, identities included, are noticed only by the stores, as before.

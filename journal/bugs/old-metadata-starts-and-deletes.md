@@ -1,0 +1,13 @@
+# Old metadata started with a majority of the stores, and deleted a permanent file
+
+**How it showed.** An independent review made a file permanent while three stores of five were down, and later started the meta nodes on a backup while the other two were down. The old metadata deleted all copies of the file.
+
+**Cause.** The stores that had heard of the change and those that were asked need not overlap.
+
+**Fix.** The marks in the meta nodes' identities, as in [recent-meta-backup-loses-writes](recent-meta-backup-loses-writes.md).
+
+**Tests.** `TestOldMetadataDeletesNothingWhenTheStoresThatKnowBetterAreDown`.
+
+**Cost.** None beyond that of the marks.
+
+**What remains.** Whole machines that go back, identities included, are noticed only by the stores, as before.

@@ -1,0 +1,20 @@
+# Meta disks that all went back by under a second lost acknowledged writes
+
+**How it showed.** An independent review copied the meta nodes' folders, made a write, and started the nodes on the copies. The cluster called itself healthy, and denied the write.
+
+**Cause.** Only the stores could tell that all folders were old, and they hear of a change up to a second after its client.
+
+**Fix.** Each meta node keeps a mark of each replica in its identity: term, vote and the end of the log (`raftgroup/marks.go`). It is durable before the node acknowledges or votes.
+
+- A replica that starts behind its mark takes its term and vote from the mark, and catches up as any other. Until then each of its votes says where its log once ended.
+- A candidate needs a majority of voters that never had more than it has. One old folder therefore stops nothing, even if it has lost an entry that nobody else had.
+- The mark rises after the log, and falls before it when a leader replaces entries. So a power cut between the two writes leaves a current folder current. Missing, damaged or older marks begin anew from the log.
+- `quarry recover` overrides the marks as it does the stores. The stores' part is unchanged.
+
+Writing the mark beside the log, and not after it, would hide the second fsync. But a mark that is one write ahead could then mean a power cut or a rollback, and nothing could tell which.
+
+**Tests.** `TestABackupOfTheLastSecondDoesNotPassForCurrent`, `TestRealMetaNodesOnAVeryRecentBackupDenyNoWrite`, `meta/marks_test.go`, `TestAPowerCutBetweenTheTwoWritesLeavesAFolderCurrent`, `TestWrongMetadata` with the planted bug "the marks never rise", and `model/comeback.pml`.
+
+**Cost.** Each fsync of a meta node's log is followed by a second, small one in its identity. A meta node stops if it cannot write there. A leader that stutters stands out less from the others. Votes have one more field. An election among restarted replicas always asks the other meta nodes, which takes a second if one is silent.
+
+**What remains.** If whole machines go back, identities included, only the stores can notice, as before. Closing that window would take a write to a majority of the stores inside every commit.

@@ -1,0 +1,13 @@
+# A rollback of any length went unnoticed while the stores could not be told
+
+**How it showed.** An independent review kept the meta nodes from calling the stores for ten seconds, and then put their folders back to the start of that time. All appends of those seconds were gone.
+
+**Cause.** Nothing held commits back while no store heard of them, and the stores were the only witnesses.
+
+**Fix.** The marks in the meta nodes' identities, as in [recent-meta-backup-loses-writes](recent-meta-backup-loses-writes.md). They need no store.
+
+**Tests.** `TestOldFoldersStopThoughNoStoreWasToldOfTheLaterWrites`.
+
+**Cost.** None beyond that of the marks.
+
+**What remains.** Whole machines that go back, identities included, are noticed only by the stores, as before.
