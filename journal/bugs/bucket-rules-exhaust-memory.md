@@ -20,3 +20,6 @@ The gateway took 3.5 GiB.
 
 **Cost.** A change of a bucket may wait up to 30 s for its turn, and then gets 429. A key that leaves many long answers unread
 gets 429 sooner.
+
+**What remains.** A request about keys or nodes may also be answered with a copy of the roster. Only `requests` bounds how many do
+so at once, and it does not count the copy. They need the right to administer the whole cluster.

@@ -13,7 +13,8 @@ but `changes`, which shares the shard between keys, counted a deletion as 1 what
   cannot fill the queue. The commands that remember a gateway's choice for a retry count there too.
 - A batch of appends can have 4 MiB of headers. In the queue it counts for at most half of the room, as it does in `small_writes`.
 
-**Tests.** `TestLongConditionsReachNoShard` in test/attacks; `TestOneKeysLongCommandsLeaveRoomInAShardsQueue` and
+**Tests.** `TestLongConditionsOfOneKeyFailNoOthersWrites` and `TestLongConditionsReachNoShard` in test/attacks;
+`TestOneKeysLongCommandsLeaveRoomInAShardsQueue` and
 `TestOneLongBatchLeavesRoomInAShardsQueue`.
 
 **Cost.** A write with more than about 200 ETags gets 400. A key may have fewer changes under way in a shard if they are long: 350
