@@ -1,0 +1,54 @@
+package repair_test
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/rig"
+)
+
+// The file and the record of its slab are both in the first shard. The gateway runs this script, so it is cut off and not killed.
+func TestADeadWritersSlabIsRepairedWhileAnotherShardIsDown(t *testing.T) {
+	knownbug.Open(t, "dead-writers-slab-waits-for-every-shard")
+	for name, otherShardStops := range map[string]bool{"control": false, "the other shard stops": true} {
+		t.Run(name, func(t *testing.T) {
+			rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 4}, func(c *rig.Cluster) {
+				ctx, file := context.Background(), c.NameIn(1)
+				c.Must(c.Repacker.Pause(ctx))
+				var open uint64
+				for entry.ShardOf(open) != 1 {
+					c.Sleep(chunks.LongestSlabAge)
+					c.Must(c.Write(catalog.Verb_VERB_PUT, file, 0, bytes.Repeat([]byte{7}, 100)))
+					_, err := c.Files.Layout(ctx, file, func(*catalog.Info, *entry.Entry) error { return nil }, func(x files.PlacedExtent) error {
+						open = x.Chunk.Slab
+						return nil
+					})
+					c.Must(err)
+				}
+				holders := c.Stores(file)
+				spare := slices.DeleteFunc([]string{"store-1", "store-2", "store-3", "store-4"}, func(s string) bool { return slices.Contains(holders, s) })[0]
+				if otherShardStops {
+					c.CutPower(c.Meta.Roster().NodeByID(c.Meta.Roster().Groups[2].Replicas[0]).Name)
+				}
+				c.Isolate("gateway-1")
+				c.CutPower(holders[0])
+				c.Sleep(30 * time.Minute)
+				for id := range uint32(16) {
+					if slices.Contains(c.Copies(spare), slab.ID{Slab: open, Copy: id}.FileName()) {
+						return
+					}
+				}
+				t.Errorf("%s has been dead for 30 minutes, and %s has no copy in its place", holders[0], spare)
+			})
+		})
+	}
+}
