@@ -37,7 +37,7 @@ func (c *Cluster) Start(name string) {
 		var err error
 		switch identity.Role {
 		case config.Meta:
-			n, err = node.NewMeta(w, node.MetaDisk{Log: dir, Store: slowStore{m.state, c, process}, Founding: founding})
+			n, err = node.NewMeta(w, node.MetaDisk{Log: dir, Store: slowStore{m.state, c, process, name}, Founding: founding})
 		case config.Store:
 			n, err = node.NewStore(w, dir)
 		case config.Gateway:

@@ -38,6 +38,8 @@ type Cluster struct {
 	CommitDelay time.Duration
 	// WriteCost is how long a state machine takes for each record that it writes, as on a starved meta node.
 	WriteCost time.Duration
+	// HungState names a meta node whose key-value store commits nothing, while its Raft log works.
+	HungState string
 	// BeforeListing, if set, runs in a meta node as it begins to scan names for a listing. It may take time.
 	BeforeListing func(task.Runtime)
 

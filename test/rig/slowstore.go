@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"time"
 
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/task"
@@ -12,6 +13,7 @@ type slowStore struct {
 	kv.Store
 	cluster *Cluster
 	rt      task.Runtime
+	node    string
 }
 
 func (s slowStore) NewBatch() kv.Batch { return &slowBatch{Batch: s.Store.NewBatch(), store: s} }
@@ -43,6 +45,9 @@ func (b *slowBatch) Set(key, value []byte) {
 
 // Commit pays for one write at a time, so that a change of the cost takes effect at once.
 func (b *slowBatch) Commit() {
+	for b.store.cluster.HungState == b.store.node {
+		task.Sleep(context.Background(), b.store.rt, time.Second)
+	}
 	for ; b.writes > 0; b.writes-- {
 		if cost := b.store.cluster.WriteCost; cost > 0 {
 			task.Sleep(context.Background(), b.store.rt, cost)

@@ -34,6 +34,8 @@ func OpenPebble(path string, splitPoints SplitPoints, logger *slog.Logger) (Stor
 		LBaseMaxBytes:               2 * memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{logger},
+		// Pebble would retry a failed flush or compaction for ever, and block all commits meanwhile.
+		EventListener: &pebble.EventListener{BackgroundError: must},
 	}
 	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, splitPoints(key), nil

@@ -343,7 +343,9 @@ type GroupReport struct {
 	// The replica knows of its group's founding. One on an empty folder does not.
 	Founded bool `protobuf:"varint,34,opt,name=founded,proto3" json:"founded,omitempty"`
 	// The replica has not been confirmed since its node started. Its leader may not know that yet.
-	Unconfirmed   bool `protobuf:"varint,35,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,35,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// The replica has been waiting for its disk for several seconds.
+	Stalled       bool `protobuf:"varint,45,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,13 @@ func (x *GroupReport) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *GroupReport) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -595,7 +604,7 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\x90\x05\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xaa\x05\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -617,7 +626,8 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\tobjection\x18  \x01(\x0e2\x1a.quarry.timeline.ObjectionR\tobjection\x12'\n" +
 	"\x0fobjecting_store\x18! \x01(\tR\x0eobjectingStore\x12\x18\n" +
 	"\afounded\x18\" \x01(\bR\afounded\x12 \n" +
-	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\"X\n" +
+	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12\x18\n" +
+	"\astalled\x18- \x01(\bR\astalled\"X\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

@@ -55,6 +55,10 @@ func (o observation) problems() []Problem {
 		case node.Disk == roster.Disk_DISK_FULL:
 			problems = append(problems, Problem{node.Name + " is full.",
 				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", "Delete files, or add stores."})
+		case slices.ContainsFunc(report.Groups, (*GroupReport).GetStalled):
+			problems = append(problems, Problem{node.Name + " has been waiting for its disk for seconds.",
+				"Other replicas lead its groups, if they can. Groups that need it for a quorum go at its speed.",
+				"Check its disk, and that it has CPU to spare. Stop no other meta node meanwhile."})
 		// Without a root group no node can report, and that problem has been named already.
 		case leaders[roster.RootGroup] != nil && (node.Down || node.Incarnation != report.Incarnation):
 			problems = append(problems, Problem{node.Name + " has not yet reported to the root group.",

@@ -89,7 +89,7 @@ func (s *Server) spreadLeaders() {
 		if status.Leader != s.id || int(status.Group) >= len(current.Groups) {
 			continue
 		}
-		if next := nextLeader(current, status.Group, s.id, status.CaughtUp); next != s.id {
+		if next := nextLeader(current, status.Group, s.id, status.FitToLead); next != s.id {
 			s.host.TransferLeadership(status.Group, next)
 		}
 	}

@@ -39,7 +39,7 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 func (l *leadership) takeAnswer(from uint64, m *Message, unknownIncarnation bool) {
 	f := l.followers[from]
 	f.heardTick, f.recoveryState = l.now, max(f.recoveryState, RecoveryState(m.RecoveryState))
-	f.voteless = m.Voteless && f.recoveryState != Confirmed
+	f.voteless, f.slow = m.Voteless && f.recoveryState != Confirmed, m.Slow
 	f.unknownIncarnation = unknownIncarnation && f.recoveryState != Confirmed
 
 	switch {

@@ -159,7 +159,7 @@ func (g *group) reportApplied(state *State, history *timeline.History, jobs []jo
 		g.host.newLead.Notify()
 	}
 	g.disputed = g.disputed && history == g.history
-	g.applied, g.history = state, history
+	g.applied, g.history, g.applyingTicks = state, history, 0
 	for _, o := range outcomes {
 		if o.change != nil {
 			g.membersChanged(o.index, *o.change)

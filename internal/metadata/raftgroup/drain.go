@@ -37,6 +37,9 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 	k := &g.known
 	term, vote, role := k.term, k.vote, k.role
 	if hard != nil {
+		if hard.GetCommit() > k.commit {
+			g.timer.committed()
+		}
 		k.term, k.vote, k.commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 	}
 	if soft != nil {
@@ -49,7 +52,7 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 		k.acknowledged = 0
 	}
 	if k.vote != 0 && (k.term != term || k.vote != vote) {
-		g.timer.postpone(g.ticks)
+		g.timer.voted(g.ticks)
 	}
 	if k.term == term && k.role == role {
 		return
@@ -82,7 +85,7 @@ func (g *group) send(m *raftpb.Message) {
 func (g *group) toWire(m *raftpb.Message) *Message {
 	message := fromRaftMessage(m)
 	message.Group, message.Incarnation, message.RecoveryState = g.id, g.incarnation, uint32(g.recoveryState)
-	message.Voteless = g.voteless()
+	message.Voteless, message.Slow = g.voteless(), g.host.isSlow()
 	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
 		message.CandidateIncarnation, message.Forgotten = g.election.candidateIncarnation, g.forgotten
 	}

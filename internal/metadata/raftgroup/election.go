@@ -12,6 +12,8 @@ type election struct {
 	// candidateIncarnation is the incarnation that last asked for a vote.
 	candidateIncarnation uint64
 	grants               []grant
+	// campaignTick is when the replica last asked for pre-votes.
+	campaignTick int
 	// knownIncarnations is the replica's contacts as they were when it last became a candidate.
 	knownIncarnations map[uint64]contact
 	// witnessed is set if the last votes that were counted needed the witnesses' consent.
@@ -65,7 +67,16 @@ func (g *group) tickElection() {
 	case !slices.Contains(g.known.members.voters, g.self):
 		_ = g.node.ForgetLeader() // Like Campaign, it has no way to fail.
 	case g.writes.idle():
+		g.election.campaignTick = g.ticks
 		_ = g.node.Campaign()
+	}
+}
+
+// yieldToRival follows a pre-vote for another replica: this one gives up its own, if that has been waiting.
+// A slow voter answers all who wait at the same moment, and they would then split the vote every time.
+func (g *group) yieldToRival() {
+	if g.known.role == raft.StatePreCandidate && g.ticks > g.election.campaignTick {
+		g.election.grants = nil // Without its own among them, later ones count for nothing.
 	}
 }
 

@@ -14,7 +14,14 @@ type electionTimer struct {
 	// settled is set once the replica has seen a leader or cast a vote. Until
 	// then it campaigns eagerly, as a pre-vote disturbs nobody.
 	settled bool
+	// voteDeadline is when the election in which it has voted times out, or zero once it has stopped waiting for that.
+	voteDeadline int
+	// failures counts the elections that have timed out since the group last committed.
+	failures int
 }
+
+// mostDoublings lets an election take about a minute and a half.
+const mostDoublings = 6
 
 func newElectionTimer(rt task.Runtime) electionTimer {
 	t := electionTimer{rt: rt}
@@ -26,9 +33,21 @@ func (t *electionTimer) randomTicks(below int) int { return int(t.rt.Random() % 
 
 // postpone starts a whole election timeout.
 func (t *electionTimer) postpone(now int) {
-	t.settled, t.postponedTick, t.hurriedUntil = true, now, 0
+	t.settled, t.postponedTick, t.hurriedUntil, t.voteDeadline = true, now, 0, 0
 	t.deadline = now + electionTicks + 1 + t.randomTicks(electionTicks/2)
 }
+
+// voted starts the timeout of an election, in which the replica may be the candidate. It doubles
+// with each one that times out (exponential backoff), because a vote leaves only after an fsync, and the
+// election may need that of a slow disk. A leader's silence is always given the plain timeout.
+func (t *electionTimer) voted(now int) {
+	t.postpone(now)
+	t.deadline = now + (t.deadline-now)<<min(t.failures, mostDoublings)
+	t.voteDeadline = t.deadline
+}
+
+// committed ends the backoff. An election alone does not, as its winner may be too slow to lead.
+func (t *electionTimer) committed() { t.failures = 0 }
 
 // retrySoon is for a campaign that has probably failed, so that there is
 // nothing to wait a whole timeout for.
@@ -48,6 +67,9 @@ func (t *electionTimer) timedOut(now int) bool { return now-t.postponedTick >= e
 
 // fire reports whether it is time to campaign, and if so sets the next deadline.
 func (t *electionTimer) fire(now, voters int) bool {
+	if t.voteDeadline != 0 && now >= t.voteDeadline {
+		t.failures, t.voteDeadline = t.failures+1, 0
+	}
 	switch {
 	case now < t.deadline:
 		return false

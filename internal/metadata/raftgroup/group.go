@@ -41,6 +41,8 @@ type group struct {
 	recoveryState RecoveryState
 	forgotten     *Position // where the log ended before its folder went back, until it has come that far again
 	ticks         int
+	// applyingTicks is for how long committed entries have waited without any being applied.
+	applyingTicks int
 
 	known     known
 	timer     electionTimer

@@ -26,6 +26,8 @@ type Host struct {
 	sendings *flow.Limit   // bounds the snapshots on their way out
 	lastSlot atomic.Uint32 // so that no slot (see keys.go) is used twice in one run
 	ticks    atomic.Int64
+	// slowUntil is the tick up to which the host counts as slow (see slowdisk.go).
+	slowUntil atomic.Int64
 
 	witnessReport              atomic.Pointer[datedWitnessReport]
 	wantWitnessReport, newLead task.Signal
@@ -41,7 +43,8 @@ type Host struct {
 }
 
 // Run serves until ctx ends, until the log cannot be written, or until a replica meets something
-// that it does not understand. When it returns, the host has stopped using its disk and store for good.
+// that it does not understand. When it returns, the host has stopped using its disk and store for good,
+// unless the log has failed and a call to the store hangs: the node must end all the same.
 func (h *Host) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -65,8 +68,14 @@ func (h *Host) Run(ctx context.Context) error {
 	for _, g := range h.allGroups() {
 		g.do(g.stop)
 	}
+	patience := task.Forever
+	if err != nil {
+		patience = failedDiskPatience
+	}
 	for !h.isIdle() {
-		h.rt.Wait(context.WithoutCancel(ctx), h.idle, task.Forever)
+		if !h.rt.Wait(context.WithoutCancel(ctx), h.idle, patience) {
+			break
+		}
 	}
 	return cmp.Or(err, h.halted, h.wal.Close(), h.marks.close())
 }

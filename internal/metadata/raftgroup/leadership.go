@@ -37,6 +37,8 @@ type follower struct {
 	recoveryState RecoveryState
 	// Neither a voteless member nor an unknown incarnation is part of any quorum.
 	voteless, unknownIncarnation bool
+	// slow is set if its disk has lately kept it waiting.
+	slow bool
 	// appended and read are what it has acknowledged; the shown ones are as
 	// much of that as the library has been told.
 	appended, appendedShown uint64

@@ -1,10 +1,13 @@
 package raftgroup_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/raftgroup/wal"
 )
@@ -123,5 +126,16 @@ func TestFramesSurviveInASegmentWithHeadroom(t *testing.T) {
 		c.crash(only)
 		c.start(only)
 		c.converge(only)
+	})
+}
+
+func TestAHostWhoseLogHasFailedEndsThoughItsStoreHangs(t *testing.T) {
+	play(t, 1, func(c *cluster) {
+		only := c.nodes[0]
+		c.beforeApply = func() { task.Sleep(context.Background(), only.process, time.Hour) }
+		_, _ = c.propose(only, 0)
+		only.disk.SyncFailures = 1
+		_, _ = c.propose(only, 0)
+		c.until("the host to end", func() bool { return only.ended && only.err != nil })
 	})
 }

@@ -32,6 +32,9 @@ func (g *group) persist(m *raftpb.Message, ready *raft.Ready) {
 			if response.GetType() == raftpb.MsgAppResp && !response.GetReject() && response.GetTerm() == g.known.term {
 				g.known.acknowledged = max(g.known.acknowledged, response.GetIndex())
 			}
+			if response.GetType() == raftpb.MsgPreVoteResp && !response.GetReject() {
+				g.yieldToRival()
+			}
 			job.replies = append(job.replies, reply{to: to, remote: g.toWire(response)})
 		case job.record != nil || response.GetType() != raftpb.MsgStorageAppendResp:
 			job.replies = append(job.replies, reply{local: response})

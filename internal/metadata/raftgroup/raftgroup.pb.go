@@ -116,7 +116,9 @@ type Message struct {
 	// The sender knows that it has left the group, or has yet to be admitted, and must be part of no quorum.
 	Voteless bool `protobuf:"varint,15,opt,name=voteless,proto3" json:"voteless,omitempty"`
 	// In a vote: where the voter's log once ended, if it has gone back from there.
-	Forgotten     *Position `protobuf:"bytes,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Forgotten *Position `protobuf:"bytes,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The sender's disk has lately kept it waiting, so it is not to be handed the lead.
+	Slow          bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *Message) GetForgotten() *Position {
 		return x.Forgotten
 	}
 	return nil
+}
+
+func (x *Message) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 // Entry is one position in a group's log.
@@ -1010,7 +1019,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
 	"\bmessages\x18\x03 \x03(\v2\x19.quarry.raftgroup.MessageR\bmessages\x12*\n" +
-	"\x11agreed_unix_nanos\x18\x04 \x01(\x10R\x0fagreedUnixNanos\"\xfe\x03\n" +
+	"\x11agreed_unix_nanos\x18\x04 \x01(\x10R\x0fagreedUnixNanos\"\x92\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -1029,7 +1038,8 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x06forced\x18\r \x01(\bR\x06forced\x123\n" +
 	"\x15candidate_incarnation\x18\x0e \x01(\x06R\x14candidateIncarnation\x12\x1a\n" +
 	"\bvoteless\x18\x0f \x01(\bR\bvoteless\x128\n" +
-	"\tforgotten\x18\x1e \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\"X\n" +
+	"\tforgotten\x18\x1e \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\x12\x12\n" +
+	"\x04slow\x18\x14 \x01(\bR\x04slow\"X\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +

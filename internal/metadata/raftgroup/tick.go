@@ -40,8 +40,15 @@ const (
 func (h *Host) runTicker(ctx context.Context) {
 	for task.Sleep(ctx, h.rt, task.ToGrain(h.rt, tickInterval)) {
 		h.ticks.Add(1)
+		slow := false
 		for _, g := range h.allGroups() {
-			g.doUnsent(g.tick)
+			g.doUnsent(func() {
+				g.tick()
+				slow = slow || g.waitsForDisk(slowWriteTicks, slowApplyTicks)
+			})
+		}
+		if slow {
+			h.noteSlowTick()
 		}
 		h.appliers.callWorker()
 		h.flush()
@@ -52,7 +59,9 @@ func (g *group) tick() {
 	g.ticks++
 	g.proposals.expire(g.ticks)
 	g.incoming.expire(g.ticks)
+	g.tickApplying()
 	if g.lead != nil {
+		g.handOverIfSlow()
 		g.tickLeadership()
 	} else {
 		g.tickElection()

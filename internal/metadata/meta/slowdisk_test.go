@@ -1,0 +1,94 @@
+package meta_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/test/rig"
+)
+
+var threeShards = rig.Shape{Metas: 3, Replicas: 3, Shards: 3}
+
+func slowDown(c *rig.Cluster, name string, fsync time.Duration) {
+	c.Disks[name].ShortestSync, c.Disks[name].LongestSync = fsync, fsync
+}
+
+// appendToEveryShard returns how long it took until each had taken an append.
+func appendToEveryShard(c *rig.Cluster, within time.Duration) time.Duration {
+	began := c.Runtime.Elapsed()
+	task.Each(c.Runtime, c.Meta.Shards(), c.Meta.Shards(), func(i int) {
+		c.Until(fmt.Sprint("an append to shard ", i+1), within, func() bool { return c.Append(c.NameIn(uint32(i+1)), []byte("x")) == nil })
+	})
+	return c.Runtime.Elapsed() - began
+}
+
+// wantPromptAppends writes for longer than a disk is remembered as slow.
+func wantPromptAppends(c *rig.Cluster) {
+	for end := c.Runtime.Elapsed() + 150*time.Second; c.Runtime.Elapsed() < end; c.Sleep(700 * time.Millisecond) {
+		took := appendToEveryShard(c, time.Minute)
+		c.Check(took < 500*time.Millisecond, "an append took %v", took)
+	}
+}
+
+func TestAnElectionWaitsForASlowVoteThatItNeeds(t *testing.T) {
+	for _, fsync := range []time.Duration{1300 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
+		t.Run(fmt.Sprint("a power cut/", fsync), func(t *testing.T) {
+			rig.Play(t, threeShards, func(c *rig.Cluster) {
+				slowDown(c, "meta-2", fsync)
+				for _, name := range allMetas {
+					c.CutPower(name)
+					c.Start(name)
+				}
+				t.Log(appendToEveryShard(c, 30*fsync))
+			})
+		})
+	}
+	t.Run("a dead leader", func(t *testing.T) {
+		rig.Play(t, threeShards, func(c *rig.Cluster) {
+			c.Sleep(5 * time.Second)
+			slowDown(c, "meta-2", 2*time.Second)
+			c.CutPower("meta-1")
+			t.Log(appendToEveryShard(c, time.Minute))
+		})
+	})
+}
+
+func TestANodeWithASlowLogIsNotHandedTheLead(t *testing.T) {
+	for _, fsync := range []time.Duration{1500 * time.Millisecond, 4 * time.Second, 30 * time.Second} {
+		t.Run(fmt.Sprint(fsync), func(t *testing.T) {
+			rig.Play(t, threeShards, func(c *rig.Cluster) {
+				c.Sleep(5 * time.Second)
+				slowDown(c, "meta-1", fsync)
+				t.Log(appendToEveryShard(c, 20*time.Second))
+				c.Sleep(10 * time.Second)
+				wantPromptAppends(c)
+			})
+		})
+	}
+}
+
+func TestANodeWhoseStateHangsGivesUpTheLeadAndIsNamed(t *testing.T) {
+	rig.Play(t, threeShards, func(c *rig.Cluster) {
+		c.Sleep(5 * time.Second)
+		c.HungState = "meta-1"
+		t.Log(appendToEveryShard(c, 20*time.Second))
+		c.Until("the status to say so", 40*time.Second, says(c, "meta-1 has been waiting for its disk"))
+		wantPromptAppends(c)
+
+		c.HungState = ""
+		c.Until("health", 10*time.Second, c.Healthy)
+		c.Sleep(2 * time.Minute)
+		c.Until("meta-1 to lead again", 10*time.Second, func() bool { return leadsAShard(c, "meta-1") })
+	})
+}
+
+func leadsAShard(c *rig.Cluster, name string) bool {
+	for _, node := range status(c).Nodes {
+		if node.Name == name {
+			return node.Leads > 0
+		}
+	}
+	return false
+}

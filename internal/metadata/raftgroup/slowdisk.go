@@ -1,0 +1,64 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+)
+
+// A replica on a slow, full or hung disk still answers heartbeats. As a follower it costs nothing while a
+// quorum does without it. But as a leader it holds up its group, and so does each attempt to hand it the
+// lead, during which the group takes no commands. So a host whose log or store has kept it waiting says so
+// in all its messages, and leaves the leading to others if there are any that can.
+const (
+	// A write that takes slowWriteTicks would make a transfer of the lead time out.
+	slowWriteTicks = electionTicks
+	// slowApplyTicks is well beyond the time for which a follower lets commands gather.
+	slowApplyTicks = stalledTicks / 2
+	// Each tick of waiting beyond those makes the host slow for slowMemoryTicks more, up to longestSlowTicks.
+	// So one hiccup is soon forgotten, and a bad disk is not, even if it is written only once a minute.
+	slowMemoryTicks, longestSlowTicks = 100, 1200
+	// A leader hands over only after about a second of such waiting. If the cause is the load,
+	// or one long entry, its followers have said by then that they are slow too.
+	handOverTicks = electionTicks * slowMemoryTicks
+	// hungTicks is how long an applier may take for one run, even on a starved machine.
+	hungTicks = 30 * electionTicks
+
+	// failedDiskPatience is how long a host whose log has failed waits for its calls to the store.
+	failedDiskPatience = 5 * time.Second
+)
+
+func (g *group) tickApplying() {
+	if g.applyingTicks++; g.applied.Index >= g.known.commit || g.writes.installing() {
+		g.applyingTicks = 0
+	}
+}
+
+// waitsForDisk reports whether the log, or the applier, has finished nothing for more than so many ticks.
+// The installation of a snapshot may take long on any disk.
+func (g *group) waitsForDisk(writeTicks, applyTicks int) bool {
+	return !g.writes.installing() && (!g.writes.idle() && g.ticks-g.writes.movedTick > writeTicks || g.applyingTicks > applyTicks)
+}
+
+func (h *Host) noteSlowTick() {
+	now := h.ticks.Load()
+	h.slowUntil.Store(min(max(h.slowUntil.Load(), now)+slowMemoryTicks, now+longestSlowTicks))
+}
+
+func (h *Host) isSlow() bool { return h.ticks.Load() < h.slowUntil.Load() }
+
+// fitToLead returns GroupStatus.FitToLead.
+func (l *leadership) fitToLead() []uint64 {
+	return slices.DeleteFunc(l.caughtUp(), func(node uint64) bool { return l.followers[node].slow })
+}
+
+// handOverIfSlow has a slow leader pass its group on. Its groups go to different voters.
+func (g *group) handOverIfSlow() {
+	g.lead.own().slow = g.host.isSlow()
+	if g.host.slowUntil.Load()-g.host.ticks.Load() < handOverTicks || g.node.BasicStatus().LeadTransferee != 0 {
+		return
+	}
+	fit := slices.DeleteFunc(g.lead.fitToLead(), func(node uint64) bool { return !slices.Contains(g.known.members.voters, node) })
+	if len(fit) > 0 {
+		g.node.TransferLeader(fit[int(g.id)%len(fit)])
+	}
+}
