@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -17,6 +18,9 @@ import (
 
 // maxBucketBytes has room for the most rules, with the longest prefixes.
 const maxBucketBytes = 4 << 20
+
+// maxRuleBytes has room for the longest prefix and name, with every byte escaped.
+const maxRuleBytes = 16 << 10
 
 type bucketJSON struct {
 	// Rules are left as they are if a request has none, and removed by an empty list.
@@ -32,8 +36,8 @@ func (l *ruleList) UnmarshalJSON(text []byte) error {
 	switch first, err := decoder.Token(); {
 	case err != nil || first == nil:
 		return err
-	case first != json.Delim('['):
-		return errors.New("the rules must be a list")
+	case first != json.Delim('[') || *l != nil:
+		return errors.New("the rules must be one list")
 	}
 	for *l = (ruleList{}); decoder.More(); {
 		if len(*l) == entry.MaxRules {
@@ -55,6 +59,35 @@ type ruleJSON struct {
 	TTLAnchor         string `json:"ttl_anchor,omitempty"`
 	ColdAfterSeconds  uint32 `json:"cold_after_seconds,omitempty"`
 	AbortAfterSeconds uint32 `json:"abort_after_seconds,omitempty"`
+}
+
+// UnmarshalJSON refuses a prefix that is null and a repeated setting, which encoding/json passes over. A
+// rule that has lost its prefix in that way would cover the whole bucket.
+func (r *ruleJSON) UnmarshalJSON(text []byte) error {
+	if len(text) > maxRuleBytes {
+		return fmt.Errorf("a rule has at most %d bytes", maxRuleBytes)
+	}
+	type settings ruleJSON // It lacks this method.
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode((*settings)(r)); err != nil {
+		return err
+	}
+	// So the text is sound, and each of its names is followed by one token.
+	decoder = json.NewDecoder(bytes.NewReader(text))
+	_, _ = decoder.Token()
+	for seen := []string(nil); decoder.More(); {
+		token, _ := decoder.Token()
+		name := fmt.Sprint(token)
+		value, _ := decoder.Token()
+		if slices.ContainsFunc(seen, func(other string) bool { return strings.EqualFold(other, name) }) {
+			return fmt.Errorf("a rule has %s twice", name)
+		}
+		if seen = append(seen, name); value == nil && strings.EqualFold(name, "prefix") {
+			return errors.New(`a rule's prefix is null: for the whole bucket, write ""`)
+		}
+	}
+	return nil
 }
 
 func (x *exchange) putBucket() error {

@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"io"
 	"net/http"
+	"reflect"
 	"time"
 )
 
@@ -53,7 +54,7 @@ func (x *exchange) readDocument(value any) error {
 	if err := xml.Unmarshal(text, value); err != nil {
 		return malformedXML("the body cannot be read: %v", err)
 	}
-	return nil
+	return checkShape(text, reflect.TypeOf(value))
 }
 
 // reserve takes some of the documents' memory until the request ends.

@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,6 +73,10 @@ func (l lifecycleRule) translate() (*entry.Rule, error) {
 	switch err := cmp.Or(l.Unknown.refuse(), l.Filter.Unknown.refuse(), ttlErr, coldErr, abortErr); {
 	case err != nil:
 		return nil, err
+	case slices.ContainsFunc(l.Expiration, func(a action) bool { return a.DaysAfterInitiation != 0 || a.StorageClass != "" }),
+		slices.ContainsFunc(l.Transition, func(a action) bool { return a.DaysAfterInitiation != 0 }),
+		slices.ContainsFunc(l.AbortIncompleteMultipartUpload, func(a action) bool { return a.Days != 0 || a.StorageClass != "" }):
+		return nil, malformedXML("Expiration takes Days, Transition also a StorageClass, and AbortIncompleteMultipartUpload takes DaysAfterInitiation")
 	case l.Status == "Disabled":
 		return nil, notImplemented("rules that are disabled")
 	case l.Status != "Enabled" || l.Prefix != "" && l.Filter.Prefix != "":
