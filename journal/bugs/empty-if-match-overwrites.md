@@ -9,3 +9,7 @@
 **Tests.** `TestScripts/mistakes`.
 
 **Cost.** Scripts that passed an empty value on purpose must leave the flag out.
+
+**The same in the APIs.** An empty or malformed `If-None-Match` named no file, so it always held. The HTTP API also ignored a misspelt `If-` or `Quarry-` header,
+and any condition on a request that was not about a file. S3 ignored a copy's condition whose time was malformed. On a write, each now gets 400
+(`TestAMalformedConditionIsNotTakenForNone` in test/api and test/s3). A read still takes a malformed time or `If-None-Match` for none, as HTTP demands.

@@ -83,3 +83,28 @@ func TestNoPieceOfARuleInJSONIsDropped(t *testing.T) {
 		b.cluster.Admin(0).Do(t, "PUT", "/v1/buckets/"+*b.name, []byte(`{"rules": `+rules+`}`)).WantError(t, http.StatusBadRequest, "bad_request")
 	}
 }
+
+func TestAMalformedConditionIsNotTakenForNone(t *testing.T) {
+	b := newBucket(t)
+	b.put("a", []byte("kept"))
+	b.put("other", nil)
+	copied, renamed := "X-Amz-Copy-Source: "+*b.name+"/other", "X-Amz-Rename-Source: other"
+	for _, c := range []struct {
+		target, status string
+		headers        []string
+	}{
+		{"a", "412", []string{"If-Match: "}},
+		{"a", "400", []string{"If-None-Match: "}},
+		{"a", "400", []string{`If-None-Match: "*"`}},
+		{"a", "400", []string{copied, "X-Amz-Copy-Source-If-None-Match: "}},
+		{"a", "400", []string{copied, "X-Amz-Copy-Source-If-Unmodified-Since: 2001-01-01"}},
+		{"a", "400", []string{copied, "X-Amz-Copy-Source-If-Modified-Since: "}},
+		{"a?renameObject", "400", []string{renamed, "If-None-Match: "}},
+		{"a?renameObject", "400", []string{renamed, "X-Amz-Rename-Source-If-None-Match: "}},
+	} {
+		if answer := b.sendByHand("PUT", c.target, "", c.headers...); !strings.HasPrefix(answer, c.status) {
+			t.Errorf("%q gets %s", c.headers, answer)
+		}
+	}
+	b.want("a", []byte("kept"))
+}

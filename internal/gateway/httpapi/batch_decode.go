@@ -109,10 +109,11 @@ func (d *batchDecoder) headers(a *files.Append) error {
 		return nil
 	}
 	// A bad value leaves the rest of the batch readable, so it costs only its own append.
-	var errs [3]error
+	var errs [4]error
 	a.Conditions, errs[0] = others.conditions()
 	a.Expiry, errs[1] = others.expiry()
 	a.Fields, errs[2] = others.description(catalog.Verb_VERB_APPEND)
+	errs[3] = httpheader.CheckNoneMatch(others["If-None-Match"])
 	a.Refusal = cmp.Or(errs[:]...)
 	return nil
 }

@@ -18,7 +18,6 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
-	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/maintenance/repack"
@@ -101,8 +100,8 @@ func (x *exchange) serve() (operation string, err error) {
 	if err := route.allow(x.caller, x.name); err != nil {
 		return route.name, err
 	}
-	if _, given := x.header("If-Unmodified-Since"); given && x.r.Method != http.MethodGet && x.r.Method != http.MethodHead {
-		return route.name, problem.New(http.StatusNotImplemented, "not_implemented", "a time cannot tell versions apart: use If-Match")
+	if err := x.understand(route); err != nil {
+		return route.name, err
 	}
 	if err := x.admit(); err != nil {
 		return route.name, err

@@ -4,6 +4,7 @@ package httpheader
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -24,6 +25,22 @@ func ParseTags(values []string) (tags []string) {
 	}
 	return tags
 }
+
+// CheckNoneMatch refuses an If-None-Match of a write that is empty or malformed. No file has such
+// an ETag, so the condition would always hold, and the write would replace what it was to spare.
+func CheckNoneMatch(values []string) error {
+	for _, list := range values {
+		for tag := range strings.SplitSeq(list, ",") {
+			if tag = strings.TrimSpace(tag); !wellFormedTag.MatchString(tag) {
+				return fmt.Errorf("%w: If-None-Match on a write is * or ETags in quotes, not %.80q", files.ErrInvalid, tag)
+			}
+		}
+	}
+	return nil
+}
+
+// wellFormedTag forgives missing quotes only around what could be an ETag of Quarry's.
+var wellFormedTag = regexp.MustCompile(`^(\*|"[^"*]+"|[0-9a-f]+-[0-9a-f]+|[0-9a-f]{32})$`)
 
 // ParseRange returns the one range that a Range header asks for. As HTTP has it, a
 // header that is malformed or asks for several is answered with the whole file.

@@ -3,6 +3,7 @@ package s3api
 import (
 	"errors"
 	"net/http"
+	"strings"
 
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
@@ -13,6 +14,21 @@ import (
 func (x *exchange) conditions(prefix string) *catalog.Conditions {
 	tags := func(name string) []string { return httpheader.ParseTags(x.r.Header.Values(prefix + name)) }
 	return &catalog.Conditions{Match: tags("if-match"), NoneMatch: tags("if-none-match")}
+}
+
+// checkCondition refuses a header of a write that is a condition, but would be taken for none.
+func (x *exchange) checkCondition(name string) error {
+	switch {
+	case x.r.Method == http.MethodGet || x.r.Method == http.MethodHead || !hasMeaning(name) || strings.HasPrefix(name, userPrefix):
+		return nil
+	case strings.HasSuffix(name, "if-none-match"):
+		return httpheader.CheckNoneMatch(x.r.Header.Values(name))
+	case strings.HasSuffix(name, "modified-since"):
+		if _, err := http.ParseTime(x.header(name)); err != nil {
+			return invalidArgument("%s is not a time", name)
+		}
+	}
+	return nil
 }
 
 // judgeRead weighs the four conditions that have a prefix as HTTP does: a condition

@@ -126,6 +126,9 @@ func (x *exchange) understand(r route) error {
 		if allowed, limited := onlyValues[name]; limited && !slices.Contains(allowed, x.header(name)) {
 			return notImplemented("%s: %s", name, x.header(name))
 		}
+		if err := x.checkCondition(name); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -1,0 +1,32 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"fernhill.example/quarry/internal/gateway/httpheader"
+	"fernhill.example/quarry/internal/gateway/problem"
+)
+
+// understand refuses a write with a condition or a header of Quarry's that its route would not
+// heed. A misspelt condition must not be taken for none, nor a misspelt expiry for the bucket's.
+func (x *exchange) understand(r *route) error {
+	if r.method == http.MethodGet || r.method == http.MethodHead {
+		return nil
+	}
+	for name, values := range x.fields {
+		switch {
+		case !strings.HasPrefix(name, "If-") && !strings.HasPrefix(name, "Quarry-"):
+		case name == "If-Unmodified-Since":
+			return problem.New(http.StatusNotImplemented, "not_implemented", "a time cannot tell versions apart: use If-Match")
+		case name == "If-Match" && r.name == "create_bucket":
+			if len(httpheader.ParseTags(values)) > maxTags {
+				return invalid("%s lists more than %d values", name, maxTags)
+			}
+		case !slices.Contains(decidingHeaders, name) || r.name != "batch" && !strings.HasPrefix(x.r.URL.Path, "/v1/files/"):
+			return invalid("this request does not take the header %.80s", name)
+		}
+	}
+	return httpheader.CheckNoneMatch(x.fields["If-None-Match"])
+}
