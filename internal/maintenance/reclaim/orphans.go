@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/slab"
@@ -38,6 +39,7 @@ const (
 type StoreSweeper struct {
 	Runtime task.Runtime
 	Meta    *meta.Client
+	Stores  store.Client
 	Logger  *slog.Logger
 	// Name and Inventory are the store's.
 	Name      string
@@ -110,6 +112,8 @@ func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
 	defer cancel()
 	records, err := s.Meta.Slabs(asking, slabsOf(copies))
 	orphans := slices.DeleteFunc(copies, func(held slab.ID) bool { return !records.Disowns(held.Slab, held.Copy) })
+	needy := s.lackingCopies(asking, records, slabsOf(orphans))
+	orphans = slices.DeleteFunc(orphans, func(held slab.ID) bool { return needy[held.Slab] })
 	if len(orphans) == 0 {
 		return err
 	}
@@ -122,6 +126,30 @@ func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
 		err = errors.Join(err, s.Inventory.Delete(ctx, records.Timelines[home], byHome[home]))
 	}
 	return err
+}
+
+// lackingCopies tells which live slabs are not seen to have all their listed copies. A copy of
+// such a slab that was replaced while this store was away may be the last, and repair will look for it.
+func (s StoreSweeper) lackingCopies(ctx context.Context, records meta.SlabRecords, ids []uint64) map[uint64]bool {
+	var live []*catalog.Slab
+	for _, id := range slices.Compact(ids) {
+		if records.Found[id].Final() {
+			live = append(live, records.Found[id])
+		}
+	}
+	if len(live) == 0 {
+		return nil
+	}
+	lacking, full := map[uint64]bool{}, s.Inventory.Usage().Full
+	for i, infos := range (inventory.Checker{Runtime: s.Runtime, Meta: s.Meta, Stores: s.Stores}).Copies(ctx, live) {
+		record, wanted := live[i], len(infos)
+		if full { // Repair may need the room here, so a slab that can spare a listed copy has enough.
+			wanted = record.Code.Needed() + 1
+		}
+		whole := slices.DeleteFunc(infos, func(info *store.CopyInfo) bool { return !info.GetPresent() || info.SizeBytes < record.Length })
+		lacking[record.Id] = len(whole) < wanted || records.Suspect[record.Id]
+	}
+	return lacking
 }
 
 func slabsOf(copies []slab.ID) []uint64 {

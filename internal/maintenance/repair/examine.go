@@ -15,6 +15,8 @@ type checkedSlab struct {
 	// bad holds the copies to replace.
 	bad  []*catalog.Copy
 	good int
+	// rescuable says that too few of the listed copies are good, but that others have been found.
+	rescuable bool
 }
 
 // failuresTolerated is how many more copies the slab can lose.
@@ -22,7 +24,7 @@ func (s checkedSlab) failuresTolerated() int { return s.good - s.slab.Code.Neede
 
 // repairable reports whether a slab has copies to replace, and enough to make them from.
 func (s checkedSlab) repairable() bool {
-	return len(s.bad) > 0 && s.failuresTolerated() >= 0 && s.slab.Final()
+	return len(s.bad) > 0 && (s.failuresTolerated() >= 0 || s.rescuable) && s.slab.Final()
 }
 
 // examine compares records with the stores, and leaves out the slabs that nobody
@@ -38,6 +40,7 @@ func (r *Repairer) examine(ctx context.Context, slabs []*catalog.Slab) (checked 
 			checked = append(checked, r.diagnose(ctx, slab, length, copies[i]))
 		}
 	}
+	r.markRescuable(ctx, checked)
 	return checked, err
 }
 
@@ -65,6 +68,7 @@ func (r *Repairer) diagnose(ctx context.Context, slab *catalog.Slab, length int6
 		held := slab.Copies[i]
 		switch {
 		case info == nil && !r.lost(held.Store):
+			r.noteSilence(held.Store)
 		case info.GetSizeBytes() < length:
 			p.bad = append(p.bad, held)
 		default:

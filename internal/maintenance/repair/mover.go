@@ -67,7 +67,7 @@ func (p *movePlan) streams() int {
 }
 
 func (r *Repairer) move(ctx context.Context, shard uint32, m move) bool {
-	if _, leading := r.local.Leading(shard); !leading || !r.picker.Responsive(m.to) {
+	if _, leading := r.local.Leading(shard); !leading || !r.picker.Responsive(m.to) || !r.inStanding(m.to) {
 		return false
 	}
 	if _, err := r.replace(ctx, m.slab, m.from, m.to); err != nil {

@@ -52,13 +52,14 @@ type Repairer struct {
 	seen     *roster.Roster
 	epoch    uint64
 	outSince map[string]time.Duration
+	silent   map[string]silence
 }
 
 // New returns a Repairer.
 func New(checker inventory.Checker, local meta.Local, logger *slog.Logger) *Repairer {
 	return &Repairer{
 		Checker: checker, logger: logger, local: local,
-		picker: placement.NewPicker(checker.Runtime, checker.Meta.Roster), health: map[uint32]Health{},
+		picker: placement.NewPicker(checker.Runtime, checker.Meta.Roster), health: map[uint32]Health{}, silent: map[string]silence{},
 	}
 }
 
@@ -80,7 +81,7 @@ func (r *Repairer) setHealth(shard uint32, health Health) {
 
 // Run works until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	task.All(r.Runtime, func() { r.keepCordons(ctx) }, func() { r.watchShards(ctx) }, func() { r.scrub(ctx) })
+	task.All(r.Runtime, func() { r.keepCordons(ctx) }, func() { r.watchShards(ctx) }, func() { r.scrub(ctx) }, func() { r.watchSilentStores(ctx) })
 }
 
 // topology is what a scan was made under. A change of it calls for another.
@@ -116,7 +117,7 @@ func (r *Repairer) observeStores() topology {
 // outFor is called under the mutex.
 func (r *Repairer) outFor(store string, span time.Duration) bool {
 	since, out := r.outSince[store]
-	return out && r.Runtime.Elapsed()-since >= span
+	return out && r.Runtime.Elapsed()-since >= span || r.silent[store].lasted(span)
 }
 
 // lost reports whether a store's copies are no longer worth waiting for.

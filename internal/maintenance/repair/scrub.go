@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -10,7 +9,6 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/store"
 )
 
 const (
@@ -61,15 +59,15 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
 
 // verify has each store check all frames of its copy.
 func (r *Repairer) verify(ctx context.Context, slab *catalog.Slab) checkedSlab {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
-	defer cancel()
 	p := checkedSlab{slab: slab}
 	for _, held := range slab.Copies {
-		if !r.Meta.Roster().Node(held.Store).Serving() {
+		if !r.inStanding(held.Store) {
 			continue
 		}
-		switch err := r.Stores.Verify(ctx, r.address(held), inventory.Shape(slab, held)); {
-		case errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing):
+		address, shape := r.address(held), inventory.Shape(slab, held)
+		verify := func(ctx context.Context) error { return r.Stores.Verify(ctx, address, shape) }
+		switch err := r.whileProgressing(ctx, address, shape.Id, verify, func(context.Context) {}); {
+		case lacksFrames(err):
 			p.bad = append(p.bad, held)
 		case err == nil:
 			p.good++

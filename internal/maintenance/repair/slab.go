@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -15,13 +14,7 @@ import (
 	"fernhill.example/quarry/internal/storage/store"
 )
 
-const (
-	sealTimeout = 10 * time.Second
-	// copyTimeout bounds the copying or the verifying of one slab. Stores pace both.
-	copyTimeout = 90 * time.Second
-
-	_ = uint64(store.GrantLength - copyTimeout) // Asserts that no grant ends before the copying does.
-)
+const sealTimeout = 10 * time.Second
 
 // atOnce is how many copies a shard makes at a time: over all shards, about one for each store.
 func (r *Repairer) atOnce() int { return 1 + len(r.Meta.Roster().Nodes)/r.Meta.Shards() }
@@ -74,58 +67,39 @@ func (r *Repairer) repair(ctx context.Context, p checkedSlab) bool {
 // replace makes a new copy under a new id, puts it in the old one's place once it
 // is fsynced and verified, and only then deletes the old one.
 func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog.Copy, target string) (*catalog.Slab, error) {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
-	defer cancel()
 	reserve := &catalog.ReserveCopy{Slab: slab.Id, Store: target, Old: old.Id}
 	slab, err := r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReserveCopy{ReserveCopy: reserve}})
 	if slab == nil {
 		return nil, err
 	}
-	shape := inventory.Shape(slab, slab.Pending)
-	fetch := &store.FetchRequest{Id: shape.Id, Shape: shape.Shape, Code: slab.Code}
-	for _, held := range slab.Copies {
-		if !r.Meta.Roster().Node(held.Store).Serving() {
-			continue
-		}
-		// Even a damaged or a short copy may have the frames that the others lack.
-		if err := r.seal(ctx, slab, held); (err == nil || errors.Is(err, store.ErrMissing)) && r.grant(ctx, slab, held) == nil {
-			fetch.Sources = append(fetch.Sources, &store.Source{Address: r.address(held), Copy: held.Id})
-		}
-	}
-	if err := r.Stores.Fetch(ctx, r.address(slab.Pending), fetch); err != nil {
-		if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrMissing) {
+	if err := r.fetch(ctx, slab); err != nil {
+		if !lacksFrames(err) {
 			r.picker.Avoid(target)
 		}
 		return nil, err
 	}
 	swap := &catalog.ReplaceCopy{Slab: slab.Id, Old: old.Id, New: slab.Pending.Id}
 	slab, err = r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReplaceCopy{ReplaceCopy: swap}})
-	if slab != nil && r.Meta.Roster().Node(old.Store).Serving() {
+	if slab != nil && r.inStanding(old.Store) {
+		ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
+		defer cancel()
 		_ = r.Stores.Delete(ctx, r.address(old), []*store.CopyID{inventory.CopyID(slab, old)}) // Or the store's sweep does.
 	}
 	return slab, err
 }
 
-// grant lets the store of a slab's pending copy read one of the others.
-func (r *Repairer) grant(ctx context.Context, slab *catalog.Slab, held *catalog.Copy) error {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
-	defer cancel()
-	return r.Stores.Grant(ctx, r.address(held), inventory.CopyID(slab, held), slab.Pending.Store)
-}
-
 // target prefers the old copy's own store, which keeps the copy set as it was.
 func (r *Repairer) target(slab *catalog.Slab, old *catalog.Copy) string {
-	if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).TakesCopies() {
+	if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).TakesCopies() && r.inStanding(old.Store) {
 		return old.Store
 	}
-	if stores := r.picker.Pick(slab.Code, 1, keptBeside(slab, old)...); stores != nil {
-		return stores[0]
-	}
-	return ""
+	return r.picker.PickWilling(slab.Code, keptBeside(slab, old), r.inStanding)
 }
 
 // change returns a slab's record after a command, or nil if the slab is gone.
 func (r *Repairer) change(ctx context.Context, slab uint64, command *catalog.Command) (*catalog.Slab, error) {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, stuckAfter)
+	defer cancel()
 	result, err := r.Meta.Do(ctx, entry.ShardOf(slab), command)
 	if err == nil && result.Slab == nil && result.Outcome != catalog.Outcome_OUTCOME_NOT_FOUND {
 		err = fmt.Errorf("the slab's record changed meanwhile: %v", result.Outcome)

@@ -808,6 +808,8 @@ type Answer struct {
 	// Of the slabs asked for, those that a long read pins, and those whose deletion is final.
 	Pinned  []uint64 `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Deleted []uint64 `protobuf:"varint,10,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
+	// Of the slabs asked for, those with a copy that was reported damaged or missing, and has not been cleared.
+	Suspects []uint64 `protobuf:"varint,60,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
 	// To a query for slabs: the timeline that the shard is in. A store deletes only on the word of its own.
 	Timeline uint64 `protobuf:"fixed64,40,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The answer was cut short. One of the next three says where to go on.
@@ -938,6 +940,13 @@ func (x *Answer) GetPinned() []uint64 {
 func (x *Answer) GetDeleted() []uint64 {
 	if x != nil {
 		return x.Deleted
+	}
+	return nil
+}
+
+func (x *Answer) GetSuspects() []uint64 {
+	if x != nil {
+		return x.Suspects
 	}
 	return nil
 }
@@ -1341,7 +1350,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"after_hold\x18\x02 \x01(\x04R\tafterHold\"3\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xe4\a\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\x80\b\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1355,6 +1364,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x06pinned\x18\t \x03(\x04R\x06pinned\x12\x18\n" +
 	"\adeleted\x18\n" +
 	" \x03(\x04R\adeleted\x12\x1a\n" +
+	"\bsuspects\x18< \x03(\x04R\bsuspects\x12\x1a\n" +
 	"\btimeline\x18( \x01(\x06R\btimeline\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x12\x1b\n" +
 	"\tlast_name\x18\f \x01(\fR\blastName\x12\x17\n" +

@@ -186,6 +186,9 @@ func (t *slabTable) byIDs(ids []uint64) *Answer {
 	for _, id := range ids {
 		if slab := t.get(id); slab != nil {
 			a.Slabs = append(a.Slabs, slab)
+			if t.r.Get(suspectQueue.key(id), func([]byte) {}) {
+				a.Suspects = append(a.Suspects, id)
+			}
 		} else if t.deleted(id) {
 			a.Deleted = append(a.Deleted, id)
 		}

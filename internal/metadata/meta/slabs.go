@@ -19,6 +19,8 @@ type SlabRecords struct {
 	Found map[uint64]*catalog.Slab
 	// Deleted holds the slabs whose deletion is final.
 	Deleted map[uint64]bool
+	// Suspect holds those with a copy that was reported damaged or missing.
+	Suspect map[uint64]bool
 	// Timelines holds the timeline from which each shard answered.
 	Timelines map[uint32]uint64
 }
@@ -43,7 +45,7 @@ func (c *Client) Slabs(ctx context.Context, ids []uint64) (SlabRecords, error) {
 			answers[i] = append(answers[i], answer)
 		}
 	})
-	records := SlabRecords{Found: map[uint64]*catalog.Slab{}, Deleted: map[uint64]bool{}, Timelines: map[uint32]uint64{}}
+	records := SlabRecords{Found: map[uint64]*catalog.Slab{}, Deleted: map[uint64]bool{}, Suspect: map[uint64]bool{}, Timelines: map[uint32]uint64{}}
 	for i, home := range homes {
 		if len(answers[i]) > 0 {
 			records.Timelines[home] = answers[i][0].Timeline
@@ -56,11 +58,14 @@ func (c *Client) Slabs(ctx context.Context, ids []uint64) (SlabRecords, error) {
 		for _, id := range answer.Deleted {
 			records.Deleted[id] = true
 		}
+		for _, id := range answer.Suspects {
+			records.Suspect[id] = true
+		}
 	}
 	return records, errors.Join(errs...)
 }
 
-// Disowns reports whether a home shard has said that a copy will never be read again.
+// Disowns reports whether a home shard has said that a copy is not one of a live slab's, and will never be.
 func (r SlabRecords) Disowns(slab uint64, copyID uint32) bool {
 	record := r.Found[slab]
 	return r.Deleted[slab] || record != nil && !record.Wants(copyID)

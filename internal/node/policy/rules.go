@@ -42,7 +42,7 @@ var routes = map[string]route{
 
 	"store.Append": allow(&store.AppendRequest{}, writers),
 	"store.Read":   allow(&store.ReadRequest{}, writers|stores, grantedIfStore),
-	"store.Stat":   allow(&store.CopyList{}, gateways|metas),
+	"store.Stat":   allow(&store.CopyList{}, gateways|metas|stores),
 	"store.List":   allow(&store.ListRequest{}, gateways),
 	"store.Tally":  allow(&store.InventoryDigestRequest{}, gateways|metas),
 	"store.Seal":   allow(&store.ShapeRequest{}, metas),
@@ -50,6 +50,10 @@ var routes = map[string]route{
 	"store.Grant":  allow(&store.GrantRequest{}, metas),
 	"store.Fetch":  allow(&store.FetchRequest{}, metas),
 	"store.Delete": allow(&store.CopyList{}, metas),
+
+	"store.Progress": allow(&store.ProgressRequest{}, metas),
+	"store.Find":     allow(&store.FindRequest{}, metas),
+	"store.Reach":    allow(&store.ReachRequest{}, metas),
 
 	"store.Seen":    allow(&store.SeenRequest{}, metas).withoutWaiting(),
 	"store.Witness": allow(&timeline.Updates{}, metas),

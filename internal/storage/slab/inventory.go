@@ -56,6 +56,22 @@ func (e *Engine) List(after *ID, limit int) (copies []Info, err error) {
 	return copies, e.inService()
 }
 
+// Find describes all copies of some slabs, without a call to the disk.
+func (e *Engine) Find(slabs []uint64) (copies []Info, err error) {
+	for _, slab := range slabs {
+		for id := range e.index.from(ID{Slab: slab}) {
+			if id.Slab != slab {
+				break
+			}
+			held, known := e.index.find(id)
+			info := Info{ID: id, Present: known, Growing: held.unsealed()}
+			info.SizeBytes = max(held.length, held.storedBytes)
+			copies = append(copies, info)
+		}
+	}
+	return copies, e.inService()
+}
+
 // Copies yields the ids of all copies, without a call to the disk.
 func (e *Engine) Copies() iter.Seq[ID] { return e.index.from(ID{}) }
 

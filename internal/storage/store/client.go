@@ -109,6 +109,15 @@ func (c Client) Stat(ctx context.Context, address string, ids []*CopyID) ([]*Cop
 	return response.Copies, nil
 }
 
+// Find describes all the copies that a store has of up to MaxCopies slabs.
+func (c Client) Find(ctx context.Context, address string, slabs []uint64) ([]*CopyInfo, error) {
+	var response CopyInfoList
+	if err := c.call(ctx, address, findRoute, &FindRequest{Slabs: slabs}, &response); err != nil {
+		return nil, err
+	}
+	return response.Copies, nil
+}
+
 // List returns a page of a store's copies. The limit is at most MaxCopies,
 // which zero also stands for; a shorter page is the last.
 func (c Client) List(ctx context.Context, address string, request *ListRequest) ([]*CopyInfo, error) {

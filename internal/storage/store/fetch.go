@@ -6,23 +6,20 @@ import (
 	"errors"
 	"fmt"
 
-	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/storage/slab"
 )
 
-func (s *Server) fetch(ctx context.Context, request *FetchRequest) error {
+func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) error {
 	id, shape, err := parseShaped(request.Id, request.Shape)
 	if err != nil {
 		return err
 	}
-	if len(request.Sources) == 0 || len(request.Sources) > maxSources {
-		return fmt.Errorf("a fetch has %d sources and needs 1 to %d", len(request.Sources), maxSources)
+	if len(request.Sources) == 0 || len(request.Sources) > MaxSources {
+		return fmt.Errorf("a fetch has %d sources and needs 1 to %d", len(request.Sources), MaxSources)
 	}
 	if err := s.witness.admit(request.Timeline, id); err != nil {
 		return err
 	}
-	pace := s.pace(ctx)
 	// A fetch whose answer was lost may be repeated when its sources are gone.
 	if info, err := s.engine.Stat(id); err == nil && info.Present && s.engine.Verify(ctx, id, shape, pace) == nil {
 		return s.engine.Seal(ctx, id, shape)
@@ -71,17 +68,4 @@ func (s *sources) gather(_ context.Context, block slab.Span, read readFrom) ([]b
 		s.current = (s.current + 1) % len(s.all)
 	}
 	return nil, cmp.Or(silence, verdict)
-}
-
-// backgroundBytesPerSecond is shared by a store's fetches and verifies, and leaves the rest of the disk to users.
-const backgroundBytesPerSecond = 200_000_000
-
-// pace returns a function that waits until so many bytes of background work may go on.
-func (s *Server) pace(ctx context.Context) func(bytes int64) error {
-	return func(bytes int64) error {
-		if wait := s.pacer.Reserve(s.rt.Elapsed(), flow.Cost(bytes, backgroundBytesPerSecond)); wait > 0 {
-			task.Sleep(ctx, s.rt, wait)
-		}
-		return ctx.Err()
-	}
 }

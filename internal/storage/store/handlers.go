@@ -65,12 +65,12 @@ func (s *Server) seal(ctx context.Context, request *ShapeRequest) error {
 	return s.engine.Seal(ctx, id, shape)
 }
 
-func (s *Server) verify(ctx context.Context, request *ShapeRequest) error {
+func (s *Server) verify(ctx context.Context, request *ShapeRequest, pace pacing) error {
 	id, shape, err := parseShaped(request.Id, request.Shape)
 	if err != nil {
 		return err
 	}
-	err = s.engine.Verify(ctx, id, shape, s.pace(ctx))
+	err = s.engine.Verify(ctx, id, shape, pace)
 	if errors.Is(err, ErrDamaged) {
 		s.logger.Warn("a copy failed verification", "file", id.FileName(), "error", err)
 	}
@@ -97,6 +97,13 @@ func (s *Server) stat(request *CopyList) ([]slab.Info, error) {
 		}
 	}
 	return copies, nil
+}
+
+func (s *Server) find(request *FindRequest) ([]slab.Info, error) {
+	if len(request.Slabs) > MaxCopies {
+		return nil, fmt.Errorf("%d slabs are more than the %d allowed", len(request.Slabs), MaxCopies)
+	}
+	return s.engine.Find(request.Slabs)
 }
 
 func (s *Server) list(request *ListRequest) ([]slab.Info, error) {

@@ -17,7 +17,9 @@ const (
 	// MaxCopies bounds the copies that one Delete, Stat or List deals with.
 	MaxCopies = 1 << 16
 
-	maxSources    = 16
+	// MaxSources bounds the sources of one Fetch.
+	MaxSources = 16
+
 	maxSmallBytes = 256 << 10
 )
 
@@ -52,6 +54,9 @@ var (
 	statRoute            = rpc.Route{Name: "store.Stat"}
 	inventoryDigestRoute = rpc.Route{Name: "store.Tally"}
 	grantRoute           = rpc.Route{Name: "store.Grant"}
+	progressRoute        = rpc.Route{Name: "store.Progress"}
+	findRoute            = rpc.Route{Name: "store.Find"}
+	reachRoute           = rpc.Route{Name: "store.Reach"}
 	listRoute            = rpc.Route{Name: "store.List", Class: rpc.Bulk}
 	verifyRoute          = rpc.Route{Name: "store.Verify", Class: rpc.Bulk}
 	fetchRoute           = rpc.Route{Name: "store.Fetch", Class: rpc.Bulk}

@@ -31,7 +31,8 @@ type Server struct {
 
 	// Each kind of work has a limit of its own, so that none can crowd out another. Each call
 	// that waits for the disk takes a thread, so a stalled disk must not be handed every request.
-	appends, reads, seals, deletes, inventoryReads, fetches, verifies *flow.Limit
+	appends, reads, seals, deletes, inventoryReads *flow.Limit
+	fetches, verifies                              *lane
 }
 
 // Open starts a store on a directory. It uses the network to fetch from other stores.
@@ -50,6 +51,8 @@ func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logge
 		// Waiting fetches and verifies take up bulk calls, which users need too.
 		backgroundQueue = 32
 		queue           = 4096
+		// A fetch that has waited this long may be quicker on another store.
+		fetchWait = time.Minute
 	)
 	return &Server{
 		rt: rt, engine: engine, witness: witness, peers: Client{Network: network}, logger: logger,
@@ -59,8 +62,8 @@ func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logge
 		seals:          flow.NewLimit(rt, flow.Config{Capacity: 16, Queue: queue, Wait: timeout}),
 		deletes:        flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: queue, Wait: timeout}),
 		inventoryReads: flow.NewLimit(rt, flow.Config{Capacity: 4, Queue: queue, Wait: timeout}),
-		fetches:        flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: backgroundQueue, Wait: task.Forever}),
-		verifies:       flow.NewLimit(rt, flow.Config{Capacity: 1, Queue: backgroundQueue, Wait: task.Forever}),
+		fetches:        &lane{limit: flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: backgroundQueue, Wait: fetchWait})},
+		verifies:       &lane{limit: flow.NewLimit(rt, flow.Config{Capacity: 1, Queue: backgroundQueue, Wait: task.Forever})},
 	}, nil
 }
 
@@ -69,8 +72,11 @@ func (s *Server) Register(mux rpc.Mux) {
 	rpc.Handle(mux, appendRoute, keepingNothing(acknowledged(s.appends, s.append)))
 	rpc.Handle(mux, sealRoute, acknowledged(s.seals, s.seal))
 	rpc.Handle(mux, deleteRoute, acknowledged(s.deletes, s.delete))
-	rpc.Handle(mux, fetchRoute, acknowledged(s.fetches, s.fetch))
-	rpc.Handle(mux, verifyRoute, acknowledged(s.verifies, s.verify))
+	rpc.Handle(mux, fetchRoute, inBackground(s, s.fetches, s.fetch))
+	rpc.Handle(mux, verifyRoute, inBackground(s, s.verifies, s.verify))
+	rpc.Handle(mux, progressRoute, s.progress)
+	rpc.Handle(mux, findRoute, inventoryHandler(s.inventoryReads, s.find))
+	rpc.Handle(mux, reachRoute, s.reach)
 	rpc.Handle(mux, statRoute, inventoryHandler(s.inventoryReads, s.stat))
 	rpc.Handle(mux, listRoute, inventoryHandler(s.inventoryReads, s.list))
 	rpc.Handle(mux, inventoryDigestRoute, s.inventoryDigest)

@@ -1192,6 +1192,232 @@ func (x *GrantRequest) GetReader() string {
 	return ""
 }
 
+// ProgressRequest asks how a fetch or a verification of a copy is getting on.
+type ProgressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressRequest) Reset() {
+	*x = ProgressRequest{}
+	mi := &file_internal_storage_store_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressRequest) ProtoMessage() {}
+
+func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_store_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
+func (*ProgressRequest) Descriptor() ([]byte, []int) {
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ProgressRequest) GetId() *CopyID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+type ProgressResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It grows with each block of that work, and while that waits, with each block of the work ahead of it.
+	// It is zero if there is no such work.
+	Steps         uint64 `protobuf:"varint,1,opt,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressResponse) Reset() {
+	*x = ProgressResponse{}
+	mi := &file_internal_storage_store_store_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressResponse) ProtoMessage() {}
+
+func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_store_store_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
+func (*ProgressResponse) Descriptor() ([]byte, []int) {
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProgressResponse) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+// FindRequest asks which copies a store has of some slabs, whatever their ids.
+type FindRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slabs         []uint64               `protobuf:"varint,1,rep,packed,name=slabs,proto3" json:"slabs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRequest) Reset() {
+	*x = FindRequest{}
+	mi := &file_internal_storage_store_store_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRequest) ProtoMessage() {}
+
+func (x *FindRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_store_store_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
+func (*FindRequest) Descriptor() ([]byte, []int) {
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FindRequest) GetSlabs() []uint64 {
+	if x != nil {
+		return x.Slabs
+	}
+	return nil
+}
+
+// ReachRequest asks a store whether another one answers it.
+type ReachRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An rpc.Target.
+	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachRequest) Reset() {
+	*x = ReachRequest{}
+	mi := &file_internal_storage_store_store_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachRequest) ProtoMessage() {}
+
+func (x *ReachRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_store_store_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachRequest.ProtoReflect.Descriptor instead.
+func (*ReachRequest) Descriptor() ([]byte, []int) {
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReachRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type ReachResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answered      bool                   `protobuf:"varint,1,opt,name=answered,proto3" json:"answered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachResponse) Reset() {
+	*x = ReachResponse{}
+	mi := &file_internal_storage_store_store_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachResponse) ProtoMessage() {}
+
+func (x *ReachResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_store_store_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachResponse.ProtoReflect.Descriptor instead.
+func (*ReachResponse) Descriptor() ([]byte, []int) {
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ReachResponse) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
+}
+
 // SeenRequest asks how far a store has seen the metadata come.
 type SeenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1201,7 +1427,7 @@ type SeenRequest struct {
 
 func (x *SeenRequest) Reset() {
 	*x = SeenRequest{}
-	mi := &file_internal_storage_store_store_proto_msgTypes[17]
+	mi := &file_internal_storage_store_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1439,7 @@ func (x *SeenRequest) String() string {
 func (*SeenRequest) ProtoMessage() {}
 
 func (x *SeenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_store_proto_msgTypes[17]
+	mi := &file_internal_storage_store_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1452,7 @@ func (x *SeenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenRequest.ProtoReflect.Descriptor instead.
 func (*SeenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{22}
 }
 
 var File_internal_storage_store_store_proto protoreflect.FileDescriptor
@@ -1302,7 +1528,17 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"totalBytes\"L\n" +
 	"\fGrantRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
-	"\x06reader\x18\x02 \x01(\tR\x06reader\"\r\n" +
+	"\x06reader\x18\x02 \x01(\tR\x06reader\"7\n" +
+	"\x0fProgressRequest\x12$\n" +
+	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\"(\n" +
+	"\x10ProgressResponse\x12\x14\n" +
+	"\x05steps\x18\x01 \x01(\x04R\x05steps\"#\n" +
+	"\vFindRequest\x12\x14\n" +
+	"\x05slabs\x18\x01 \x03(\x04R\x05slabs\"(\n" +
+	"\fReachRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"+\n" +
+	"\rReachResponse\x12\x1a\n" +
+	"\banswered\x18\x01 \x01(\bR\banswered\"\r\n" +
 	"\vSeenRequest*\x9b\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x13\n" +
@@ -1336,7 +1572,7 @@ func file_internal_storage_store_store_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_store_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_storage_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_storage_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_storage_store_store_proto_goTypes = []any{
 	(Refusal)(0),                    // 0: quarry.store.Refusal
 	(Durability)(0),                 // 1: quarry.store.Durability
@@ -1358,8 +1594,13 @@ var file_internal_storage_store_store_proto_goTypes = []any{
 	(*InventoryDigestRequest)(nil),  // 17: quarry.store.InventoryDigestRequest
 	(*InventoryDigestResponse)(nil), // 18: quarry.store.InventoryDigestResponse
 	(*GrantRequest)(nil),            // 19: quarry.store.GrantRequest
-	(*SeenRequest)(nil),             // 20: quarry.store.SeenRequest
-	(entry.Code)(0),                 // 21: quarry.entry.Code
+	(*ProgressRequest)(nil),         // 20: quarry.store.ProgressRequest
+	(*ProgressResponse)(nil),        // 21: quarry.store.ProgressResponse
+	(*FindRequest)(nil),             // 22: quarry.store.FindRequest
+	(*ReachRequest)(nil),            // 23: quarry.store.ReachRequest
+	(*ReachResponse)(nil),           // 24: quarry.store.ReachResponse
+	(*SeenRequest)(nil),             // 25: quarry.store.SeenRequest
+	(entry.Code)(0),                 // 26: quarry.entry.Code
 }
 var file_internal_storage_store_store_proto_depIdxs = []int32{
 	4,  // 0: quarry.store.Shape.gaps:type_name -> quarry.store.Span
@@ -1374,7 +1615,7 @@ var file_internal_storage_store_store_proto_depIdxs = []int32{
 	3,  // 9: quarry.store.FetchRequest.id:type_name -> quarry.store.CopyID
 	5,  // 10: quarry.store.FetchRequest.shape:type_name -> quarry.store.Shape
 	11, // 11: quarry.store.FetchRequest.sources:type_name -> quarry.store.Source
-	21, // 12: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
+	26, // 12: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
 	3,  // 13: quarry.store.CopyList.ids:type_name -> quarry.store.CopyID
 	3,  // 14: quarry.store.CopyInfo.id:type_name -> quarry.store.CopyID
 	0,  // 15: quarry.store.CopyInfoList.refusal:type_name -> quarry.store.Refusal
@@ -1382,11 +1623,12 @@ var file_internal_storage_store_store_proto_depIdxs = []int32{
 	3,  // 17: quarry.store.ListRequest.after:type_name -> quarry.store.CopyID
 	0,  // 18: quarry.store.InventoryDigestResponse.refusal:type_name -> quarry.store.Refusal
 	3,  // 19: quarry.store.GrantRequest.id:type_name -> quarry.store.CopyID
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 20: quarry.store.ProgressRequest.id:type_name -> quarry.store.CopyID
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_store_store_proto_init() }
@@ -1400,7 +1642,7 @@ func file_internal_storage_store_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_store_store_proto_rawDesc), len(file_internal_storage_store_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,38 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/storage/store"
+)
+
+const (
+	// The copying or the verifying of a slab is given up once it has made no progress for stuckAfter.
+	stuckAfter    = 90 * time.Second
+	progressPause = 15 * time.Second
+	longestWork   = time.Hour
+
+	_ = uint64(store.GrantLength - 3*(progressPause+2*sealTimeout)) // Asserts that a grant outlives two lost renewals.
+)
+
+// whileProgressing runs a call that has a store work on a copy, for as long as the store gets
+// on with it. A fixed time would throw away all the work of a slow store, again and again.
+// It calls meanwhile after each pause.
+func (r *Repairer) whileProgressing(ctx context.Context, address string, id *store.CopyID, call func(context.Context) error, meanwhile func(context.Context)) error {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, longestWork)
+	defer cancel()
+	r.Runtime.Go(func() {
+		defer cancel()
+		var last uint64
+		for movedAt := r.Runtime.Elapsed(); r.Runtime.Elapsed()-movedAt < stuckAfter && task.Sleep(ctx, r.Runtime, progressPause); meanwhile(ctx) {
+			asking, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
+			if steps := r.Stores.Progress(asking, address, id); steps > last {
+				last, movedAt = steps, r.Runtime.Elapsed()
+			}
+			cancel()
+		}
+	})
+	return call(ctx)
+}

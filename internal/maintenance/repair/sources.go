@@ -1,0 +1,122 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/store"
+)
+
+// findTimeout is short, because stores that are down are asked too. The others answer from memory.
+const findTimeout = 2 * time.Second
+
+func lacksFrames(err error) bool {
+	return errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing)
+}
+
+// fetch has a slab's pending copy made. If the listed copies on the stores in good standing
+// do not suffice, any copy will do: one on a store that was given up, or one that was replaced.
+func (r *Repairer) fetch(ctx context.Context, slab *catalog.Slab) error {
+	usual := slices.DeleteFunc(slices.Clone(slab.Copies), func(held *catalog.Copy) bool { return !r.inStanding(held.Store) })
+	err := r.fetchFrom(ctx, slab, usual)
+	if !lacksFrames(err) {
+		return err
+	}
+	others := slices.DeleteFunc(r.search(ctx, []*catalog.Slab{slab})[slab.Id], func(found *catalog.Copy) bool {
+		return slices.ContainsFunc(usual, found.EqualVT)
+	})
+	if len(others) == 0 {
+		return err
+	}
+	all := append(usual, others...)
+	return r.fetchFrom(ctx, slab, all[:min(len(all), store.MaxSources)])
+}
+
+func (r *Repairer) fetchFrom(ctx context.Context, slab *catalog.Slab, copies []*catalog.Copy) error {
+	usable := make([]bool, len(copies))
+	task.Each(r.Runtime, len(copies), len(copies), func(i int) {
+		// Even a damaged or a short copy may have the frames that the others lack.
+		// Those refusals also show that its store has seen this timeline.
+		err := r.seal(ctx, slab, copies[i])
+		usable[i] = (err == nil || lacksFrames(err) || errors.Is(err, store.ErrFull)) && r.grant(ctx, slab, copies[i]) == nil
+	})
+	shape, target := inventory.Shape(slab, slab.Pending), r.address(slab.Pending)
+	request := &store.FetchRequest{Id: shape.Id, Shape: shape.Shape, Code: slab.Code}
+	for i, held := range copies {
+		if usable[i] {
+			request.Sources = append(request.Sources, &store.Source{Address: r.address(held), Copy: held.Id})
+		}
+	}
+	if len(request.Sources) == 0 {
+		return store.ErrMissing
+	}
+	fetch := func(ctx context.Context) error { return r.Stores.Fetch(ctx, target, request) }
+	return r.whileProgressing(ctx, target, shape.Id, fetch, func(ctx context.Context) {
+		task.Each(r.Runtime, len(copies), len(copies), func(i int) {
+			if usable[i] {
+				_ = r.grant(ctx, slab, copies[i]) // Or the next renewal does.
+			}
+		})
+	})
+}
+
+// grant lets the store of a slab's pending copy read one of the others.
+func (r *Repairer) grant(ctx context.Context, slab *catalog.Slab, held *catalog.Copy) error {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	return r.Stores.Grant(ctx, r.address(held), inventory.CopyID(slab, held), slab.Pending.Store)
+}
+
+// search asks every store for copies of some slabs, listed or not, and returns those that are long enough.
+func (r *Repairer) search(ctx context.Context, slabs []*catalog.Slab) map[uint64][]*catalog.Copy {
+	if len(slabs) == 0 {
+		return nil
+	}
+	ids, records := make([]uint64, len(slabs)), map[uint64]*catalog.Slab{}
+	for i, slab := range slabs {
+		ids[i], records[slab.Id] = slab.Id, slab
+	}
+	ctx, cancel := r.Runtime.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	stores := r.Meta.Roster().WithRole(config.Store)
+	answers := make([][]*store.CopyInfo, len(stores))
+	task.Each(r.Runtime, len(stores), len(stores), func(i int) {
+		answers[i], _ = r.Stores.Find(ctx, stores[i].Target(), ids) // The next scan asks again.
+	})
+	found := map[uint64][]*catalog.Copy{}
+	for i, infos := range answers {
+		for _, info := range infos {
+			// An id that the record has not given out belongs to other metadata.
+			slab, id := records[info.GetId().GetSlab()], info.GetId().GetCopy()
+			if slab != nil && info.SizeBytes >= slab.Length && entry.CopyCount(id) < slab.NextCopy {
+				found[slab.Id] = append(found[slab.Id], &catalog.Copy{Store: stores[i].Name, Id: id})
+			}
+		}
+	}
+	return found
+}
+
+// markRescuable finds, among the slabs with too few listed copies within reach, those that have enough elsewhere.
+func (r *Repairer) markRescuable(ctx context.Context, checked []checkedSlab) {
+	var unreadable []*catalog.Slab
+	for _, p := range checked {
+		if p.failuresTolerated() < 0 && len(p.bad) > 0 && p.slab.Final() {
+			unreadable = append(unreadable, p.slab)
+		}
+	}
+	found := r.search(ctx, unreadable)
+	for i, p := range checked {
+		fragments := map[int]bool{}
+		for _, held := range found[p.slab.Id] {
+			fragments[entry.FragmentOf(held.Id)] = true
+		}
+		checked[i].rescuable = len(fragments) >= p.slab.Code.Needed()
+	}
+}

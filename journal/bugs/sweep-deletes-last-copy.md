@@ -1,0 +1,23 @@
+# A store that came back with the last copy of a live slab deleted it
+
+**How it showed.** A store was away, and its copy was replaced. Later the three listed copies were lost. The operator
+brought the first store back, as the status advised, and its sweep deleted the only bytes that were left.
+
+**Cause.** The sweep deleted every copy that the record did not list, and repair looked only at the listed ones.
+
+**Fix.** Before it deletes a replaced copy of a live slab, a store asks the listed stores for theirs. It keeps its own
+unless all have one of full length, and the slab is no suspect. A full store, whose room repair may need, is content if
+the slab could lose one more. Copies of deleted slabs, such as those of aborted repacks, go as before.
+
+When the listed copies on serving stores do not suffice, repair asks every store for any copy of the slab
+(`repair/sources.go`), and makes the new ones from what it finds. That includes a listed copy on a store that was given up.
+
+**Tests.** `TestTheSweepKeepsTheLastCopyOfALiveSlab` in `maintenance/reclaim`. In `maintenance/repair`:
+`TestAReplacedCopyThatTurnsUpSavesItsSlab`, `TestReplacedFragmentsThatTurnUpSaveTheirStripe`,
+`TestAStoreThatWasGivenUpIsStillASource`.
+
+**Cost.** Replaced copies take room for as long as their slabs lack a copy. A new call, `store.Find`, and a field
+`suspects` in a shard's answer. Stores may call `store.Stat`, which tells them the lengths of copies. A scan spends up to
+two seconds more on each page that has unreadable slabs.
+
+**What remains.** The sweep does not read the listed copies, so it does not know of rot that nobody has reported yet.
