@@ -16,3 +16,4 @@ So an upload of only such parts, none of which reaches the object's end, is refu
 A part that is copied from another name costs one more lookup.
 
 **What remains.** A completion still makes a new file, so other links keep the old one, as docs/s3.md says. Neither file loses a write.
+An upload that also has bytes of its own replaces what was written before its first copied part, as a put would, unless it names an ETag.

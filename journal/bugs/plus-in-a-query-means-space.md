@@ -7,7 +7,8 @@
 **Fix.** A bare `+` in a query gets 400, with a message that says what to write. Taking it for a plus would only move the loss to the libraries that mean a space.
 The Go client, the console and `quarry bench` send `%20`. S3's `x-amz-copy-source` and `x-amz-rename-source` had the same two meanings, and refuse it too.
 In an S3 path or query the signature already fails if the two sides disagree.
+A write's query had one more silent guess: the value in `?accept-loss=false` or `?append=5` was ignored. That gets 400 too.
 
-**Tests.** `TestABarePlusInAQueryIsRefused` in test/api, `TestABarePlusInASourceIsRefused` in test/s3, and `TestNamesInAQueryMayHaveSpacesAndPluses` in client.
+**Tests.** `TestABarePlusInAQueryIsRefused` and `TestAValueThatWouldBeIgnoredIsRefused` in test/api, `TestABarePlusInASourceIsRefused` in test/s3, and `TestNamesInAQueryMayHaveSpacesAndPluses` in client.
 
 **Cost.** A program that sends `+` for a space must send `%20`. That includes the Go client of earlier releases, for names with spaces.

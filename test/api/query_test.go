@@ -20,3 +20,12 @@ func TestABarePlusInAQueryIsRefused(t *testing.T) {
 	plus.Post("?rename=" + spaced.Argument())
 	wantHeader(t, spaced.Must("GET", "", nil), "Quarry-File-Id", source.Header.Get("Quarry-File-Id"))
 }
+
+func TestAValueThatWouldBeIgnoredIsRefused(t *testing.T) {
+	file, _ := begin(t)
+	before := file.Put(tenBytes)
+	file.Do("POST", "?append=5", tenBytes).WantError(t, 400, "bad_request")
+	file.Do("POST", "?expiry=none", nil, "Quarry-TTL: 60").WantError(t, 400, "bad_request")
+	wantUntouched(file, before)
+	shared.Get(t).Admin(0).Do(t, "POST", "/v1/recover?accept-loss=false", nil).WantError(t, 400, "bad_request")
+}

@@ -9,11 +9,17 @@ import (
 	"fernhill.example/quarry/internal/gateway/problem"
 )
 
-// understand refuses a write with a condition or a header of Quarry's that its route would not
+// valuedParameters are those of writes that take a value. The others only name what is to be done.
+var valuedParameters = []string{"offset", "truncate", "tier", "link", "rename", "count"}
+
+// understand refuses a write with a value, a condition or a header of Quarry's that its route would not
 // heed. A misspelt condition must not be taken for none, nor a misspelt expiry for the bucket's.
 func (x *exchange) understand(r *route) error {
 	if r.method == http.MethodGet || r.method == http.MethodHead {
 		return nil
+	}
+	if value := x.query.Get(r.parameter); value != "" && value != "true" && value != "1" && !slices.Contains(valuedParameters, r.parameter) {
+		return invalid("?%s takes no value, so it cannot heed %.80q", r.parameter, value) // Such as ?accept-loss=false.
 	}
 	for name, values := range x.fields {
 		switch {
