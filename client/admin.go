@@ -128,12 +128,12 @@ func (c *Client) AcceptLoss(ctx context.Context) error {
 
 // PauseRepacking stops background repacking. [File.Repack] still works.
 func (c *Client) PauseRepacking(ctx context.Context) error {
-	return c.confirm(ctx, c.adminRequest(http.MethodPost, "/v1/repack/pause"))
+	return c.confirm(ctx, c.adminChange(http.MethodPost, "/v1/repack/pause"))
 }
 
 // ResumeRepacking starts background repacking again.
 func (c *Client) ResumeRepacking(ctx context.Context) error {
-	return c.confirm(ctx, c.adminRequest(http.MethodPost, "/v1/repack/resume"))
+	return c.confirm(ctx, c.adminChange(http.MethodPost, "/v1/repack/resume"))
 }
 
 // adminChange is an adminRequest that takes effect once, however often it is repeated.

@@ -75,7 +75,7 @@ func (c *Client) RevokeKey(ctx context.Context, id string) error {
 // version, and returns it as a bearer token. For S3 that is the access key, a dot, and
 // the secret key. The other versions stay valid until [Client.FinishRotation].
 func (c *Client) BeginRotation(ctx context.Context, name string) (token string, err error) {
-	r := c.adminRequest(http.MethodPost, "/v1/rotations/"+name)
+	r := c.adminChange(http.MethodPost, "/v1/rotations/"+name)
 	r.query = "begin"
 	key, err := decode[NewKey](ctx, c, r)
 	return key.Token, err
@@ -87,7 +87,7 @@ func (c *Client) FinishRotation(ctx context.Context, name, keep string) error {
 	if err != nil {
 		return err
 	}
-	r := c.adminRequest(http.MethodPost, "/v1/rotations/"+name)
+	r := c.adminChange(http.MethodPost, "/v1/rotations/"+name)
 	r.query, r.body = "finish", bytesPayload(body)
 	return c.confirm(ctx, r)
 }

@@ -71,19 +71,19 @@ func (c *Client) Undrain(ctx context.Context, node string) error {
 }
 
 func (c *Client) changeNode(ctx context.Context, node, change string) error {
-	r := c.adminRequest(http.MethodPost, "/v1/nodes/"+node)
+	r := c.adminChange(http.MethodPost, "/v1/nodes/"+node)
 	r.query = change
 	return c.confirm(ctx, r)
 }
 
 // RemoveNode takes a node out of the cluster for good. It is [ErrRefused] unless the node is [Drained].
 func (c *Client) RemoveNode(ctx context.Context, node string) error {
-	return c.confirm(ctx, c.adminRequest(http.MethodDelete, "/v1/nodes/"+node))
+	return c.confirm(ctx, c.adminChange(http.MethodDelete, "/v1/nodes/"+node))
 }
 
 // SetReplicas begins to give each metadata group 3 or 5 replicas.
 func (c *Client) SetReplicas(ctx context.Context, count int) error {
-	r := c.adminRequest(http.MethodPut, "/v1/replicas")
+	r := c.adminChange(http.MethodPut, "/v1/replicas")
 	r.query = "count=" + strconv.Itoa(count)
 	return c.confirm(ctx, r)
 }

@@ -28,7 +28,7 @@ type MetaDisk struct {
 func NewMeta(w World, d MetaDisk) (*Node, error) {
 	n := newNode(w)
 	server, err := meta.Open(meta.Config{
-		Node: w.Config, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store, Identity: w.RosterCacheDir,
+		Node: w.Config, Incarnation: n.incarnation, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store, Identity: w.RosterCacheDir,
 		Client: n.Meta, Witnesses: n.stores(), Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes, Limits: d.Limits,
 	})
 	if err != nil {

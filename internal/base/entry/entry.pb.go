@@ -914,9 +914,13 @@ type Entry struct {
 	Assembled bool `protobuf:"varint,22,opt,name=assembled,proto3" json:"assembled,omitempty"`
 	// Set while an edit of the layout is pending. It names the layout that has the extents which
 	// the edit has yet to put in place. The counts of extents leave those out.
-	EditSource    *uint64 `protobuf:"varint,23,opt,name=edit_source,json=editSource,proto3,oneof" json:"edit_source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EditSource *uint64 `protobuf:"varint,23,opt,name=edit_source,json=editSource,proto3,oneof" json:"edit_source,omitempty"`
+	// When the latest request began to arrive that has changed the content or the names,
+	// and the latest that has changed only the expiry, the tier or the attributes.
+	WriteBeganAt      int64 `protobuf:"fixed64,70,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
+	AdjustmentBeganAt int64 `protobuf:"fixed64,71,opt,name=adjustment_began_at,json=adjustmentBeganAt,proto3" json:"adjustment_began_at,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -1106,6 +1110,20 @@ func (x *Entry) GetAssembled() bool {
 func (x *Entry) GetEditSource() uint64 {
 	if x != nil && x.EditSource != nil {
 		return *x.EditSource
+	}
+	return 0
+}
+
+func (x *Entry) GetWriteBeganAt() int64 {
+	if x != nil {
+		return x.WriteBeganAt
+	}
+	return 0
+}
+
+func (x *Entry) GetAdjustmentBeganAt() int64 {
+	if x != nil {
+		return x.AdjustmentBeganAt
 	}
 	return 0
 }
@@ -1319,7 +1337,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xbf\x06\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\x95\a\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1349,7 +1367,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x0fpermanent_holds\x18\x15 \x01(\bR\x0epermanentHolds\x12\x1c\n" +
 	"\tassembled\x18\x16 \x01(\bR\tassembled\x12$\n" +
 	"\vedit_source\x18\x17 \x01(\x04H\x00R\n" +
-	"editSource\x88\x01\x01B\x0e\n" +
+	"editSource\x88\x01\x01\x12$\n" +
+	"\x0ewrite_began_at\x18F \x01(\x10R\fwriteBeganAt\x12.\n" +
+	"\x13adjustment_began_at\x18G \x01(\x10R\x11adjustmentBeganAtB\x0e\n" +
 	"\f_edit_source\"\xb8\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +

@@ -260,6 +260,8 @@ func (m *Entry) CloneVT() *Entry {
 	r.TierSetAt = m.TierSetAt
 	r.PermanentHolds = m.PermanentHolds
 	r.Assembled = m.Assembled
+	r.WriteBeganAt = m.WriteBeganAt
+	r.AdjustmentBeganAt = m.AdjustmentBeganAt
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -750,6 +752,12 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if p, q := this.EditSource, that.EditSource; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.WriteBeganAt != that.WriteBeganAt {
+		return false
+	}
+	if this.AdjustmentBeganAt != that.AdjustmentBeganAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1469,6 +1477,22 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AdjustmentBeganAt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AdjustmentBeganAt))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb9
+	}
+	if m.WriteBeganAt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WriteBeganAt))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.EditSource != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EditSource))
 		i--
@@ -2087,6 +2111,12 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.EditSource != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.EditSource))
+	}
+	if m.WriteBeganAt != 0 {
+		n += 10
+	}
+	if m.AdjustmentBeganAt != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4228,6 +4258,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EditSource = &v
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteBeganAt", wireType)
+			}
+			m.WriteBeganAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteBeganAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdjustmentBeganAt", wireType)
+			}
+			m.AdjustmentBeganAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdjustmentBeganAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6673,6 +6723,26 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EditSource = &v
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteBeganAt", wireType)
+			}
+			m.WriteBeganAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteBeganAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdjustmentBeganAt", wireType)
+			}
+			m.AdjustmentBeganAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdjustmentBeganAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

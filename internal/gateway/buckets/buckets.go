@@ -66,6 +66,8 @@ type Call struct {
 	Match []string
 }
 
+func (c Call) subject() string { return "bucket " + c.Bucket }
+
 // Put makes a bucket unless it exists. If rules is not nil, it replaces the bucket's rules.
 func (s *Service) Put(ctx context.Context, call Call, rules []*entry.Rule) error {
 	return s.put(ctx, call, roster.Expected_EXPECTED_EITHER, rules)
@@ -104,7 +106,8 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	}
 	defer permit.Release()
 	receipt := keyring.NewReceipt(ctx, s.rt, fmt.Sprintf("put %s %d", call.Bucket, expected), call.IdempotencyKey, rpc.Marshal(put))
-	then, first, err := s.meta.ChangeRosterOnce(ctx, &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt})
+	command := &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt, Subject: call.subject()}
+	then, first, err := s.meta.ChangeRosterOnce(ctx, command)
 	switch {
 	case err != nil, first != nil && rules == nil:
 		return err

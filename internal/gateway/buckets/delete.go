@@ -35,7 +35,7 @@ func (s *Service) Delete(ctx context.Context, call Call) error {
 		return err
 	}
 	defer permit.Release()
-	command := &roster.Command{Receipt: keyring.NewReceipt(ctx, s.rt, "delete "+call.Bucket, call.IdempotencyKey, nil)}
+	command := &roster.Command{Receipt: keyring.NewReceipt(ctx, s.rt, "delete "+call.Bucket, call.IdempotencyKey, nil), Subject: call.subject()}
 	command.Receipt.Note = binary.LittleEndian.AppendUint64(nil, s.rt.Random()) // Tells this attempt from others.
 	intent, uploads, obstacle := s.prepareDelete(ctx, call.Bucket)
 	switch {

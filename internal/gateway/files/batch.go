@@ -139,7 +139,8 @@ func (s *Service) groupByName(ctx context.Context, appends []Append, batched []b
 		}
 		b.request, b.route, b.attempt = &requests[i], group.route, attempt
 		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)
-		s.identify(&b.write)
+		b.key, b.term = s.hashKey(b.request), s.meta.NewTerm(ctx, a.IdempotencyKey)
+		b.identify()
 		group.appends, writes = append(group.appends, b), append(writes, &b.write)
 	}
 	return groups, writes

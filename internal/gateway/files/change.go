@@ -62,12 +62,14 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info, err error) {
 	request.sender = keyring.From(ctx)
 	w := write{request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
+	w.key, w.term = s.hashKey(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
 	defer w.body.release()
+	var receipt *catalog.Receipt
 	if request.Body != nil {
 		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
 			return nil, err
 		}
-		if err := s.receiver.receive(ctx, request, &w.body); err != nil {
+		if receipt, err = s.receiveInTime(ctx, &w); err != nil {
 			return nil, err
 		}
 		if request.Verify != nil {
@@ -80,9 +82,24 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		}
 		w.route = s.newRoute(w.route.target) // A long body's time is not the commit's.
 	}
-	s.identify(&w)
+	w.identify()
+	if replayed := receipt.Answer(w.fingerprint); replayed.GetOutcome() != catalog.Outcome_OUTCOME_DONE {
+		return nil, refusal(replayed)
+	} else if replayed != nil {
+		return replayed.Info, nil
+	}
 	info, err := s.committer.commit(ctx, &w)
 	return info, w.explain(err)
+}
+
+// receiveInTime takes in a write's body, and returns the receipt of an earlier attempt if it has met one.
+func (s *Service) receiveInTime(ctx context.Context, w *write) (receipt *catalog.Receipt, _ error) {
+	renewing := s.beginRenewal(w)
+	defer func() {
+		w.term, receipt = renewing.end()
+		w.term.BodyEnded()
+	}()
+	return nil, s.receiver.receive(ctx, w.request, &w.body)
 }
 
 func (s *Service) check(ctx context.Context, request *Request) error {

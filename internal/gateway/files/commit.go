@@ -22,6 +22,7 @@ type write struct {
 	body              body
 	attributes        *entry.Attributes
 	route             route
+	term              meta.Term
 	// reply is to the last attempt that was made along with other writes.
 	reply commitReply
 	// uncertain is set once a command that could make the change got no answer.
@@ -30,13 +31,13 @@ type write struct {
 	attempt uint64
 }
 
-func (w *write) command(writer uint64) *catalog.Command {
-	r := w.request
+func (w *write) command(shard uint32, writer uint64) *catalog.Command {
+	r, times := w.request, w.term.Times(shard)
 	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
 		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.fingerprint, Conditions: r.Conditions,
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
 		Attempt: w.attempt, Confined: r.sender.Scoped(), Attributes: w.attributes, MayBeMissing: r.MayBeMissing, Fields: r.Fields, Decoded: r.Decoded,
-		OtherFingerprints: w.otherFingerprints,
+		OtherFingerprints: w.otherFingerprints, Deadline: times.Deadline, BeganAt: times.BeganAt, AwaitedAt: times.AwaitedAt,
 	}}}
 }
 
@@ -90,7 +91,7 @@ func (c *committer) attempt(ctx context.Context, w *write) (*catalog.Result, err
 		c.stager.stageAndCommit(w)
 		return w.take(w.reply)
 	}
-	return w.take(c.meta.Commit(ctx, shard, w.command(c.session.Holder())))
+	return w.take(c.meta.Commit(ctx, shard, w.command(shard, c.session.Holder())))
 }
 
 func (c *committer) commit(ctx context.Context, w *write) (*catalog.Info, error) {
@@ -113,6 +114,12 @@ func (c *committer) commit(ctx context.Context, w *write) (*catalog.Info, error)
 			// The change has been made. If its edit cannot be finished now, the file's next user or a sweep does that.
 			_ = c.meta.FinishEdit(ctx, result.Editing, w.route.deadline)
 			return result.Info, nil
+		}
+		if meta.IsLate(result.Outcome) {
+			if err := w.term.Reconsider(ctx, result); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		if err := c.redirect(ctx, &w.route, result); err != nil {
 			return nil, err

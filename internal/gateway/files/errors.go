@@ -71,6 +71,8 @@ func refusal(result *catalog.Result) error {
 		return fmt.Errorf("%w: a file has at most %d names", ErrInvalid, entry.MaxLinks)
 	case catalog.Outcome_OUTCOME_TIME_UNKNOWN:
 		return meta.ErrTimeUnknown
+	case catalog.Outcome_OUTCOME_TOO_LATE:
+		return meta.ErrTooLate
 	default:
 		return fmt.Errorf("a shard answered %v", result.Outcome)
 	}

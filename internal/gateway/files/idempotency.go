@@ -18,11 +18,11 @@ import (
 // covers its body and headers. A request with the same key is a repeat if it has the same
 // fingerprint, and is refused otherwise.
 
-// identify sets the key and the fingerprints of a write, once its body is in. They cover what a
+// identify sets the fingerprints of a write, once its body is in. They cover what a
 // request asks for, not how that was spelt or encoded.
-func (s *Service) identify(w *write) {
+func (w *write) identify() {
 	r := w.request
-	w.key, w.fingerprint = s.hashKey(r), w.body.hash
+	w.fingerprint = w.body.hash
 	if r.IdempotencyKey == "" || r.assembly != nil { // An upload is completed once, whoever asks and how.
 		return
 	}

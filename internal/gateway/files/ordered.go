@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // batchedAppend is an append in a batch, and in the end its result.
@@ -14,6 +15,9 @@ type batchedAppend struct {
 }
 
 func (a *batchedAppend) conclude(result *catalog.Result, err error) {
+	if meta.IsLate(result.GetOutcome()) {
+		_ = a.term.Reconsider(context.Background(), result) // It learns the time. A second try would come after the appends behind this one.
+	}
 	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
 		err = refusal(result)
 	}
@@ -105,7 +109,7 @@ func (c *committer) attemptTogether(ctx context.Context, group *orderedAppends) 
 	}
 	commands := make([]*catalog.Command, len(writes))
 	for i, w := range writes {
-		commands[i] = w.command(c.session.Holder())
+		commands[i] = w.command(c.shardOf(group.route.target), c.session.Holder())
 	}
 	reply := c.meta.Commit(ctx, c.shardOf(group.route.target), commands...)
 	for i, w := range writes {

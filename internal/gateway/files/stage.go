@@ -152,7 +152,7 @@ func (s *stager) commitTogether(batch []stagedWrite) {
 	slices.SortStableFunc(batch, func(a, b stagedWrite) int { return cmp.Compare(a.shard, b.shard) })
 	commands := make([]*catalog.Command, len(batch))
 	for i, w := range batch {
-		commands[i] = w.command(s.session.Holder())
+		commands[i] = w.command(w.shard, s.session.Holder())
 	}
 	var entries []meta.ShardCommands
 	var writes [][]stagedWrite

@@ -5,6 +5,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // transact coordinates the two-phase commit of a link or a rename, as catalog/transaction.go
@@ -17,8 +18,9 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 		_ = c.meta.Finish(context.WithoutCancel(ctx), held)
 	}()
 
-	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: c.rosterVersionFor(t.Destination)}
-	locked, err := c.meta.Do(ctx, entry.ShardOfName(t.Destination, c.meta.Shards()), &catalog.Command{Kind: &catalog.Command_Lock{Lock: lock}})
+	home := entry.ShardOfName(t.Destination, c.meta.Shards())
+	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: c.rosterVersionFor(t.Destination), AwaitedAt: w.term.Times(home).AwaitedAt}
+	locked, err := c.meta.Do(ctx, home, &catalog.Command{Kind: &catalog.Command_Lock{Lock: lock}})
 	if locked.GetOutcome() == catalog.Outcome_OUTCOME_STALE_ROSTER {
 		return &catalog.Result{Outcome: catalog.Outcome_OUTCOME_ABORTED}, c.keepBucket(ctx, t.Destination)
 	}
@@ -28,10 +30,11 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: locked.Pointer.GetGeneration(), Assembly: w.request.assembly}
 	var replaced *catalog.Info
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
-		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer}
+		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination}
+		freeze.AwaitedAt = w.term.Times(entry.ShardOf(held.Pointer.File)).AwaitedAt
 		frozen, err := c.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
 		switch {
-		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED:
+		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED || meta.IsLate(frozen.Outcome):
 			return frozen, err
 		case frozen.Outcome == catalog.Outcome_OUTCOME_DONE:
 			decide.Replaced, replaced = held.Pointer, frozen.Info
@@ -42,6 +45,8 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 		}
 	}
 	decide.Unmet = !w.request.DestinationConditions.Met(replaced)
+	times := w.term.Times(entry.ShardOf(t.Id))
+	decide.Deadline, decide.BeganAt, decide.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
 	result, err := w.take(c.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
 	switch {
 	case result.GetOutcome() != catalog.Outcome_OUTCOME_CONDITION_FAILED:

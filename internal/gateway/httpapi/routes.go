@@ -49,8 +49,8 @@ var routes = map[string][]route{
 	"/v1/status":        {{"status", "GET", "", nil, runsTheCluster, (*exchange).status}},
 	"/v1/fsck":          {{"fsck", "POST", "", nil, runsTheCluster, whileAwaited((*exchange).fsck)}},
 	"/v1/recover":       {{"recover", "POST", "accept-loss", nil, runsTheCluster, (*exchange).acceptLoss}},
-	"/v1/repack/pause":  {{"pause", "POST", "", nil, runsTheCluster, (*exchange).pauseRepacking}},
-	"/v1/repack/resume": {{"resume", "POST", "", nil, runsTheCluster, (*exchange).resumeRepacking}},
+	"/v1/repack/pause":  {{"pause", "POST", "", nil, runsTheCluster, once((*exchange).pauseRepacking)}},
+	"/v1/repack/resume": {{"resume", "POST", "", nil, runsTheCluster, once((*exchange).resumeRepacking)}},
 	"/v1/keys": {
 		{"create_key", "POST", "", nil, runsTheCluster, (*exchange).createKey},
 		{"list_keys", "GET", "", nil, runsTheCluster, (*exchange).listKeys},
@@ -58,17 +58,17 @@ var routes = map[string][]route{
 	"/v1/keys/":     {{"revoke_key", "DELETE", "", nil, runsTheCluster, (*exchange).revokeKey}},
 	"/v1/rotations": {{"sync_rotations", "POST", "sync", nil, runsTheCluster, (*exchange).syncRotations}},
 	"/v1/rotations/": {
-		{"begin_rotation", "POST", "begin", nil, runsTheCluster, (*exchange).beginRotation},
-		{"finish_rotation", "POST", "finish", nil, runsTheCluster, (*exchange).finishRotation},
+		{"begin_rotation", "POST", "begin", nil, runsTheCluster, once((*exchange).beginRotation)},
+		{"finish_rotation", "POST", "finish", nil, runsTheCluster, once((*exchange).finishRotation)},
 	},
 	"/v1/records": {{"records", "GET", "", nil, isTheAuthority, (*exchange).records}},
 	"/v1/nodes":   {{"list_nodes", "GET", "", nil, runsTheCluster, (*exchange).listNodes}},
 	"/v1/nodes/": {
-		{"change_node", "POST", "drain", nil, runsTheCluster, (*exchange).drainNode},
-		{"change_node", "POST", "undrain", nil, runsTheCluster, (*exchange).undrainNode},
-		{"remove_node", "DELETE", "", nil, runsTheCluster, (*exchange).removeNode},
+		{"change_node", "POST", "drain", nil, runsTheCluster, once((*exchange).drainNode)},
+		{"change_node", "POST", "undrain", nil, runsTheCluster, once((*exchange).undrainNode)},
+		{"remove_node", "DELETE", "", nil, runsTheCluster, once((*exchange).removeNode)},
 	},
-	"/v1/replicas": {{"set_replicas", "PUT", "count", nil, runsTheCluster, (*exchange).setReplicas}},
+	"/v1/replicas": {{"set_replicas", "PUT", "count", nil, runsTheCluster, once((*exchange).setReplicas)}},
 }
 
 // whileAwaited marks the few routes that end when their client hangs up. They may
@@ -76,6 +76,15 @@ var routes = map[string][]route{
 func whileAwaited(serve func(*exchange) error) func(*exchange) error {
 	return func(x *exchange) error {
 		x.ctx = httpserver.UntilHangUp(x.ctx, x.r)
+		return serve(x)
+	}
+}
+
+// once marks the operator's commands, which take an idempotency key.
+func once(serve func(*exchange) error) func(*exchange) error {
+	return func(x *exchange) error {
+		key, _ := x.header(keyHeader)
+		x.ctx = keyring.WithIdempotencyKey(x.ctx, key)
 		return serve(x)
 	}
 }

@@ -44,21 +44,24 @@ type listener struct {
 }
 
 func (l listener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
+	plain, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	if accepted, err = tcp.New(accepted); err != nil {
+	accepted, err := tcp.New(plain)
+	if err != nil {
 		return nil, err
 	}
+	dated := &age{socket: accepted}
+	accepted.NoteArrivals(dated.note)
 	// Should this fail, so does the first read.
 	_ = accepted.SetDeadline(time.Now().Add(l.check))
 	address := flow.AddressKey(accepted.RemoteAddr().String())
 	open, markClosed := context.WithCancel(context.Background())
 	slot := l.admission.connLimit.Enter(address, connBytes, eviction{accepted, markClosed})
-	holding := &holdingSocket{socket: accepted.(socket)}
+	holding := &holdingSocket{socket: accepted}
 	return &conn{
-		socket: holding, holding: holding, check: l.check, writerStall: l.writerStall,
+		socket: holding, holding: holding, age: dated, check: l.check, writerStall: l.writerStall,
 		admission: l.admission, address: address, slot: slot, weight: connBytes, open: open, markClosed: markClosed,
 	}, nil
 }
@@ -77,6 +80,7 @@ type conn struct {
 	socket
 	// holding is the socket again, with its own type.
 	holding            *holdingSocket
+	age                *age
 	check, writerStall time.Duration
 	// answerOptional is set while a write is answered. If its client has closed the socket,
 	// the answer is dropped without an error. Otherwise the session would give the connection

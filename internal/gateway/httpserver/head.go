@@ -43,6 +43,7 @@ func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
 	buffered, _ := s.in.Peek(s.in.Buffered()) // That reads nothing, and cannot fail.
 	s.framing = framing{}
 	_, _ = s.framing.Write(buffered)
+	s.conn.age.begin()
 	s.conn.beginHead()
 	r, err := http.ReadRequest(s.in)
 	if s.conn.endHead(); err != nil {

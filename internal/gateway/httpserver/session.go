@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -60,7 +61,8 @@ func newSession(server *server, stream net.Conn) *session {
 	}
 	s := &session{server: server, stream: stream, conn: below.(*conn), remoteAddress: stream.RemoteAddr().String()}
 	s.limit.R = io.TeeReader(stream, &s.framing)
-	s.ctx = context.WithValue(context.Background(), sessionKey{}, s)
+	s.ctx = sender.With(context.WithValue(context.Background(), sessionKey{}, s), s.conn.age)
+	s.conn.age.secured = below != stream
 	s.arrival = server.arrivals.add(s.conn.address)
 	s.conn.holding.memory = server.heldAnswers.Claim(s.conn.address)
 	return s
@@ -111,7 +113,9 @@ func (s *session) serveNext(idleTime time.Duration) bool {
 func (s *session) handle(r *http.Request) {
 	s.conn.beginRequest(r)
 	defer s.conn.endRequest()
-	s.arrival.begin(r)
+	if s.arrival.begin(r); s.arrival.place != nil {
+		s.conn.age.keepOrder(s.arrival.accepted)
+	}
 	defer s.arrival.leave()
 	defer s.watch.end()
 	if r.Method != http.MethodOptions || r.RequestURI != "*" { // That one asks for nothing but a 200.

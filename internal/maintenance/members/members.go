@@ -4,6 +4,7 @@
 package members
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,22 +34,19 @@ func (o Operator) Drain(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := current.CheckDrain(name); err != nil || current.Node(name).Draining() {
-		return err
-	}
 	drain := &roster.Command{Kind: &roster.Command_Drain{Drain: name}}
-	if current.Node(name).Role == string(config.Store) {
-		if err := o.checkRoom(ctx, current.Apply(drain)); err != nil {
-			return err
-		}
+	refusal := current.CheckDrain(name)
+	if refusal == nil && !current.Node(name).Draining() && current.Node(name).Role == string(config.Store) {
+		refusal = o.checkRoom(ctx, current.Apply(drain))
 	}
-	if current, err = o.change(ctx, drain); err != nil {
+	if refusal != nil {
+		drain.Kind = nil
+	}
+	current, done, err := o.change(ctx, "drain", "node "+name, drain)
+	if err != nil || done {
 		return err
 	}
-	if err := current.CheckDrain(name); err != nil || current.Node(name).Draining() {
-		return err
-	}
-	return errOvertaken
+	return cmp.Or(refusal, current.CheckDrain(name), errOvertaken)
 }
 
 // checkRoom refuses a roster in which the draining stores' bytes do not fit elsewhere.
@@ -73,11 +71,8 @@ func (o Operator) checkRoom(ctx context.Context, planned *roster.Roster) error {
 
 // Undrain takes a draining node back into service.
 func (o Operator) Undrain(ctx context.Context, name string) error {
-	current, err := o.Meta.RefreshRoster(ctx)
-	if err == nil && current.Node(name).Draining() {
-		current, err = o.change(ctx, &roster.Command{Kind: &roster.Command_Undrain{Undrain: name}})
-	}
-	if err == nil && current.Node(name) == nil {
+	_, done, err := o.change(ctx, "undrain", "node "+name, &roster.Command{Kind: &roster.Command_Undrain{Undrain: name}})
+	if err == nil && !done {
 		return fmt.Errorf("%w: %s", ErrNoSuchNode, name)
 	}
 	return err
@@ -102,7 +97,7 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 			ErrRefused, able, config.MinStores, name)
 	}
 	remove := &roster.Remove{Name: name, DrainedAt: node.DrainedAt}
-	current, err = o.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}})
+	current, _, err = o.change(ctx, "remove", "node "+name, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}})
 	if err == nil && !current.WasRemoved(name) {
 		return errOvertaken
 	}
@@ -115,21 +110,23 @@ func (o Operator) SetReplicas(ctx context.Context, count int) error {
 	if err != nil {
 		return err
 	}
-	if err := current.CheckReplicas(count); err != nil {
+	command, refusal := &roster.Command{}, current.CheckReplicas(count)
+	if refusal == nil {
+		command.Kind = &roster.Command_Replicas{Replicas: int32(count)}
+	}
+	if _, done, err := o.change(ctx, fmt.Sprint("set to ", count), "replicas", command); err != nil || done {
 		return err
 	}
-	current, err = o.change(ctx, &roster.Command{Kind: &roster.Command_Replicas{Replicas: int32(count)}})
-	if err == nil && current.WantedReplicas() != count {
-		return errOvertaken
-	}
-	return err
+	return cmp.Or(refusal, errOvertaken)
 }
 
-// change commits a command under a receipt, so that an attempt at it which arrives late undoes no later one.
-func (o Operator) change(ctx context.Context, command *roster.Command) (*roster.Roster, error) {
-	command.Receipt = keyring.NewReceipt(ctx, o.Runtime, "change the members", "", nil)
-	current, _, err := o.Meta.ChangeRosterOnce(ctx, command)
-	return current, err
+// change commits a command under a receipt, so that an attempt at it which arrives late undoes no later one. That
+// holds also if there is nothing to change. It reports whether this attempt or an earlier one has been carried out.
+// A command of no kind only asks for the latter.
+func (o Operator) change(ctx context.Context, action, subject string, command *roster.Command) (_ *roster.Roster, done bool, _ error) {
+	command.Receipt, command.Subject = keyring.NewReceipt(ctx, o.Runtime, action+": "+subject, "", nil), subject
+	current, first, err := o.Meta.ChangeRosterOnce(ctx, command)
+	return current, first != nil, err
 }
 
 func (o Operator) leaders(ctx context.Context, current *roster.Roster) map[uint32]*inspect.GroupReport {

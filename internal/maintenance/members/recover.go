@@ -8,13 +8,14 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // AcceptLoss has the metadata groups that the stores keep from starting go on from what
 // they have. The groups that run are told too, because their writers may be using slabs
 // whose records the others have lost. If no group is kept from starting, it does nothing.
 func (o Operator) AcceptLoss(ctx context.Context) error {
-	known := o.Meta.Roster()
+	known, term := o.Meta.Roster(), o.Meta.NewTerm(ctx, "")
 	reports := o.Reports(ctx, known.Nodes)
 	objections := inspect.Objections(known, reports)
 	if len(objections) == 0 {
@@ -25,10 +26,13 @@ func (o Operator) AcceptLoss(ctx context.Context) error {
 			return fmt.Errorf("%w: the meta nodes' folders know nothing of the stores' data, so going on would delete all of it", ErrRefused)
 		}
 	}
+	if term.GivenUp() {
+		return meta.ErrTooLate // The loss may not be the one that the operator was asked about.
+	}
 	errs := make([]error, len(reports))
 	task.Each(o.Runtime, len(reports), len(reports), func(i int) {
 		if len(reports[i].GetGroups()) > 0 {
-			errs[i] = o.Meta.AcceptLoss(ctx, known.Nodes[i])
+			errs[i] = o.Meta.AcceptLoss(ctx, known.Nodes[i], reports[i].Incarnation)
 		}
 	})
 	return errors.Join(errs...)

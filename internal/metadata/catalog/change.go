@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"fernhill.example/quarry/internal/base/entry"
 )
 
@@ -13,20 +15,27 @@ func (s *Shard) change(c *Change) *Result {
 	if replayed := s.receipts.replay(c.Key, c.Fingerprint); replayed != nil {
 		return replayed
 	}
-	if refused := s.receipts.replayRefusal(c); refused != nil {
+	if refused := cmp.Or(s.receipts.replayRefusal(c), s.late(c.Deadline)); refused != nil {
 		return refused
 	}
 	if redirect := s.names.checkPreviousShards(c.Target); redirect != nil {
 		return redirect
 	}
 	e, link, redirect := s.locate(c.Target)
+	if redirect.GetOutcome() == Outcome_OUTCOME_RETIRED {
+		redirect.WriteBeganAt = s.lastWrite(c.Target.Name, c.Target.Pointer, 0)
+	}
 	if redirect != nil {
 		return redirect
+	}
+	if refused := s.changeSuperseded(c, e); refused != nil {
+		return refused
 	}
 	if c.Confined && link.GetGuest() && c.Verb != Verb_VERB_DELETE {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
 	}
 	if e == nil && c.Verb == Verb_VERB_DELETE && c.MayBeMissing {
+		s.addTombstone(c.Target.Name, c.BeganAt)
 		return s.receipts.issue(c, nil)
 	}
 	if refusal := s.check(c, e); refusal != Outcome_OUTCOME_DONE {
@@ -50,6 +59,7 @@ func (s *Shard) change(c *Change) *Result {
 		e = s.create(c.Target.Name, s.rules.expiryOf(c, c.Target.Name))
 		e.Attributes = c.newAttributes()
 	}
+	s.noteChange(e, c)
 	offset := s.alter(e, c)
 	s.entries.put(e.Id, e)
 	info := describeAs(e, link)

@@ -148,6 +148,10 @@ const (
 	Outcome_OUTCOME_BUSY Outcome = 30
 	// The file's layout is being edited: continue that, and ask again.
 	Outcome_OUTCOME_EDIT_PENDING Outcome = 31
+	// The request's deadline has passed.
+	Outcome_OUTCOME_TOO_LATE Outcome = 70
+	// A request that began after this one was last awaited has written the name.
+	Outcome_OUTCOME_SUPERSEDED Outcome = 71
 )
 
 // Enum value maps for Outcome.
@@ -183,6 +187,8 @@ var (
 		24: "OUTCOME_OTHER_BUCKET",
 		30: "OUTCOME_BUSY",
 		31: "OUTCOME_EDIT_PENDING",
+		70: "OUTCOME_TOO_LATE",
+		71: "OUTCOME_SUPERSEDED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_DONE":                  0,
@@ -215,6 +221,8 @@ var (
 		"OUTCOME_OTHER_BUCKET":          24,
 		"OUTCOME_BUSY":                  30,
 		"OUTCOME_EDIT_PENDING":          31,
+		"OUTCOME_TOO_LATE":              70,
+		"OUTCOME_SUPERSEDED":            71,
 	}
 )
 
@@ -299,6 +307,7 @@ type Command struct {
 	//	*Command_Change
 	//	*Command_Replay
 	//	*Command_Remember
+	//	*Command_Recall
 	//	*Command_Lock
 	//	*Command_Freeze
 	//	*Command_Decide
@@ -313,6 +322,7 @@ type Command struct {
 	//	*Command_OfferCode
 	//	*Command_EvacuateSlab
 	//	*Command_PauseRepack
+	//	*Command_SwitchRepack
 	//	*Command_Renew
 	//	*Command_ExpireLease
 	//	*Command_Fence
@@ -399,6 +409,15 @@ func (x *Command) GetRemember() *Remember {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Remember); ok {
 			return x.Remember
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecall() *Recall {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Recall); ok {
+			return x.Recall
 		}
 	}
 	return nil
@@ -528,6 +547,15 @@ func (x *Command) GetPauseRepack() bool {
 		}
 	}
 	return false
+}
+
+func (x *Command) GetSwitchRepack() *SwitchRepack {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SwitchRepack); ok {
+			return x.SwitchRepack
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetRenew() *Renew {
@@ -745,6 +773,10 @@ type Command_Remember struct {
 	Remember *Remember `protobuf:"bytes,3,opt,name=remember,proto3,oneof"`
 }
 
+type Command_Recall struct {
+	Recall *Recall `protobuf:"bytes,70,opt,name=recall,proto3,oneof"`
+}
+
 type Command_Lock struct {
 	// Links and renames.
 	Lock *Lock `protobuf:"bytes,4,opt,name=lock,proto3,oneof"`
@@ -804,6 +836,10 @@ type Command_EvacuateSlab struct {
 
 type Command_PauseRepack struct {
 	PauseRepack bool `protobuf:"varint,17,opt,name=pause_repack,json=pauseRepack,proto3,oneof"`
+}
+
+type Command_SwitchRepack struct {
+	SwitchRepack *SwitchRepack `protobuf:"bytes,71,opt,name=switch_repack,json=switchRepack,proto3,oneof"`
 }
 
 type Command_Renew struct {
@@ -905,6 +941,8 @@ func (*Command_Replay) isCommand_Kind() {}
 
 func (*Command_Remember) isCommand_Kind() {}
 
+func (*Command_Recall) isCommand_Kind() {}
+
 func (*Command_Lock) isCommand_Kind() {}
 
 func (*Command_Freeze) isCommand_Kind() {}
@@ -932,6 +970,8 @@ func (*Command_OfferCode) isCommand_Kind() {}
 func (*Command_EvacuateSlab) isCommand_Kind() {}
 
 func (*Command_PauseRepack) isCommand_Kind() {}
+
+func (*Command_SwitchRepack) isCommand_Kind() {}
 
 func (*Command_Renew) isCommand_Kind() {}
 
@@ -993,7 +1033,9 @@ type Target struct {
 	// The version of a roster in which the name's bucket was not being deleted, or zero.
 	Roster uint64 `protobuf:"varint,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The revision of the rules in that roster, or in a later one.
-	Rules         uint64 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules uint64 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"`
+	// With retired: when the last request began that wrote the name, as the file's shard has said.
+	WriteBeganAt  int64 `protobuf:"varint,70,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1119,13 @@ func (x *Target) GetRules() uint64 {
 	return 0
 }
 
+func (x *Target) GetWriteBeganAt() int64 {
+	if x != nil {
+		return x.WriteBeganAt
+	}
+	return 0
+}
+
 // Change is a user's request.
 type Change struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1109,8 +1158,12 @@ type Change struct {
 	Decoded bool `protobuf:"varint,17,opt,name=decoded,proto3" json:"decoded,omitempty"`
 	// The fingerprints of repeats that leave out the conditions, an append's expiry, or both.
 	OtherFingerprints []uint64 `protobuf:"fixed64,18,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// See late.go.
+	Deadline      int64 `protobuf:"fixed64,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	BeganAt       int64 `protobuf:"fixed64,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	AwaitedAt     int64 `protobuf:"fixed64,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -1269,6 +1322,27 @@ func (x *Change) GetOtherFingerprints() []uint64 {
 	return nil
 }
 
+func (x *Change) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Change) GetBeganAt() int64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
+func (x *Change) GetAwaitedAt() int64 {
+	if x != nil {
+		return x.AwaitedAt
+	}
+	return 0
+}
+
 // Replay returns the answer that a change got in this shard, or NOT_FOUND. It changes nothing.
 type Replay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1384,20 +1458,161 @@ func (x *Remember) GetNote() string {
 	return ""
 }
 
+// Recall looks for the receipt of a change whose body is still arriving. It changes nothing.
+type Recall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// As in a Change.
+	Deadline      int64 `protobuf:"varint,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Recall) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Recall) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Recall) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+// SwitchRepack is pause_repack as an operator's request, which has a key and times like a Change.
+type SwitchRepack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paused        bool                   `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Deadline      int64                  `protobuf:"varint,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	BeganAt       int64                  `protobuf:"varint,4,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	AwaitedAt     int64                  `protobuf:"varint,5,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwitchRepack) Reset() {
+	*x = SwitchRepack{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchRepack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchRepack) ProtoMessage() {}
+
+func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchRepack.ProtoReflect.Descriptor instead.
+func (*SwitchRepack) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SwitchRepack) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *SwitchRepack) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SwitchRepack) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *SwitchRepack) GetBeganAt() int64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
+func (x *SwitchRepack) GetAwaitedAt() int64 {
+	if x != nil {
+		return x.AwaitedAt
+	}
+	return 0
+}
+
 // Lock keeps a transaction's destination as it is, and returns where it leads.
 type Lock struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// As in a Target.
-	Roster        uint64 `protobuf:"varint,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster uint64 `protobuf:"varint,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	// As in a Change.
+	AwaitedAt     int64 `protobuf:"varint,70,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1624,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1637,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -1446,18 +1661,28 @@ func (x *Lock) GetRoster() uint64 {
 	return 0
 }
 
+func (x *Lock) GetAwaitedAt() int64 {
+	if x != nil {
+		return x.AwaitedAt
+	}
+	return 0
+}
+
 // Freeze stops requests that had already looked the destination up.
 type Freeze struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Pointer       *Pointer               `protobuf:"bytes,2,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Pointer     *Pointer               `protobuf:"bytes,2,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	// The destination, and the time as in a Change.
+	Name          string `protobuf:"bytes,70,opt,name=name,proto3" json:"name,omitempty"`
+	AwaitedAt     int64  `protobuf:"varint,71,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1694,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1707,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -1499,6 +1724,20 @@ func (x *Freeze) GetPointer() *Pointer {
 	return nil
 }
 
+func (x *Freeze) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Freeze) GetAwaitedAt() int64 {
+	if x != nil {
+		return x.AwaitedAt
+	}
+	return 0
+}
+
 // Decide commits a transaction if it can, and otherwise aborts it.
 type Decide struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1511,14 +1750,18 @@ type Decide struct {
 	// The frozen destination, or its absence, fails the request's conditions.
 	Unmet bool `protobuf:"varint,5,opt,name=unmet,proto3" json:"unmet,omitempty"`
 	// Present if the file is an upload, which the rename completes.
-	Assembly      *Assembly `protobuf:"bytes,6,opt,name=assembly,proto3" json:"assembly,omitempty"`
+	Assembly *Assembly `protobuf:"bytes,6,opt,name=assembly,proto3" json:"assembly,omitempty"`
+	// As in a Change.
+	Deadline      int64 `protobuf:"varint,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	BeganAt       int64 `protobuf:"varint,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	AwaitedAt     int64 `protobuf:"varint,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1773,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1786,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -1588,6 +1831,27 @@ func (x *Decide) GetAssembly() *Assembly {
 	return nil
 }
 
+func (x *Decide) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Decide) GetBeganAt() int64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
+func (x *Decide) GetAwaitedAt() int64 {
+	if x != nil {
+		return x.AwaitedAt
+	}
+	return 0
+}
+
 // Assembly says what file an upload becomes.
 type Assembly struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1606,7 +1870,7 @@ type Assembly struct {
 
 func (x *Assembly) Reset() {
 	*x = Assembly{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1882,7 @@ func (x *Assembly) String() string {
 func (*Assembly) ProtoMessage() {}
 
 func (x *Assembly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1895,7 @@ func (x *Assembly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
 func (*Assembly) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Assembly) GetParts() []*ChosenPart {
@@ -1681,7 +1945,7 @@ type Lifespan struct {
 
 func (x *Lifespan) Reset() {
 	*x = Lifespan{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1957,7 @@ func (x *Lifespan) String() string {
 func (*Lifespan) ProtoMessage() {}
 
 func (x *Lifespan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1970,7 @@ func (x *Lifespan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifespan.ProtoReflect.Descriptor instead.
 func (*Lifespan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lifespan) GetExpiry() *entry.Expiry {
@@ -1740,7 +2004,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +2016,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +2029,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -1794,7 +2058,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +2070,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +2083,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -1847,7 +2111,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2123,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2136,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -1910,7 +2174,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2186,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2199,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -1968,16 +2232,18 @@ func (x *Unlock) GetDisplaced() uint64 {
 
 // Unbind tells a name's shard that a generation was retired.
 type Unbind struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// When the last request began that wrote the name.
+	WriteBeganAt  int64 `protobuf:"varint,70,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2255,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2268,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Unbind) GetName() string {
@@ -2015,6 +2281,13 @@ func (x *Unbind) GetName() string {
 func (x *Unbind) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Unbind) GetWriteBeganAt() int64 {
+	if x != nil {
+		return x.WriteBeganAt
 	}
 	return 0
 }
@@ -2040,7 +2313,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2325,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2338,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -2159,7 +2432,7 @@ type RepackReport struct {
 
 func (x *RepackReport) Reset() {
 	*x = RepackReport{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2444,7 @@ func (x *RepackReport) String() string {
 func (*RepackReport) ProtoMessage() {}
 
 func (x *RepackReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2457,7 @@ func (x *RepackReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepackReport.ProtoReflect.Descriptor instead.
 func (*RepackReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepackReport) GetFile() uint64 {
@@ -2275,7 +2548,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2560,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2573,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -2327,7 +2600,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2612,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2625,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -2382,7 +2655,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2667,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2680,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -2444,7 +2717,7 @@ type LeaveSlab struct {
 
 func (x *LeaveSlab) Reset() {
 	*x = LeaveSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2729,7 @@ func (x *LeaveSlab) String() string {
 func (*LeaveSlab) ProtoMessage() {}
 
 func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2742,7 @@ func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
 func (*LeaveSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaveSlab) GetSlab() uint64 {
@@ -2506,7 +2779,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2791,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2804,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -2571,7 +2844,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2856,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2869,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -2616,7 +2889,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2901,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2914,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -2670,7 +2943,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2955,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2968,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -2730,7 +3003,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +3015,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +3028,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -2790,7 +3063,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +3075,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +3088,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -2841,7 +3114,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +3126,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +3139,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 // RecheckRules has a file checked against the rules, once they have reached this revision.
@@ -2880,7 +3153,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3165,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3178,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -2934,7 +3207,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3219,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3232,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -2995,7 +3268,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3280,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3293,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -3069,14 +3342,20 @@ type Result struct {
 	// After a sweep: there is work for another.
 	SweepAgain bool `protobuf:"varint,12,opt,name=sweep_again,json=sweepAgain,proto3" json:"sweep_again,omitempty"`
 	// The file whose edit is pending: with EDIT_PENDING, or with the DONE of the change that began it.
-	Editing       uint64 `protobuf:"varint,30,opt,name=editing,proto3" json:"editing,omitempty"`
+	Editing uint64 `protobuf:"varint,30,opt,name=editing,proto3" json:"editing,omitempty"`
+	// To Renew, and with TOO_LATE and SUPERSEDED: the shard's time, unless it cannot tell.
+	Time int64 `protobuf:"varint,70,opt,name=time,proto3" json:"time,omitempty"`
+	// To Recall.
+	Receipt *Receipt `protobuf:"bytes,71,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With a Change's RETIRED, for the next Target.
+	WriteBeganAt  int64 `protobuf:"varint,72,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3367,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3380,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -3209,17 +3488,39 @@ func (x *Result) GetEditing() uint64 {
 	return 0
 }
 
+func (x *Result) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Result) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Result) GetWriteBeganAt() int64 {
+	if x != nil {
+		return x.WriteBeganAt
+	}
+	return 0
+}
+
 var File_internal_metadata_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xe5\x0f\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xdc\x10\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
-	"\bremember\x18\x03 \x01(\v2\x18.quarry.catalog.RememberH\x00R\bremember\x12*\n" +
+	"\bremember\x18\x03 \x01(\v2\x18.quarry.catalog.RememberH\x00R\bremember\x120\n" +
+	"\x06recall\x18F \x01(\v2\x16.quarry.catalog.RecallH\x00R\x06recall\x12*\n" +
 	"\x04lock\x18\x04 \x01(\v2\x14.quarry.catalog.LockH\x00R\x04lock\x120\n" +
 	"\x06freeze\x18\x05 \x01(\v2\x16.quarry.catalog.FreezeH\x00R\x06freeze\x120\n" +
 	"\x06decide\x18\x06 \x01(\v2\x16.quarry.catalog.DecideH\x00R\x06decide\x123\n" +
@@ -3235,7 +3536,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"offer_code\x18\x0f \x01(\x0e2\x12.quarry.entry.CodeH\x00R\tofferCode\x12%\n" +
 	"\revacuate_slab\x18\x10 \x01(\x04H\x00R\fevacuateSlab\x12#\n" +
-	"\fpause_repack\x18\x11 \x01(\bH\x00R\vpauseRepack\x12-\n" +
+	"\fpause_repack\x18\x11 \x01(\bH\x00R\vpauseRepack\x12C\n" +
+	"\rswitch_repack\x18G \x01(\v2\x1c.quarry.catalog.SwitchRepackH\x00R\fswitchRepack\x12-\n" +
 	"\x05renew\x18\x12 \x01(\v2\x15.quarry.catalog.RenewH\x00R\x05renew\x12@\n" +
 	"\fexpire_lease\x18\x13 \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12-\n" +
 	"\x05fence\x18\x14 \x01(\v2\x15.quarry.catalog.FenceH\x00R\x05fence\x12#\n" +
@@ -3265,7 +3567,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"adoptRules\x12C\n" +
 	"\rrecheck_rules\x18% \x01(\v2\x1c.quarry.catalog.RecheckRulesH\x00R\frecheckRules\x12%\n" +
 	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEditB\x06\n" +
-	"\x04kind\"\xda\x01\n" +
+	"\x04kind\"\x80\x02\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x18\n" +
@@ -3273,7 +3575,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x10checked_revision\x18\x04 \x01(\x04R\x0fcheckedRevision\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
-	"\x05rules\x18\a \x01(\x04R\x05rules\"\xb8\x05\n" +
+	"\x05rules\x18\a \x01(\x04R\x05rules\x12$\n" +
+	"\x0ewrite_began_at\x18F \x01(\x03R\fwriteBeganAt\"\x8e\x06\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -3297,21 +3600,41 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x0emay_be_missing\x18\x0f \x01(\bR\fmayBeMissing\x12+\n" +
 	"\x06fields\x18\x10 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x18\n" +
 	"\adecoded\x18\x11 \x01(\bR\adecoded\x12-\n" +
-	"\x12other_fingerprints\x18\x12 \x03(\x06R\x11otherFingerprints\"<\n" +
+	"\x12other_fingerprints\x18\x12 \x03(\x06R\x11otherFingerprints\x12\x1a\n" +
+	"\bdeadline\x18F \x01(\x10R\bdeadline\x12\x19\n" +
+	"\bbegan_at\x18G \x01(\x10R\abeganAt\x12\x1d\n" +
+	"\n" +
+	"awaited_at\x18H \x01(\x10R\tawaitedAt\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"R\n" +
 	"\bRemember\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\tR\x04note\"T\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\"J\n" +
+	"\x06Recall\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\"\x8e\x01\n" +
+	"\fSwitchRepack\x12\x16\n" +
+	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
+	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\x12\x19\n" +
+	"\bbegan_at\x18\x04 \x01(\x03R\abeganAt\x12\x1d\n" +
+	"\n" +
+	"awaited_at\x18\x05 \x01(\x03R\tawaitedAt\"s\n" +
 	"\x04Lock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06roster\x18\x03 \x01(\x04R\x06roster\"]\n" +
+	"\x06roster\x18\x03 \x01(\x04R\x06roster\x12\x1d\n" +
+	"\n" +
+	"awaited_at\x18F \x01(\x03R\tawaitedAt\"\x90\x01\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
-	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xea\x01\n" +
+	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x12\n" +
+	"\x04name\x18F \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"awaited_at\x18G \x01(\x03R\tawaitedAt\"\xc0\x02\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -3319,7 +3642,11 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"mayReplace\x12\x1c\n" +
 	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x14\n" +
 	"\x05unmet\x18\x05 \x01(\bR\x05unmet\x124\n" +
-	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\"\xe3\x01\n" +
+	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\x12\x1a\n" +
+	"\bdeadline\x18F \x01(\x03R\bdeadline\x12\x19\n" +
+	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x1d\n" +
+	"\n" +
+	"awaited_at\x18H \x01(\x03R\tawaitedAt\"\xe3\x01\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x128\n" +
 	"\n" +
@@ -3349,12 +3676,13 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04file\x18\x03 \x01(\x04R\x04file\x12\x1c\n" +
-	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\"<\n" +
+	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\"b\n" +
 	"\x06Unbind\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xfd\x01\n" +
+	"generation\x12$\n" +
+	"\x0ewrite_began_at\x18F \x01(\x03R\fwriteBeganAt\"\xfd\x01\n" +
 	"\x04Swap\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
@@ -3429,7 +3757,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xf4\x04\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xe1\x05\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -3448,7 +3776,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\blifespan\x18\x14 \x01(\v2\x18.quarry.catalog.LifespanR\blifespan\x12\x1f\n" +
 	"\vsweep_again\x18\f \x01(\bR\n" +
 	"sweepAgain\x12\x18\n" +
-	"\aediting\x18\x1e \x01(\x04R\aediting*\xd1\x01\n" +
+	"\aediting\x18\x1e \x01(\x04R\aediting\x12\x12\n" +
+	"\x04time\x18F \x01(\x03R\x04time\x121\n" +
+	"\areceipt\x18G \x01(\v2\x17.quarry.catalog.ReceiptR\areceipt\x12$\n" +
+	"\x0ewrite_began_at\x18H \x01(\x03R\fwriteBeganAt*\xd1\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vVERB_APPEND\x10\x00\x12\f\n" +
 	"\bVERB_PUT\x10\x01\x12\x12\n" +
@@ -3461,7 +3792,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
-	"*\xe2\x05\n" +
+	"*\x90\x06\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -3493,7 +3824,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x14OUTCOME_TIME_UNKNOWN\x10\x19\x12\x18\n" +
 	"\x14OUTCOME_OTHER_BUCKET\x10\x18\x12\x10\n" +
 	"\fOUTCOME_BUSY\x10\x1e\x12\x18\n" +
-	"\x14OUTCOME_EDIT_PENDING\x10\x1fB3Z1fernhill.example/quarry/internal/metadata/catalogb\x06proto3"
+	"\x14OUTCOME_EDIT_PENDING\x10\x1f\x12\x14\n" +
+	"\x10OUTCOME_TOO_LATE\x10F\x12\x16\n" +
+	"\x12OUTCOME_SUPERSEDED\x10GB3Z1fernhill.example/quarry/internal/metadata/catalogb\x06proto3"
 
 var (
 	file_internal_metadata_catalog_commands_proto_rawDescOnce sync.Once
@@ -3508,7 +3841,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                // 0: quarry.catalog.Verb
 	(Outcome)(0),             // 1: quarry.catalog.Outcome
@@ -3518,116 +3851,122 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Change)(nil),           // 5: quarry.catalog.Change
 	(*Replay)(nil),           // 6: quarry.catalog.Replay
 	(*Remember)(nil),         // 7: quarry.catalog.Remember
-	(*Lock)(nil),             // 8: quarry.catalog.Lock
-	(*Freeze)(nil),           // 9: quarry.catalog.Freeze
-	(*Decide)(nil),           // 10: quarry.catalog.Decide
-	(*Assembly)(nil),         // 11: quarry.catalog.Assembly
-	(*Lifespan)(nil),         // 12: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),       // 13: quarry.catalog.ChosenPart
-	(*Resolve)(nil),          // 14: quarry.catalog.Resolve
-	(*Thaw)(nil),             // 15: quarry.catalog.Thaw
-	(*Unlock)(nil),           // 16: quarry.catalog.Unlock
-	(*Unbind)(nil),           // 17: quarry.catalog.Unbind
-	(*Swap)(nil),             // 18: quarry.catalog.Swap
-	(*RepackReport)(nil),     // 19: quarry.catalog.RepackReport
-	(*Renew)(nil),            // 20: quarry.catalog.Renew
-	(*ExpireLease)(nil),      // 21: quarry.catalog.ExpireLease
-	(*Fence)(nil),            // 22: quarry.catalog.Fence
-	(*LeaveSlab)(nil),        // 23: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),        // 24: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),       // 25: quarry.catalog.MarkSealed
-	(*Released)(nil),         // 26: quarry.catalog.Released
-	(*ReserveCopy)(nil),      // 27: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),      // 28: quarry.catalog.ReplaceCopy
-	(*AbandonCopy)(nil),      // 29: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),            // 30: quarry.catalog.Sweep
-	(*RecheckRules)(nil),     // 31: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),    // 32: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),          // 33: quarry.catalog.Blocker
-	(*Result)(nil),           // 34: quarry.catalog.Result
-	(entry.Code)(0),          // 35: quarry.entry.Code
-	(*Slab)(nil),             // 36: quarry.catalog.Slab
-	(*CordonedStores)(nil),   // 37: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),    // 38: quarry.entry.RuleSet
-	(*Pointer)(nil),          // 39: quarry.catalog.Pointer
-	(*Conditions)(nil),       // 40: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 41: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 42: quarry.entry.Expiry
-	(entry.Tier)(0),          // 43: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 44: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 45: quarry.entry.Field
-	(*Lease)(nil),            // 46: quarry.catalog.Lease
-	(*Info)(nil),             // 47: quarry.catalog.Info
-	(*Binding)(nil),          // 48: quarry.catalog.Binding
-	(*Transaction)(nil),      // 49: quarry.catalog.Transaction
-	(*Hold)(nil),             // 50: quarry.catalog.Hold
+	(*Recall)(nil),           // 8: quarry.catalog.Recall
+	(*SwitchRepack)(nil),     // 9: quarry.catalog.SwitchRepack
+	(*Lock)(nil),             // 10: quarry.catalog.Lock
+	(*Freeze)(nil),           // 11: quarry.catalog.Freeze
+	(*Decide)(nil),           // 12: quarry.catalog.Decide
+	(*Assembly)(nil),         // 13: quarry.catalog.Assembly
+	(*Lifespan)(nil),         // 14: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),       // 15: quarry.catalog.ChosenPart
+	(*Resolve)(nil),          // 16: quarry.catalog.Resolve
+	(*Thaw)(nil),             // 17: quarry.catalog.Thaw
+	(*Unlock)(nil),           // 18: quarry.catalog.Unlock
+	(*Unbind)(nil),           // 19: quarry.catalog.Unbind
+	(*Swap)(nil),             // 20: quarry.catalog.Swap
+	(*RepackReport)(nil),     // 21: quarry.catalog.RepackReport
+	(*Renew)(nil),            // 22: quarry.catalog.Renew
+	(*ExpireLease)(nil),      // 23: quarry.catalog.ExpireLease
+	(*Fence)(nil),            // 24: quarry.catalog.Fence
+	(*LeaveSlab)(nil),        // 25: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),        // 26: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),       // 27: quarry.catalog.MarkSealed
+	(*Released)(nil),         // 28: quarry.catalog.Released
+	(*ReserveCopy)(nil),      // 29: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),      // 30: quarry.catalog.ReplaceCopy
+	(*AbandonCopy)(nil),      // 31: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),            // 32: quarry.catalog.Sweep
+	(*RecheckRules)(nil),     // 33: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),    // 34: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),          // 35: quarry.catalog.Blocker
+	(*Result)(nil),           // 36: quarry.catalog.Result
+	(entry.Code)(0),          // 37: quarry.entry.Code
+	(*Slab)(nil),             // 38: quarry.catalog.Slab
+	(*CordonedStores)(nil),   // 39: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),    // 40: quarry.entry.RuleSet
+	(*Pointer)(nil),          // 41: quarry.catalog.Pointer
+	(*Conditions)(nil),       // 42: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 43: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 44: quarry.entry.Expiry
+	(entry.Tier)(0),          // 45: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 46: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 47: quarry.entry.Field
+	(*Lease)(nil),            // 48: quarry.catalog.Lease
+	(*Info)(nil),             // 49: quarry.catalog.Info
+	(*Binding)(nil),          // 50: quarry.catalog.Binding
+	(*Transaction)(nil),      // 51: quarry.catalog.Transaction
+	(*Hold)(nil),             // 52: quarry.catalog.Hold
+	(*Receipt)(nil),          // 53: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
 	5,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
 	6,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
 	7,  // 3: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
-	8,  // 4: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	9,  // 5: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	10, // 6: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	14, // 7: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	15, // 8: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	16, // 9: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	17, // 10: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	18, // 11: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	19, // 12: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	35, // 13: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	20, // 14: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	21, // 15: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	22, // 16: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	36, // 17: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	23, // 18: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	24, // 19: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	25, // 20: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	26, // 21: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	27, // 22: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	28, // 23: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	29, // 24: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	37, // 25: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	30, // 26: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	38, // 27: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	31, // 28: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	39, // 29: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 30: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 31: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	40, // 32: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	41, // 33: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	42, // 34: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	43, // 35: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	44, // 36: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	45, // 37: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	39, // 38: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	39, // 39: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	11, // 40: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	13, // 41: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	44, // 42: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	12, // 43: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	42, // 44: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	39, // 45: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	41, // 46: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	35, // 47: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	46, // 48: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 49: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	39, // 50: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 51: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	47, // 52: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	39, // 53: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	33, // 54: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	48, // 55: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	49, // 56: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	36, // 57: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	50, // 58: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	12, // 59: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	8,  // 4: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
+	10, // 5: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	11, // 6: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	12, // 7: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	16, // 8: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	17, // 9: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	18, // 10: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	19, // 11: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	20, // 12: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	21, // 13: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	37, // 14: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	9,  // 15: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	22, // 16: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	23, // 17: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	24, // 18: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	38, // 19: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	25, // 20: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	26, // 21: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	27, // 22: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	28, // 23: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	29, // 24: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	30, // 25: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	31, // 26: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	39, // 27: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	32, // 28: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	40, // 29: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	33, // 30: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	41, // 31: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	0,  // 32: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 33: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	42, // 34: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	43, // 35: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	44, // 36: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	45, // 37: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	46, // 38: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	47, // 39: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	41, // 40: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	41, // 41: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	13, // 42: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	15, // 43: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	46, // 44: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	14, // 45: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	44, // 46: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	41, // 47: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	43, // 48: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	37, // 49: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	48, // 50: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 51: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	41, // 52: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 53: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	49, // 54: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	41, // 55: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	35, // 56: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	50, // 57: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	51, // 58: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	38, // 59: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	52, // 60: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	14, // 61: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	53, // 62: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -3640,6 +3979,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_Change)(nil),
 		(*Command_Replay)(nil),
 		(*Command_Remember)(nil),
+		(*Command_Recall)(nil),
 		(*Command_Lock)(nil),
 		(*Command_Freeze)(nil),
 		(*Command_Decide)(nil),
@@ -3654,6 +3994,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_OfferCode)(nil),
 		(*Command_EvacuateSlab)(nil),
 		(*Command_PauseRepack)(nil),
+		(*Command_SwitchRepack)(nil),
 		(*Command_Renew)(nil),
 		(*Command_ExpireLease)(nil),
 		(*Command_Fence)(nil),
@@ -3677,14 +4018,14 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_RecheckRules)(nil),
 		(*Command_ContinueEdit)(nil),
 	}
-	file_internal_metadata_catalog_commands_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,8 +60,11 @@ func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 	if entry.IsUpload(link.Name) {
 		s.parts.endUpload(e)
 	}
-	s.notify(entry.ShardOfName(link.Name, s.Shards),
-		&Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation}}})
+	home := entry.ShardOfName(link.Name, s.Shards)
+	if home != s.Shard {
+		s.addTombstone(link.Name, e.WriteBeganAt) // Requests come here until the name's shard has been told.
+	}
+	s.notify(home, &Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation, WriteBeganAt: e.WriteBeganAt}}})
 	if len(e.Links) == 1 {
 		e.Links[0].Guest = false // The file has moved.
 	}

@@ -53,6 +53,8 @@ const (
 	// inventoryIndex.
 	placeSpace           space = 'c' // store, bin, slab
 	inventoryDigestSpace space = 'T' // store                  → InventoryDigest
+	// Names that have lately lost their file (late.go).
+	tombstoneSpace space = 'y' // period, name           → when its last write began
 	// receiptLog.
 	endingSpace  space = 'g' // period, origin         → Ending
 	receiptSpace space = 'z' // period, log index      → a page of Receipts; a long one has a key for each section

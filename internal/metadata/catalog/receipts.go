@@ -133,13 +133,18 @@ func (l *receiptLog) searchPage(page receiptPage, key []byte) (receipt *Receipt)
 
 // replay returns the answer that a key got before, or nil.
 func (l *receiptLog) replay(key []byte, fingerprint uint64) *Result {
-	switch receipt := l.find(key); {
-	case receipt == nil:
+	return l.find(key).Answer(fingerprint)
+}
+
+// Answer returns what a request with the receipt's key gets, or nil if there is no receipt.
+func (r *Receipt) Answer(fingerprint uint64) *Result {
+	switch {
+	case r == nil:
 		return nil
-	case receipt.Fingerprint != fingerprint && !slices.Contains(receipt.OtherFingerprints, fingerprint):
+	case r.Fingerprint != fingerprint && !slices.Contains(r.OtherFingerprints, fingerprint):
 		return ended(Outcome_OUTCOME_KEY_REUSED)
 	default:
-		return &Result{Outcome: Outcome(receipt.Refusal), Info: receipt.Info}
+		return &Result{Outcome: Outcome(r.Refusal), Info: r.Info}
 	}
 }
 
@@ -220,6 +225,7 @@ func (l *receiptLog) dropOld() {
 		l.w.DeleteRange(receiptSpace.key(uint64(l.summary.FirstReceiptPeriod)), receiptSpace.key(uint64(oldest)))
 		l.w.DeleteRange(endingKey(l.summary.FirstReceiptPeriod, 0), endingKey(oldest, 0))
 		l.byKey.dropBefore(oldest)
+		l.dropTombstones(l.summary.FirstReceiptPeriod, oldest)
 		l.summary.FirstReceiptPeriod = oldest
 	}
 }

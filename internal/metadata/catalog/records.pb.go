@@ -170,8 +170,12 @@ type Summary struct {
 	ScrubEnd uint64 `protobuf:"varint,21,opt,name=scrub_end,json=scrubEnd,proto3" json:"scrub_end,omitempty"`
 	// The log index at which a hold last lost its last live byte.
 	LastHoldDiedAt uint64 `protobuf:"varint,40,opt,name=last_hold_died_at,json=lastHoldDiedAt,proto3" json:"last_hold_died_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest time that any tombstone has.
+	LatestTombstone int64 `protobuf:"varint,70,opt,name=latest_tombstone,json=latestTombstone,proto3" json:"latest_tombstone,omitempty"`
+	// When the latest request began that has paused or resumed repacking.
+	RepackSwitchBeganAt int64 `protobuf:"varint,71,opt,name=repack_switch_began_at,json=repackSwitchBeganAt,proto3" json:"repack_switch_began_at,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -354,6 +358,20 @@ func (x *Summary) GetScrubEnd() uint64 {
 func (x *Summary) GetLastHoldDiedAt() uint64 {
 	if x != nil {
 		return x.LastHoldDiedAt
+	}
+	return 0
+}
+
+func (x *Summary) GetLatestTombstone() int64 {
+	if x != nil {
+		return x.LatestTombstone
+	}
+	return 0
+}
+
+func (x *Summary) GetRepackSwitchBeganAt() int64 {
+	if x != nil {
+		return x.RepackSwitchBeganAt
 	}
 	return 0
 }
@@ -753,12 +771,14 @@ func (x *Ending) GetSuccessor() uint64 {
 
 // Part is one part of an upload, and where it lies in the upload's file.
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        int64                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	WrittenAt     int64                  `protobuf:"varint,4,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
-	Attributes    *entry.Attributes      `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Number     int64                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Offset     int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length     int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	WrittenAt  int64                  `protobuf:"varint,4,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
+	Attributes *entry.Attributes      `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// When its request began to arrive.
+	BeganAt       int64 `protobuf:"varint,70,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +846,13 @@ func (x *Part) GetAttributes() *entry.Attributes {
 		return x.Attributes
 	}
 	return nil
+}
+
+func (x *Part) GetBeganAt() int64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
 }
 
 // ExtentPage is some neighbouring extents of a layout, in order.
@@ -2110,7 +2137,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xe2\x05\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xc2\x06\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2136,7 +2163,9 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\rexpiries_from\x18\x13 \x01(\fR\fexpiriesFrom\x12!\n" +
 	"\frepacks_from\x18\x14 \x01(\x03R\vrepacksFrom\x12\x1b\n" +
 	"\tscrub_end\x18\x15 \x01(\x04R\bscrubEnd\x12)\n" +
-	"\x11last_hold_died_at\x18( \x01(\x04R\x0elastHoldDiedAt\"=\n" +
+	"\x11last_hold_died_at\x18( \x01(\x04R\x0elastHoldDiedAt\x12)\n" +
+	"\x10latest_tombstone\x18F \x01(\x03R\x0flatestTombstone\x123\n" +
+	"\x16repack_switch_began_at\x18G \x01(\x03R\x13repackSwitchBeganAt\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +
@@ -2173,7 +2202,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x1c\n" +
-	"\tsuccessor\x18\x04 \x01(\x04R\tsuccessor\"\xa7\x01\n" +
+	"\tsuccessor\x18\x04 \x01(\x04R\tsuccessor\"\xc2\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -2182,7 +2211,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"written_at\x18\x04 \x01(\x03R\twrittenAt\x128\n" +
 	"\n" +
 	"attributes\x18\x05 \x01(\v2\x18.quarry.entry.AttributesR\n" +
-	"attributes\"<\n" +
+	"attributes\x12\x19\n" +
+	"\bbegan_at\x18F \x01(\x03R\abeganAt\"<\n" +
 	"\n" +
 	"ExtentPage\x12.\n" +
 	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"l\n" +

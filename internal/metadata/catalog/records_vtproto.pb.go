@@ -47,6 +47,8 @@ func (m *Summary) CloneVT() *Summary {
 	r.RepacksFrom = m.RepacksFrom
 	r.ScrubEnd = m.ScrubEnd
 	r.LastHoldDiedAt = m.LastHoldDiedAt
+	r.LatestTombstone = m.LatestTombstone
+	r.RepackSwitchBeganAt = m.RepackSwitchBeganAt
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -194,6 +196,7 @@ func (m *Part) CloneVT() *Part {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.WrittenAt = m.WrittenAt
+	r.BeganAt = m.BeganAt
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -727,6 +730,12 @@ func (this *Summary) EqualVT(that *Summary) bool {
 	if this.LastHoldDiedAt != that.LastHoldDiedAt {
 		return false
 	}
+	if this.LatestTombstone != that.LatestTombstone {
+		return false
+	}
+	if this.RepackSwitchBeganAt != that.RepackSwitchBeganAt {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -933,6 +942,9 @@ func (this *Part) EqualVT(that *Part) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Attributes, that.Attributes) {
+		return false
+	}
+	if this.BeganAt != that.BeganAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1619,6 +1631,20 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RepackSwitchBeganAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackSwitchBeganAt))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.LatestTombstone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestTombstone))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.LastHoldDiedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHoldDiedAt))
 		i--
@@ -2124,6 +2150,13 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BeganAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganAt))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Attributes != nil {
 		if vtmsg, ok := interface{}(m.Attributes).(interface {
@@ -3440,6 +3473,12 @@ func (m *Summary) SizeVT() (n int) {
 	if m.LastHoldDiedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastHoldDiedAt))
 	}
+	if m.LatestTombstone != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestTombstone))
+	}
+	if m.RepackSwitchBeganAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepackSwitchBeganAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3608,6 +3647,9 @@ func (m *Part) SizeVT() (n int) {
 			l = proto.Size(m.Attributes)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BeganAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeganAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4610,6 +4652,44 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestTombstone", wireType)
+			}
+			m.LatestTombstone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestTombstone |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackSwitchBeganAt", wireType)
+			}
+			m.RepackSwitchBeganAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepackSwitchBeganAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5582,6 +5662,25 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganAt", wireType)
+			}
+			m.BeganAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9258,6 +9357,44 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestTombstone", wireType)
+			}
+			m.LatestTombstone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestTombstone |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackSwitchBeganAt", wireType)
+			}
+			m.RepackSwitchBeganAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepackSwitchBeganAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10234,6 +10371,25 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganAt", wireType)
+			}
+			m.BeganAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

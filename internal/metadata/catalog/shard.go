@@ -64,6 +64,9 @@ func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []
 		} else {
 			results[i] = s.apply(command)
 		}
+		if command.GetRenew() != nil && !now.IsZero() {
+			results[i].Time = s.summary.Now
+		}
 	}
 	s.receipts.closePage()
 	return results
@@ -73,7 +76,7 @@ func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []
 // last known time, their files would expire too early, and so would their receipts.
 func (c *Command) needsTime() bool {
 	switch c.GetKind().(type) {
-	case *Command_Change, *Command_Remember, *Command_Lock, *Command_Decide:
+	case *Command_Change, *Command_Remember, *Command_Recall, *Command_Lock, *Command_Decide:
 		return true
 	default:
 		return false
@@ -110,8 +113,10 @@ func (s *Shard) apply(command *Command) *Result {
 		return cmp.Or(s.receipts.replay(c.Replay.GetKey(), c.Replay.GetFingerprint()), ended(Outcome_OUTCOME_NOT_FOUND))
 	case *Command_Remember:
 		return s.receipts.remember(c.Remember)
+	case *Command_Recall:
+		return s.recall(c.Recall)
 	case *Command_Lock:
-		return s.names.lock(c.Lock)
+		return s.lock(c.Lock)
 	case *Command_Freeze:
 		return s.freeze(c.Freeze)
 	case *Command_Decide:
@@ -126,6 +131,7 @@ func (s *Shard) apply(command *Command) *Result {
 		s.forgetTransaction(c.ForgetTransaction)
 	case *Command_Unbind:
 		s.names.unbind(c.Unbind.Name, c.Unbind.Generation)
+		s.addTombstone(c.Unbind.Name, c.Unbind.WriteBeganAt)
 	case *Command_RequireRoster:
 		s.summary.LeastRoster = max(s.summary.LeastRoster, c.RequireRoster)
 	case *Command_Swap:
@@ -138,6 +144,8 @@ func (s *Shard) apply(command *Command) *Result {
 		s.offerCode(c.OfferCode)
 	case *Command_PauseRepack:
 		s.summary.RepackPaused = c.PauseRepack
+	case *Command_SwitchRepack:
+		return s.switchRepack(c.SwitchRepack)
 	case *Command_Renew:
 		return s.leases.renew(c.Renew)
 	case *Command_ExpireLease:

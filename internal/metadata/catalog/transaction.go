@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -54,6 +55,13 @@ func (tt *transactionTable) resolve(c *Resolve) *Result {
 
 func (t *Transaction) stalled(now int64) bool { return now-t.BeganAt > int64(transactionTimeout) }
 
+func (s *Shard) lock(c *Lock) *Result {
+	if refused := s.superseded(c.AwaitedAt, s.tombstone(c.Name, c.AwaitedAt)); refused != nil {
+		return refused
+	}
+	return s.names.lock(c)
+}
+
 func (t *nameTable) lock(c *Lock) *Result {
 	if c.Roster < t.summary.LeastRoster {
 		return ended(Outcome_OUTCOME_STALE_ROSTER)
@@ -68,6 +76,9 @@ func (t *nameTable) lock(c *Lock) *Result {
 }
 
 func (s *Shard) freeze(c *Freeze) *Result {
+	if refused := s.superseded(c.AwaitedAt, s.lastWrite(c.Name, c.Pointer, c.AwaitedAt)); refused != nil {
+		return refused
+	}
 	e := s.entries.live(c.Pointer.GetFile())
 	if e == nil || e.Link(c.Pointer.GetGeneration()) == nil {
 		return ended(Outcome_OUTCOME_RETIRED)
@@ -85,7 +96,7 @@ func (s *Shard) decide(c *Decide) *Result {
 	if t == nil {
 		return ended(Outcome_OUTCOME_ABORTED)
 	}
-	result := s.receipts.replay(t.Key, t.Fingerprint)
+	result := cmp.Or(s.receipts.replay(t.Key, t.Fingerprint), s.late(c.Deadline))
 	if result == nil {
 		result = s.commit(t, c)
 	}
@@ -109,11 +120,13 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	}
 	source, redirect := e.Link(t.Source.Generation), frozen(e, t.Id)
 	parts, hasParts := s.parts.chosen(e, c.Assembly)
-	switch {
+	switch superseded := s.superseded(c.AwaitedAt, e.WriteBeganAt); {
 	case source == nil:
 		return nil
 	case redirect != nil:
 		return redirect
+	case superseded != nil:
+		return superseded
 	case c.Assembly != nil && e.EditPending():
 		return ended(Outcome_OUTCOME_EDIT_PENDING).about(e)
 	case c.Assembly != nil && s.exhausted() && s.layouts.raisesMany(e, entry.Never, 0):
@@ -131,7 +144,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	}
 	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
 	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true, NamedAt: s.summary.Now}
-	e.Links = append(e.Links, link)
+	e.Links, e.WriteBeganAt = append(e.Links, link), max(e.WriteBeganAt, s.dated(c.BeganAt))
 	e.Version++
 	if c.Assembly != nil {
 		s.assemble(e, parts, c.Assembly, t.Destination)

@@ -73,20 +73,25 @@ func (r *Ring) ClusterTokens(current *roster.Roster) map[string][]string {
 // BeginRotation gives a key of cluster.json a new version, which is valid beside the others.
 func (r *Ring) BeginRotation(ctx context.Context, name string) (*Key, error) {
 	id := newID()
-	return r.clusterKeyOf(name, id), r.changeVersions(ctx, name, func(ids []string) ([]string, error) {
-		if slices.Contains(ids, id) {
-			return ids, nil
-		} else if len(ids) >= roster.MaxClusterKeyVersions {
+	receipt := NewReceipt(ctx, r.rt, "begin to rotate "+name, "", nil)
+	receipt.Note = []byte(id)
+	first, err := r.changeVersions(ctx, name, receipt, func(ids []string) ([]string, error) {
+		if len(ids) >= roster.MaxClusterKeyVersions {
 			return nil, fmt.Errorf(`%w: %s has %d valid versions; end the others first, with "quarry key rotate %[2]s --finish"`, ErrInvalid, name, len(ids))
 		}
 		return append(slices.Clone(ids), id), nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return r.clusterKeyOf(name, string(first.Note)), nil
 }
 
 // FinishRotation ends every version of a key of cluster.json but one. That one is
 // named by its token, so nobody can keep a version that they do not have.
 func (r *Ring) FinishRotation(ctx context.Context, name, keep string) error {
-	return r.changeVersions(ctx, name, func(ids []string) ([]string, error) {
+	receipt := NewReceipt(ctx, r.rt, "finish rotating "+name, "", []byte(keep))
+	_, err := r.changeVersions(ctx, name, receipt, func(ids []string) ([]string, error) {
 		for _, id := range ids {
 			if matches(keep, r.clusterKeyOf(name, id).Token()) {
 				return []string{id}, nil
@@ -94,12 +99,14 @@ func (r *Ring) FinishRotation(ctx context.Context, name, keep string) error {
 		}
 		return nil, fmt.Errorf("%w: the one to keep is not a valid version of %s", ErrInvalid, name)
 	})
+	return err
 }
 
-// changeVersions commits what change makes of a key's versions, until it changes nothing more.
-func (r *Ring) changeVersions(ctx context.Context, name string, change func(ids []string) ([]string, error)) error {
+// changeVersions commits what change makes of a key's versions, and returns the receipt of the first attempt that did.
+// It does so even if that is no change, as the receipt keeps a late attempt from ending a version that was begun since.
+func (r *Ring) changeVersions(ctx context.Context, name string, receipt *roster.Receipt, change func(ids []string) ([]string, error)) (*roster.Receipt, error) {
 	if _, known := clusterKeys[name]; !known {
-		return fmt.Errorf("%w: those of cluster.json are %q", ErrNoSuchKey, config.ClusterKeys)
+		return nil, fmt.Errorf("%w: those of cluster.json are %q", ErrNoSuchKey, config.ClusterKeys)
 	}
 	for range addAttempts {
 		current, err := r.root.RefreshRoster(ctx)
@@ -107,19 +114,23 @@ func (r *Ring) changeVersions(ctx context.Context, name string, change func(ids 
 			err = From(ctx).Check(ctx) // Or a version that has just been ended could make itself a successor.
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
-		ids, err := change(versionsOf(current, name))
-		if err != nil || slices.Equal(ids, versionsOf(current, name)) {
-			return err
+		// After a refusal the command only asks for a receipt, as this may be a repeat.
+		command := &roster.Command{Receipt: receipt, Subject: "versions of " + name}
+		ids, refusal := change(versionsOf(current, name))
+		if refusal == nil {
+			set := &roster.SetClusterKey{Key: &roster.ClusterKey{Name: name, Ids: ids}, Rotations: current.Rotations}
+			command.Kind = &roster.Command_SetClusterKey{SetClusterKey: set}
 		}
-		set := &roster.SetClusterKey{Key: &roster.ClusterKey{Name: name, Ids: ids}, Rotations: current.Rotations}
-		command := &roster.Command{Kind: &roster.Command_SetClusterKey{SetClusterKey: set}, Receipt: NewReceipt(ctx, r.rt, "rotate "+name, "", nil)}
-		if _, receipt, err := r.root.ChangeRosterOnce(ctx, command); err != nil || receipt != nil {
-			return err
+		if _, first, err := r.root.ChangeRosterOnce(ctx, command); err != nil || first != nil {
+			return first, err
+		}
+		if refusal != nil {
+			return nil, refusal
 		}
 	}
-	return errors.New("other rotations keep getting in the way")
+	return nil, errors.New("other rotations keep getting in the way")
 }
 
 // Sync returns once this gateway knows of every rotation made before the call, and

@@ -69,7 +69,13 @@ func (s *Session) sendWanted(ctx context.Context) {
 			all = append(all, meta.ShardCommands{Shard: shard, Commands: []*catalog.Command{command}})
 		}
 	}
-	s.meta.SubmitAll(ctx, all, func(i int, reply meta.Reply[*catalog.Result]) { s.endTry(&s.shards[all[i].Shard], reply) })
+	sent := s.rt.Elapsed()
+	s.meta.SubmitAll(ctx, all, func(i int, reply meta.Reply[*catalog.Result]) {
+		if result, err := reply.One(); err == nil {
+			s.meta.NoteTime(all[i].Shard, result.Time, sent)
+		}
+		s.endTry(&s.shards[all[i].Shard], reply)
+	})
 }
 
 // beginTry reports whether a command should be sent now, and with which ticket.

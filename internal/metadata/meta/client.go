@@ -72,6 +72,8 @@ type groupClient struct {
 	// refusedAt is when a request was last turned away for overload, or zero.
 	refusedAt atomic.Int64
 
+	time shardTime
+
 	commands, essentials commandQueue
 	lookups, listings    queryQueue
 }

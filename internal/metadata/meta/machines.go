@@ -75,14 +75,15 @@ type rootMachine struct {
 
 func (m *rootMachine) Apply(w kv.Writer, index uint64, now time.Time, encoded []byte) any {
 	var command roster.Command
-	var receipt *roster.Receipt
+	response := &Response{}
 	if mustDecode(command.UnmarshalVT(encoded)); command.Receipt != nil {
-		receipt = m.applyOnce(w, index, now, &command)
+		response.Receipt, response.Lateness = m.applyOnce(w, index, now, &command)
 	} else {
 		m.roster = m.roster.Apply(&command)
 	}
 	m.server.changedAt[roster.RootGroup].Store(index)
-	return &Response{Roster: m.roster, Receipt: receipt}
+	response.Roster = m.roster
+	return response
 }
 
 func (m *rootMachine) Recover(_ kv.Writer, floor uint64) { m.roster = m.roster.Recover(floor) }

@@ -100,7 +100,9 @@ type Response struct {
 	// Of the first command to take effect under the key that a command to the root group has.
 	Receipt *roster.Receipt `protobuf:"bytes,20,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// To a ProposeAllRequest: one for each proposal.
-	Each          []*Response `protobuf:"bytes,9,rep,name=each,proto3" json:"each,omitempty"`
+	Each []*Response `protobuf:"bytes,9,rep,name=each,proto3" json:"each,omitempty"`
+	// TOO_LATE or SUPERSEDED, if the root group has refused a command for that.
+	Lateness      catalog.Outcome `protobuf:"varint,70,opt,name=lateness,proto3,enum=quarry.catalog.Outcome" json:"lateness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *Response) GetEach() []*Response {
 		return x.Each
 	}
 	return nil
+}
+
+func (x *Response) GetLateness() catalog.Outcome {
+	if x != nil {
+		return x.Lateness
+	}
+	return catalog.Outcome(0)
 }
 
 // ProposeRequest holds a catalog.Batch, or for the root group a roster.Command.
@@ -1048,7 +1057,9 @@ func (x *RefreshCordonsRequest) GetShard() uint32 {
 
 // AcceptLossRequest has a meta node's groups go on from what they have, whatever the stores have seen.
 type AcceptLossRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of the meta node whose loss the operator was shown.
+	Incarnation   uint64 `protobuf:"varint,70,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1092,13 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AcceptLossRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 // CompareRequest asks how a meta node's replicas stand to the points that the stores have seen.
@@ -1193,7 +1211,7 @@ var File_internal_metadata_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\x92\x03\n" +
+	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xc7\x03\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x120\n" +
@@ -1204,7 +1222,8 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x05files\x18\a \x03(\x04R\x05files\x12'\n" +
 	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\x120\n" +
 	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12)\n" +
-	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\"\xa2\x01\n" +
+	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
+	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\"\xa2\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -1260,8 +1279,9 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\rMetaAddresses\x12\x18\n" +
 	"\atargets\x18\x01 \x03(\tR\atargets\"-\n" +
 	"\x15RefreshCordonsRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x13\n" +
-	"\x11AcceptLossRequest\"@\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"5\n" +
+	"\x11AcceptLossRequest\x12 \n" +
+	"\vincarnation\x18F \x01(\x04R\vincarnation\"@\n" +
 	"\x0eCompareRequest\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\"p\n" +
 	"\n" +
@@ -1315,11 +1335,12 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(*catalog.Answer)(nil),        // 21: quarry.catalog.Answer
 	(*roster.Roster)(nil),         // 22: quarry.roster.Roster
 	(*roster.Receipt)(nil),        // 23: quarry.roster.Receipt
-	(*catalog.Query)(nil),         // 24: quarry.catalog.Query
-	(*catalog.FileQuery)(nil),     // 25: quarry.catalog.FileQuery
-	(*roster.Node)(nil),           // 26: quarry.roster.Node
-	(*timeline.Point)(nil),        // 27: quarry.timeline.Point
-	(*raftgroup.LogEnd)(nil),      // 28: quarry.raftgroup.LogEnd
+	(catalog.Outcome)(0),          // 24: quarry.catalog.Outcome
+	(*catalog.Query)(nil),         // 25: quarry.catalog.Query
+	(*catalog.FileQuery)(nil),     // 26: quarry.catalog.FileQuery
+	(*roster.Node)(nil),           // 27: quarry.roster.Node
+	(*timeline.Point)(nil),        // 28: quarry.timeline.Point
+	(*raftgroup.LogEnd)(nil),      // 29: quarry.raftgroup.LogEnd
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
@@ -1328,19 +1349,20 @@ var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	22, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
 	23, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
-	2,  // 6: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	24, // 7: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	25, // 8: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	25, // 9: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
-	12, // 10: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	26, // 11: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	27, // 12: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	28, // 13: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	24, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
+	2,  // 7: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
+	25, // 8: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	26, // 9: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	26, // 10: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	12, // 11: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	27, // 12: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	28, // 13: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	29, // 14: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_meta_meta_proto_init() }

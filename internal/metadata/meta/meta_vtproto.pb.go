@@ -34,6 +34,7 @@ func (m *Response) CloneVT() *Response {
 	r.Leader = m.Leader
 	r.Scan = m.Scan
 	r.UnchangedNodes = m.UnchangedNodes
+	r.Lateness = m.Lateness
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*catalog.Result, len(rhs))
 		for k, v := range rhs {
@@ -424,6 +425,7 @@ func (m *AcceptLossRequest) CloneVT() *AcceptLossRequest {
 		return (*AcceptLossRequest)(nil)
 	}
 	r := new(AcceptLossRequest)
+	r.Incarnation = m.Incarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -597,6 +599,9 @@ func (this *Response) EqualVT(that *Response) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Receipt, that.Receipt) {
+		return false
+	}
+	if this.Lateness != that.Lateness {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1027,6 +1032,9 @@ func (this *AcceptLossRequest) EqualVT(that *AcceptLossRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1158,6 +1166,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lateness != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lateness))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Receipt != nil {
 		if vtmsg, ok := interface{}(m.Receipt).(interface {
@@ -2129,6 +2144,13 @@ func (m *AcceptLossRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2360,6 +2382,9 @@ func (m *Response) SizeVT() (n int) {
 			l = proto.Size(m.Receipt)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lateness != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lateness))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2667,6 +2692,9 @@ func (m *AcceptLossRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Incarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3116,6 +3144,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lateness", wireType)
+			}
+			m.Lateness = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lateness |= catalog.Outcome(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4740,6 +4787,25 @@ func (m *AcceptLossRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: AcceptLossRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5487,6 +5553,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lateness", wireType)
+			}
+			m.Lateness = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lateness |= catalog.Outcome(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7112,6 +7197,25 @@ func (m *AcceptLossRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: AcceptLossRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

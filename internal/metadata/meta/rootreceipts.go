@@ -16,8 +16,12 @@ import (
 // A command to the root group may carry a receipt, which is kept in the very commit
 // that carries the command out. Receipts lie beside the roster, which is sent whole,
 // under their keys and in a queue by age.
+//
+// Such a command is refused when it is late, by the rules of catalog/late.go. For
+// that, each subject has a record of when the latest request about it began.
 const (
 	receiptSpace = 'k'
+	subjectSpace = 's'
 	receiptQueue = 'q'
 
 	rootReceiptLife = catalog.IdempotencyWindow + 2*time.Minute
@@ -30,7 +34,7 @@ var ErrKeyReused = errors.New("the idempotency key was used before with another 
 // effect before. It returns the roster at that moment, and the receipt of the first
 // command to take effect: nil if this one was refused. A command of no kind only asks.
 func (c *Client) ChangeRosterOnce(ctx context.Context, command *roster.Command) (*roster.Roster, *roster.Receipt, error) {
-	response, repeated, err := c.proposeToRoot(ctx, command)
+	response, repeated, err := c.proposeInTime(ctx, command)
 	switch first := response.GetReceipt(); {
 	case err != nil:
 		return nil, nil, err
@@ -43,8 +47,30 @@ func (c *Client) ChangeRosterOnce(ctx context.Context, command *roster.Command) 
 	}
 }
 
-// applyOnce returns the receipt of the first command with this one's key to take effect.
-func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, command *roster.Command) (first *roster.Receipt) {
+// proposeInTime is proposeToRoot within the term of the context's request.
+func (c *Client) proposeInTime(ctx context.Context, command *roster.Command) (response *Response, repeated bool, err error) {
+	term := c.NewTerm(ctx, string(command.Receipt.GetKey()))
+	for {
+		times := term.Times(roster.RootGroup)
+		if term.blind {
+			// The root group must be usable although no shard has answered since this process began.
+			if times = (Times{}); term.GivenUp() {
+				return nil, repeated, ErrTooLate
+			}
+		}
+		command.Deadline, command.BeganAt, command.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
+		response, again, err := c.proposeToRoot(ctx, command)
+		if repeated = repeated || again; !IsLate(response.GetLateness()) {
+			return response, repeated, err
+		}
+		if err := term.Reconsider(ctx, &catalog.Result{Outcome: response.Lateness}); err != nil {
+			return nil, repeated, err
+		}
+	}
+}
+
+// applyOnce returns the receipt of the first command with this one's key to take effect, or says that it is late.
+func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, command *roster.Command) (first *roster.Receipt, lateness catalog.Outcome) {
 	dropOldReceipts(w, now)
 	key := append([]byte{receiptSpace}, command.Receipt.Key...)
 	if w.Get(key, func(value []byte) {
@@ -53,18 +79,39 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 			panic(fmt.Sprintf("meta: a stored receipt is damaged: %v", err))
 		}
 	}) {
-		return first
+		return first, lateness
+	}
+	subject := append([]byte{subjectSpace}, command.Subject...)
+	latest := beganAt(w, subject)
+	if !now.IsZero() && latest > now.UnixNano() {
+		latest = 0 // The clocks have been set back.
+	}
+	switch {
+	case command.Deadline != 0 && !now.IsZero() && now.UnixNano() > command.Deadline:
+		return nil, catalog.Outcome_OUTCOME_TOO_LATE
+	case command.AwaitedAt != 0 && command.AwaitedAt < latest:
+		return nil, catalog.Outcome_OUTCOME_SUPERSEDED
 	}
 	before := m.roster
-	if m.roster = before.Apply(command); m.roster == before {
-		return nil
+	if m.roster = before.Apply(command); m.roster == before && !before.Meets(command) {
+		return nil, lateness
+	}
+	if command.Subject != "" && command.BeganAt > latest {
+		w.Set(subject, binary.BigEndian.AppendUint64(nil, uint64(command.BeganAt)))
+		w.Set(append(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), subjectSpace), dated(now, subject))
 	}
 	w.Set(key, rpc.Marshal(command.Receipt))
 	w.Set(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), dated(now, key))
-	return command.Receipt
+	return command.Receipt, lateness
 }
 
-// dated is a place in the queue: seconds since 1970, or zero, and a receipt's key.
+// beganAt reads the record of a subject, or returns zero.
+func beganAt(r kv.Reader, subject []byte) (unixNanos int64) {
+	r.Get(subject, func(value []byte) { unixNanos = int64(binary.BigEndian.Uint64(value)) })
+	return unixNanos
+}
+
+// dated is a place in the queue: seconds since 1970, or zero, and the key of a receipt or a subject.
 func dated(now time.Time, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(nil, uint64(max(now.Unix(), 0))), key...)
 }
@@ -80,7 +127,10 @@ func dropOldReceipts(w kv.Writer, now time.Time) {
 		case issued == 0:
 			w.Set(place, dated(now, key))
 		case now.Sub(time.Unix(issued, 0)) > rootReceiptLife:
-			w.Delete(key)
+			// A subject that has been changed since has another place in the queue.
+			if key[0] != subjectSpace || beganAt(w, key) < time.Unix(issued, 0).Add(time.Minute).UnixNano() {
+				w.Delete(key)
+			}
 			w.Delete(place)
 		default:
 			return false

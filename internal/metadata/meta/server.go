@@ -23,6 +23,8 @@ import (
 // Config is what a meta node runs on.
 type Config struct {
 	Node config.Node
+	// Incarnation tells this start of the node from others.
+	Incarnation uint64
 	// Founding is set at a cluster's first start only. At any other, an empty
 	// disk is one that lost its data.
 	Founding bool
@@ -49,6 +51,8 @@ type Server struct {
 	client  *Client
 	logger  *slog.Logger
 	host    *raftgroup.Host
+	// incarnation is that of Config.
+	incarnation uint64
 	// workLimits bound each log entry of a shard.
 	workLimits catalog.Limits
 	// lifetime ends when Run does.
@@ -82,7 +86,7 @@ type Server struct {
 func Open(c Config) (*Server, error) {
 	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, workLimits: c.Limits, rt: c.Runtime, client: c.Client, logger: c.Logger}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
-	s.limits = newQueryLimits(s.rt)
+	s.incarnation, s.limits = c.Incarnation, newQueryLimits(s.rt)
 	s.witnesses, s.changedAt = c.Witnesses, make([]atomic.Uint64, entry.MaxShards+1)
 	s.merger = s.newMerger()
 	s.relayed = task.NewBatcher(s.rt, relayLimits, s.passOn)

@@ -234,14 +234,18 @@ func (s *Server) inform(ctx context.Context, w *witness, latest []*timeline.Poin
 // Timeline returns the id of the timeline that this node's replica of a group is in, or zero.
 func (s *Server) Timeline(group uint32) uint64 { return s.host.Timeline(group) }
 
-func (s *Server) acceptLoss(ctx context.Context, _ *AcceptLossRequest) (*Response, error) {
+func (s *Server) acceptLoss(ctx context.Context, request *AcceptLossRequest) (*Response, error) {
+	if request.Incarnation != 0 && request.Incarnation != s.incarnation {
+		return nil, errors.New("the meta node has restarted since its loss was accepted, and may have lost more")
+	}
 	s.host.AcceptLoss(ctx)
 	return &Response{}, nil
 }
 
 // AcceptLoss tells a meta node that its groups are to go on from what they have.
-func (c *Client) AcceptLoss(ctx context.Context, node *roster.Node) error {
+// It holds only for the incarnation that has reported the loss.
+func (c *Client) AcceptLoss(ctx context.Context, node *roster.Node, incarnation uint64) error {
 	ctx, cancel := c.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
-	return c.network.Call(ctx, node.Target(), acceptLossRoute, &AcceptLossRequest{}, &Response{})
+	return c.network.Call(ctx, node.Target(), acceptLossRoute, &AcceptLossRequest{Incarnation: incarnation}, &Response{})
 }

@@ -15,6 +15,18 @@ func (r *Roster) Apply(command *Command) *Roster {
 	return next
 }
 
+// Meets reports whether the roster is already as an operator's command would leave it.
+func (r *Roster) Meets(command *Command) bool {
+	switch c := command.GetKind().(type) {
+	case *Command_Drain:
+		return r.Node(c.Drain).Draining()
+	case *Command_Undrain:
+		return r.Node(c.Undrain) != nil && !r.Node(c.Undrain).Draining()
+	default:
+		return false
+	}
+}
+
 // Recover returns the roster with which a cluster goes on from old metadata. Its versions skip
 // those that the lost part of the log may have given out, so that every node and shard adopts it.
 func (r *Roster) Recover(floor uint64) *Roster {

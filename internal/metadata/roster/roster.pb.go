@@ -1006,7 +1006,13 @@ type Command struct {
 	//	*Command_SetClusterKey
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If it is set, the command takes effect only if none with this key has lately.
-	Receipt       *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// What a command with a receipt changes, such as a bucket. Commands on one subject can undo each other.
+	Subject string `protobuf:"bytes,70,opt,name=subject,proto3" json:"subject,omitempty"`
+	// For a command with a receipt. They mean what a catalog.Change's do.
+	Deadline      int64 `protobuf:"varint,71,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	BeganAt       int64 `protobuf:"varint,72,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	AwaitedAt     int64 `protobuf:"varint,73,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1194,34 @@ func (x *Command) GetReceipt() *Receipt {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *Command) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Command) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Command) GetBeganAt() int64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
+func (x *Command) GetAwaitedAt() int64 {
+	if x != nil {
+		return x.AwaitedAt
+	}
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -1718,7 +1752,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\"Z\n" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
-	"\trotations\x18\x02 \x01(\x04R\trotations\"\x90\x06\n" +
+	"\trotations\x18\x02 \x01(\x04R\trotations\"\x80\a\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -1738,7 +1772,12 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
 	"revoke_key\x18\x0e \x01(\tH\x00R\trevokeKey\x12F\n" +
 	"\x0fset_cluster_key\x18\x14 \x01(\v2\x1c.quarry.roster.SetClusterKeyH\x00R\rsetClusterKey\x120\n" +
-	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceiptB\x06\n" +
+	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12\x18\n" +
+	"\asubject\x18F \x01(\tR\asubject\x12\x1a\n" +
+	"\bdeadline\x18G \x01(\x03R\bdeadline\x12\x19\n" +
+	"\bbegan_at\x18H \x01(\x03R\abeganAt\x12\x1d\n" +
+	"\n" +
+	"awaited_at\x18I \x01(\x03R\tawaitedAtB\x06\n" +
 	"\x04kind\"Q\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +

@@ -65,11 +65,13 @@ var shardCommands = kindsOf(&catalog.Command{}, map[string]rule{
 	"change":         by(gateways, ownLease("writer")),
 	"replay":         by(gateways),
 	"remember":       by(gateways),
+	"recall":         by(gateways),
 	"lock":           by(gateways, isID("transaction")),
 	"freeze":         by(gateways, isID("transaction")),
 	"decide":         by(gateways, ifPresent("replaced", isID("file"))),
 	"continue_edit":  by(gateways),
 	"require_roster": by(gateways),
+	"switch_repack":  by(gateways),
 	"pause_repack":   by(gateways),
 	// What a gateway has left undone, a shard's leader finishes.
 	"resolve":            by(gateways | metas),
@@ -129,6 +131,10 @@ var shardQueries = kindsOf(&catalog.Query{}, map[string]rule{
 var rosterCommands = kindsOf(&roster.Command{}, map[string]rule{
 	// Users and the operator act through a gateway.
 	"receipt":              by(gateways),
+	"subject":              by(gateways),
+	"deadline":             by(gateways),
+	"began_at":             by(gateways),
+	"awaited_at":           by(gateways),
 	"put_bucket":           by(gateways),
 	"begin_delete_bucket":  by(gateways),
 	"cancel_delete_bucket": by(gateways),

@@ -1,0 +1,37 @@
+// Package sender carries what a server knows about the client of a request, in the request's context.
+package sender
+
+import (
+	"context"
+	"time"
+)
+
+// Sender is the client of one request. Its methods are safe for concurrent use.
+type Sender interface {
+	// Ages returns how long ago the request began to arrive, at the most, and how long ago the
+	// last of its bytes so far was sent. Both include the time that they lay unread.
+	Ages() (first, last time.Duration)
+	// Left reports whether the client has closed the connection, or its own half of it.
+	Left() bool
+}
+
+type contextKey struct{}
+
+// With returns a context for the requests of a Sender.
+func With(ctx context.Context, s Sender) context.Context {
+	return context.WithValue(ctx, contextKey{}, s)
+}
+
+// From returns the Sender of a request. Without one, it is the caller itself.
+func From(ctx context.Context) Sender {
+	if s, ok := ctx.Value(contextKey{}).(Sender); ok {
+		return s
+	}
+	return caller{}
+}
+
+// caller has only just asked, and waits for its answer.
+type caller struct{}
+
+func (caller) Ages() (first, last time.Duration) { return 0, 0 }
+func (caller) Left() bool                        { return false }

@@ -1,0 +1,50 @@
+package tcp
+
+import "time"
+
+// ArrivalError is how much earlier than Arrival.At the bytes may have come. It covers the kernel's coarse clock.
+const ArrivalError = 20 * time.Millisecond
+
+// Arrival describes the bytes of one read.
+type Arrival struct {
+	// At is when they had reached this machine, and Waited how long they then lay unread.
+	At     time.Time
+	Waited time.Duration
+	// After is when the socket was last found empty, or zero.
+	After time.Time
+	// PeerLeft says that the peer had closed its side while they waited.
+	PeerLeft bool
+}
+
+// NoteArrivals has each read that returns bytes call note first. It must precede all reads.
+func (c *Conn) NoteArrivals(note func(Arrival)) {
+	var last Arrival
+	var triedAt time.Time
+	c.read.step = func(descriptor uintptr) bool {
+		now := time.Now()
+		next := Arrival{At: now, After: last.After}
+		// The kernel is asked before the read, which may make room for newer bytes.
+		if last.Waited > ArrivalError || now.Sub(triedAt) > ArrivalError/2 {
+			if waited, left := unread(descriptor); waited > ArrivalError/2 {
+				next.At, next.PeerLeft = now.Add(ArrivalError/2-waited), left
+			}
+		}
+		triedAt = now
+		if !c.read.readSome(descriptor) {
+			last = Arrival{After: now}
+			return false
+		}
+		if c.read.count > 0 {
+			next.Waited = time.Since(next.At)
+			last = next
+			note(next)
+		}
+		return true
+	}
+}
+
+// PeerLeft reports whether the peer has closed its side, or the connection is broken.
+func (c *Conn) PeerLeft() (left bool) {
+	err := c.raw.Control(func(descriptor uintptr) { left = peerLeft(descriptor) })
+	return left || err != nil
+}

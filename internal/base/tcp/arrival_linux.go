@@ -1,0 +1,24 @@
+package tcp
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// unread returns how long ago the last of a socket's unread bytes came, or zero if it has none.
+func unread(descriptor uintptr) (waited time.Duration, left bool) {
+	if count, err := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ); err != nil || count == 0 {
+		return 0, false
+	}
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, false
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED
+}
+
+func peerLeft(descriptor uintptr) bool {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err != nil || info.State != unix.BPF_TCP_ESTABLISHED
+}

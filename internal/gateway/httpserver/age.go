@@ -1,0 +1,100 @@
+package httpserver
+
+import (
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/base/tcp"
+)
+
+// A gateway that has stood still finds requests in its sockets, and in its listener's backlog, that
+// look new. The kernel knows when they came, and the shards judge them by that (meta/term.go).
+
+const (
+	// longWait is how long bytes must lie unread before that is taken for a pause of the gateway.
+	longWait = 250 * time.Millisecond
+	// staleAge is how long a request may have lain unread before its connection is ended after it.
+	staleAge = 10 * time.Minute
+)
+
+// age dates the current request of a connection. It is that request's sender.Sender.
+type age struct {
+	socket *tcp.Conn
+	// secured is set under TLS.
+	secured bool
+
+	mu sync.Mutex
+	// latest is the connection's last read.
+	latest tcp.Arrival
+	// began is when the request began to arrive, at the earliest. floor is the
+	// latest such time on the connection, so that no request seems older than one before it.
+	began, floor time.Time
+	// heldUp is how long the gateway has kept the request's later bytes from being sent, by not reading.
+	heldUp time.Duration
+}
+
+func (a *age) note(read tcp.Arrival) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.latest.Waited >= longWait {
+		a.heldUp += min(a.latest.Waited, max(read.At.Sub(a.latest.At), 0))
+	}
+	a.latest = read
+}
+
+// hidden reports whether the last read's bytes may be much older than they seem. The kernel
+// dates only the last bytes, and a client that gives up a TLS connection sends some as it does.
+func (a *age) hidden() bool { return a.secured && a.latest.PeerLeft && a.latest.Waited >= longWait }
+
+// begin is called when the first bytes of a request have been read.
+func (a *age) begin() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.began, a.heldUp = a.latest.At.Add(-tcp.ArrivalError), 0
+	if a.hidden() {
+		a.began = earlier(a.began.Add(-longWait), a.latest.After)
+	}
+	a.floor = later(a.floor, a.began)
+}
+
+// keepOrder dates a one-off upload so early that it supersedes none that must wait for it (order.go).
+func (a *age) keepOrder(accepted time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.began = earlier(a.began, accepted).Add(-headWait)
+}
+
+func (a *age) Ages() (first, last time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	sent := a.latest.At.Add(-a.heldUp)
+	if a.hidden() {
+		sent = sent.Add(-longWait)
+	}
+	return time.Since(a.began), time.Since(later(sent, a.floor))
+}
+
+func (a *age) Left() bool { return a.socket.PeerLeft() }
+
+// stale reports whether the request has been waiting for so long that no other may follow it. Those that
+// were pipelined behind it are as old, but may only now find room in the socket, and so would pass for new.
+func (a *age) stale() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.latest.Waited+a.heldUp > staleAge
+}
+
+// earlier ignores an other that is zero.
+func earlier(one, other time.Time) time.Time {
+	if !other.IsZero() && other.Before(one) {
+		return other
+	}
+	return one
+}
+
+func later(one, other time.Time) time.Time {
+	if other.After(one) {
+		return other
+	}
+	return one
+}

@@ -1,0 +1,78 @@
+package meta
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+const (
+	// keptReadings cover some minutes, as a shard tells its time with each renewal of a lease.
+	keptReadings = 128
+	// driftDivisor bounds how fast two clocks part: by a thousandth.
+	driftDivisor = 1000
+)
+
+// reading bounds by how much a shard's clock is ahead of this process's Elapsed.
+type reading struct {
+	heardAt     time.Duration
+	least, most int64
+}
+
+// shardTime is what a process has heard of a shard's clock. Its own wall clock plays no part.
+type shardTime struct {
+	mu       sync.RWMutex
+	readings []reading
+}
+
+// NoteTime takes in a shard's time, from the answer to a command that left at sent. It ignores zero.
+func (c *Client) NoteTime(shard uint32, unixNanos int64, sent time.Duration) {
+	if unixNanos == 0 {
+		return
+	}
+	t := &c.groups[shard].time
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := c.rt.Elapsed()
+	next := reading{now, unixNanos - int64(now), unixNanos - int64(sent)}
+	if count := len(t.readings); count > 0 {
+		// A slow answer says little. So the last reading narrows it, unless one of the clocks has jumped.
+		last := t.readings[count-1]
+		drift := int64(now-last.heardAt) / driftDivisor
+		if least, most := max(next.least, last.least-drift), min(next.most, last.most+drift); least <= most {
+			next.least, next.most = least, most
+		}
+	}
+	if len(t.readings) == keptReadings {
+		t.readings = slices.Delete(t.readings, 0, 1)
+	}
+	t.readings = append(t.readings, next)
+}
+
+// at goes by the last reading before a moment. Elapsed may stand still while a virtual
+// machine is paused, and a later reading would then make all that came before look new.
+func (t *shardTime) at(moment time.Duration) (earliest, latest int64) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for i, r := range slices.Backward(t.readings) {
+		if r.heardAt <= moment || i == 0 {
+			return int64(moment) + r.least, int64(moment) + r.most
+		}
+	}
+	return 0, 0
+}
+
+// timeAt bounds what a group's clock showed at a moment of this process. The shards stand in for
+// a group that has not told its time, as the root group never does. It returns zeros if none has.
+func (c *Client) timeAt(group uint32, moment time.Duration) (earliest, latest int64) {
+	if earliest, latest = c.groups[group].time.at(moment); earliest != 0 {
+		return earliest, latest
+	}
+	for shard := roster.RootGroup + 1; int(shard) < len(c.groups); shard++ {
+		least, most := c.groups[shard].time.at(moment)
+		earliest, latest = max(earliest, least), max(latest, most)
+	}
+	return earliest, latest
+}

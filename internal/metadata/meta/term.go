@@ -1,0 +1,127 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+const (
+	// A request that is superseded although its sender waits is sent again. So that a busy file cannot hold it
+	// off for ever, the sender is presumed to stay for a grace, which grows with each try.
+	firstGrace, longestGrace = 5 * time.Millisecond, 2 * time.Second
+	mostSupersessions        = 16
+	// After a pause, a sender's hang-up may still be on its way behind the last of its bytes.
+	pausedAge, hangUpDelay = time.Second, 100 * time.Millisecond
+)
+
+// These refuse one attempt at a request. An earlier one, through any gateway, may have taken effect.
+var (
+	ErrTooLate    = fmt.Errorf("%w in time: the request is too old to be told from a repeat", ErrUnavailable)
+	ErrSuperseded = fmt.Errorf("%w in time: the request's sender has left, and a later request has made its change", ErrUnavailable)
+)
+
+// Term is the time in which a user's request may take effect. It gives each command of the
+// request the times by which a group refuses it if it is late, as catalog/late.go lays out.
+type Term struct {
+	client *Client
+	sender sender.Sender
+	// These are moments of Elapsed. The term runs for length, from start.
+	began, awaited, start time.Duration
+	length                time.Duration
+
+	supersessions int
+	// These are of the last call of Times. If it was blind, no group had told its time yet.
+	group uint32
+	sent  time.Duration
+	blind bool
+}
+
+// Times are those of a Term, on one group's clock.
+type Times struct{ Deadline, BeganAt, AwaitedAt int64 }
+
+// NewTerm begins the term of a context's request, which may be the repeat of another if it has an idempotency key.
+func (c *Client) NewTerm(ctx context.Context, idempotencyKey string) Term {
+	t := Term{client: c, sender: sender.From(ctx)}
+	now := c.rt.Elapsed() // Read first, so that a pause in between makes the request older, and not younger.
+	first, last := t.sender.Ages()
+	t.began, t.awaited = now-first, now-last
+	if t.start, t.length = t.awaited, catalog.FullTerm; idempotencyKey != "" {
+		t.start, t.length = t.began, catalog.KeyedTerm
+	}
+	return t
+}
+
+// Start is when the term began or was last renewed, as a moment of Elapsed.
+func (t *Term) Start() time.Duration { return t.start }
+
+// Renew starts the term anew from a moment at which the request is known to have had no receipt.
+func (t *Term) Renew(moment time.Duration) { t.start, t.length = moment, catalog.FullTerm }
+
+// BodyEnded notes that the sender has sent the rest of its request.
+func (t *Term) BodyEnded() {
+	now := t.client.rt.Elapsed()
+	_, last := t.sender.Ages()
+	t.awaited = now - last
+}
+
+// Over reports whether the term has ended, as far as this process can tell.
+func (t *Term) Over(group uint32) bool {
+	now := t.client.rt.Elapsed()
+	start, _ := t.client.timeAt(group, t.start)
+	present, _ := t.client.timeAt(group, now)
+	return now-t.start > t.length || start != 0 && present-start > int64(t.length)
+}
+
+// GivenUp is for a request that no group can judge. It reports whether the term is over, or the request has waited and its sender has left.
+func (t *Term) GivenUp() bool {
+	return t.Over(roster.RootGroup) || t.client.rt.Elapsed()-t.awaited > pausedAge && t.sender.Left()
+}
+
+// Times returns those for a command that is about to be sent.
+func (t *Term) Times(group uint32) Times {
+	t.group, t.sent = group, t.client.rt.Elapsed()
+	start, _ := t.client.timeAt(group, t.start)
+	if t.blind = start == 0; t.blind {
+		return Times{Deadline: 1} // The refusal brings the time.
+	}
+	// Each errs on its safe side: no request takes effect too late, and none supersedes one that came after it.
+	began, _ := t.client.timeAt(group, t.began)
+	_, awaited := t.client.timeAt(group, t.awaited)
+	return Times{Deadline: start + int64(t.length), BeganAt: began, AwaitedAt: awaited}
+}
+
+// IsLate reports whether an outcome is one for Reconsider.
+func IsLate(outcome catalog.Outcome) bool {
+	return outcome == catalog.Outcome_OUTCOME_TOO_LATE || outcome == catalog.Outcome_OUTCOME_SUPERSEDED
+}
+
+// Reconsider takes a refusal of the last Times. It returns nil if the request is to be sent again, with new ones.
+func (t *Term) Reconsider(ctx context.Context, refused *catalog.Result) error {
+	rt := t.client.rt
+	t.client.NoteTime(t.group, refused.Time, t.sent)
+	if refused.Outcome == catalog.Outcome_OUTCOME_TOO_LATE {
+		if t.blind && refused.Time != 0 {
+			return nil
+		}
+		return ErrTooLate
+	}
+	if rt.Elapsed()-t.awaited > pausedAge {
+		task.Sleep(ctx, rt, hangUpDelay)
+	}
+	now := rt.Elapsed() // Read first, so that the sender was there at this moment or later.
+	if t.sender.Left() {
+		return ErrSuperseded
+	}
+	if t.supersessions == mostSupersessions {
+		return fmt.Errorf("%w: later requests keep getting ahead of this one", ErrUnavailable)
+	}
+	t.awaited = now + min(firstGrace<<(2*t.supersessions), longestGrace)
+	t.supersessions++
+	return nil
+}
