@@ -101,7 +101,7 @@ type Response struct {
 	Receipt *roster.Receipt `protobuf:"bytes,20,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// To a ProposeAllRequest: one for each proposal.
 	Each []*Response `protobuf:"bytes,9,rep,name=each,proto3" json:"each,omitempty"`
-	// TOO_LATE or SUPERSEDED, if the root group has refused a command for that.
+	// TOO_LATE or SUPERSEDED, if a command to the root group or an AcceptLossRequest was refused for that.
 	Lateness      catalog.Outcome `protobuf:"varint,70,opt,name=lateness,proto3,enum=quarry.catalog.Outcome" json:"lateness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -236,7 +237,7 @@ func (s *Server) Timeline(group uint32) uint64 { return s.host.Timeline(group) }
 
 func (s *Server) acceptLoss(ctx context.Context, request *AcceptLossRequest) (*Response, error) {
 	if request.Incarnation != 0 && request.Incarnation != s.incarnation {
-		return nil, errors.New("the meta node has restarted since its loss was accepted, and may have lost more")
+		return &Response{Lateness: catalog.Outcome_OUTCOME_TOO_LATE}, nil
 	}
 	s.host.AcceptLoss(ctx)
 	return &Response{}, nil
@@ -247,5 +248,10 @@ func (s *Server) acceptLoss(ctx context.Context, request *AcceptLossRequest) (*R
 func (c *Client) AcceptLoss(ctx context.Context, node *roster.Node, incarnation uint64) error {
 	ctx, cancel := c.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
-	return c.network.Call(ctx, node.Target(), acceptLossRoute, &AcceptLossRequest{Incarnation: incarnation}, &Response{})
+	response := &Response{}
+	err := c.network.Call(ctx, node.Target(), acceptLossRoute, &AcceptLossRequest{Incarnation: incarnation}, response)
+	if err == nil && IsLate(response.Lateness) {
+		return errors.New(node.Name + " has restarted since it reported its loss, and may have lost more")
+	}
+	return err
 }
