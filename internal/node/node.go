@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -40,8 +41,9 @@ type Node struct {
 	Mux  rpc.Mux
 	Meta *meta.Client
 
-	guard       *policy.Guard
-	incarnation uint64
+	guard        *policy.Guard
+	incarnation  uint64
+	emptiedUntil time.Duration
 	// jobs run for the node's life. One that returns an error ends the node.
 	jobs []func(context.Context) error
 	// disk, slow and reporters add what a role has to say about itself.
@@ -93,7 +95,7 @@ func (n *Node) describe() *roster.Node {
 	c := n.Config
 	return &roster.Node{
 		Id: c.ID, Name: c.Name, Serial: c.Serial, RevivedAt: c.RevivedAt, Role: string(c.Role), Rack: c.Rack, Address: c.Address,
-		HttpListen: c.HTTPListen, Incarnation: n.incarnation, Disk: n.disk(), Slow: n.slow(),
+		HttpListen: c.HTTPListen, Incarnation: n.incarnation, Disk: n.disk(), Slow: n.slow(), Emptied: n.Runtime.Elapsed() < n.emptiedUntil,
 	}
 }
 

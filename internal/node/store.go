@@ -11,6 +11,7 @@ import (
 // NewStore assembles a store.
 func NewStore(w World, slabs disk.Dir) (*Node, error) {
 	n := newNode(w)
+	n.noteEmptied(slabs)
 	server, err := store.Open(w.Runtime, slabs, n.Network, w.Logger)
 	if err != nil {
 		return nil, err

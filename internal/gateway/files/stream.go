@@ -73,7 +73,9 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 		for i := range slabWriters {
 			err = cmp.Or(err, slabWriters[(turn+i)%len(slabWriters)].collect(b))
 		}
-		b.hash = hash.Sum64()
+		if b.hash = hash.Sum64(); err == nil {
+			err = in.restoreCopies(ctx, &slabWriters[0], b)
+		}
 	}()
 
 	for total := int64(0); ; turn++ {

@@ -3,9 +3,11 @@ package inspect
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // Problem is something that keeps a cluster from being healthy.
@@ -133,8 +135,13 @@ func (o observation) slabProblems() (problems []Problem) {
 			`Was more than one meta disk rolled back? "quarry fsck" counts the loss. Replace or delete the files that cannot be read.`})
 	}
 	if unreadable > 0 {
+		advice := "Bring back the stores that are down, with their disks."
+		if emptied := placement.Emptied(o.roster); len(emptied) > 0 {
+			advice += " These started on empty folders, so check that their disks are mounted: " + strings.Join(emptied, ", ") +
+				". Keep those folders until the cluster is healthy, as they hold what was written meanwhile."
+		}
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs have no copy within reach, or too few fragments.", unreadable),
-			"Reads that need them fail.", "Bring back the stores that are down, with their disks."})
+			"Reads that need them fail.", advice})
 	}
 	if underReplicated > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", underReplicated),

@@ -132,7 +132,10 @@ func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
 	if slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING || !p.round.Gives(held.Store, slab.Id, slab.Length) {
 		return ""
 	}
-	takes := func(store string) bool { return p.round.Takes(store, slab.Id, slab.Length) }
+	takes := func(store string) bool {
+		exposes := !p.roster.Node(held.Store).GetEmptied() && placement.RestsOnEmptied(p.roster, slab.Code, append(keptBeside(slab, held), store))
+		return !exposes && p.round.Takes(store, slab.Id, slab.Length)
+	}
 	// A rack may take as many as toSpread would leave there, or a large one never got its share of the stripes.
 	return p.target(slab, held, takes, max(p.inRackOf(held.Store, slab, held), (len(slab.Copies)-1)/max(p.racks, 1)))
 }

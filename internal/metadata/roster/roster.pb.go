@@ -619,7 +619,9 @@ type Node struct {
 	Serial    uint64 `protobuf:"varint,20,opt,name=serial,proto3" json:"serial,omitempty"`
 	RevivedAt int64  `protobuf:"varint,21,opt,name=revived_at,json=revivedAt,proto3" json:"revived_at,omitempty"`
 	// Only an old copy of the authority needs this, to learn where the node serves.
-	HttpListen    string `protobuf:"bytes,22,opt,name=http_listen,json=httpListen,proto3" json:"http_listen,omitempty"`
+	HttpListen string `protobuf:"bytes,22,opt,name=http_listen,json=httpListen,proto3" json:"http_listen,omitempty"`
+	// A store that has run before, and started on an empty folder within the last hour. Its real disk may yet come back.
+	Emptied       bool `protobuf:"varint,60,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +745,13 @@ func (x *Node) GetHttpListen() string {
 		return x.HttpListen
 	}
 	return ""
+}
+
+func (x *Node) GetEmptied() bool {
+	if x != nil {
+		return x.Emptied
+	}
+	return false
 }
 
 // Key holds no secret. Gateways derive that from the id.
@@ -1717,7 +1726,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\tImbalance\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xd6\x02\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xf0\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1735,7 +1744,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
 	"revived_at\x18\x15 \x01(\x03R\trevivedAt\x12\x1f\n" +
 	"\vhttp_listen\x18\x16 \x01(\tR\n" +
-	"httpListen\"\x8e\x01\n" +
+	"httpListen\x12\x18\n" +
+	"\aemptied\x18< \x01(\bR\aemptied\"\x8e\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
@@ -75,6 +76,9 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		stores, err := w.pickStores(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if w.kind == catalog.SlabKind_SLAB_KIND_PACK {
+			stores = c.picker.Anchor(w.code, stores)
 		}
 		if stores == nil || !w.mayAdd(stores) {
 			continue

@@ -75,10 +75,11 @@ func (w *SlabWriter) excludedShards() (shards []uint32) {
 	return shards
 }
 
-// Written is a chunk that is durable on all of its slab's stores.
+// Written is a chunk that was durable on all of its slab's stores at one time.
 type Written struct {
 	*catalog.NewChunk
 	slab *openSlab
+	at   time.Duration
 }
 
 // Release says that no further commit will name the chunk. It must be called
@@ -116,7 +117,7 @@ func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pa
 	}
 	written := make([]Written, len(payloads))
 	for i, chunk := range finished.chunks {
-		written[i] = Written{chunk, w.current}
+		written[i] = Written{chunk, w.current, c.rt.Elapsed()}
 		w.current.length = chunk.End
 	}
 	w.current.chunks += len(written)

@@ -1,0 +1,56 @@
+package files
+
+import (
+	"context"
+	"fmt"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/storage/chunks"
+)
+
+const (
+	// rewritesPerCheck keeps a store that was away for a moment from costing all that it holds of a body.
+	rewritesPerCheck = 64
+	// mostRewrites is how often each chunk may be written again, on average.
+	mostRewrites = 3
+)
+
+// restoreCopies comes between the end of a long body and its commit. The body may have taken
+// hours, so it writes those chunks again that have lost a copy meanwhile.
+func (in *chunker) restoreCopies(ctx context.Context, w *streamWriter, b *body) error {
+	for left := mostRewrites * len(b.written); ; {
+		lacking := in.chunks.Lacking(ctx, b.written)
+		if len(lacking) == 0 {
+			return nil
+		}
+		if left <= 0 {
+			return fmt.Errorf("%w: the body keeps losing copies", chunks.ErrUnavailable)
+		}
+		w.Close() // Its slab may be one of those.
+		for _, i := range lacking[:min(len(lacking), rewritesPerCheck)] {
+			if err := in.rewrite(ctx, w, &b.written[i]); err != nil {
+				return err
+			}
+			left--
+		}
+	}
+}
+
+func (in *chunker) rewrite(ctx context.Context, w *streamWriter, old *chunks.Written) error {
+	permit, err := in.draining.Acquire(ctx, flowKeyOf(ctx), 1)
+	if err != nil {
+		return err
+	}
+	buffer := in.newBufferedChunk(permit.Release)
+	defer buffer.release()
+	data := buffer.data[:old.Chunk.Length]
+	if err := in.chunks.Read(ctx, []chunks.Part{{Extent: &entry.Extent{Chunk: old.Chunk, Length: old.Chunk.Length}, Into: data}}); err != nil {
+		return fmt.Errorf("%w: a part of the body was lost while the rest was arriving: %s", chunks.ErrUnavailable, err.Error())
+	}
+	written, err := w.write(ctx, data)
+	if err == nil {
+		old.Release()
+		*old = written[0]
+	}
+	return err
+}

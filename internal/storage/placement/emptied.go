@@ -1,0 +1,52 @@
+package placement
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// Stores that start on empty folders may only lack their mounts, and those folders all go at once when the disks
+// come back. So data that was safe elsewhere is not repacked or rebalanced into depending on such stores alone.
+
+// RestsOnEmptied reports whether a slab on these stores would be lost with the folders of the emptied ones.
+func RestsOnEmptied(current *roster.Roster, code entry.Code, stores []string) bool {
+	emptied := 0
+	for _, name := range stores {
+		if current.Node(name).GetEmptied() {
+			emptied++
+		}
+	}
+	return emptied > code.FailuresTolerated()
+}
+
+// Anchor swaps emptied stores of a new slab for others, so that it does not rest on them. It
+// returns them as they are if there are too few others, as a repack must not wait for an hour.
+func (p *Picker) Anchor(code entry.Code, stores []string) []string {
+	current := p.roster()
+	if !RestsOnEmptied(current, code, stores) {
+		return stores
+	}
+	for _, able := range []func(*roster.Node) bool{p.responsive, (*roster.Node).Serving} {
+		anchors := p.pick(code, code.Needed(), nil, func(n *roster.Node) bool { return able(n) && n.TakesCopies() && !n.Emptied })
+		if anchors == nil {
+			continue
+		}
+		if rest := p.pick(code, code.FailuresTolerated(), anchors, func(n *roster.Node) bool { return slices.Contains(stores, n.Name) }); rest != nil {
+			return append(anchors, rest...)
+		}
+	}
+	return stores
+}
+
+// Emptied returns the names of the stores that have lately started on empty folders.
+func Emptied(current *roster.Roster) (names []string) {
+	for _, n := range current.WithRole(config.Store) {
+		if n.Emptied {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
