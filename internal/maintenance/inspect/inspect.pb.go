@@ -345,7 +345,9 @@ type GroupReport struct {
 	// The replica has not been confirmed since its node started. Its leader may not know that yet.
 	Unconfirmed bool `protobuf:"varint,35,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The replica has been waiting for its disk for several seconds.
-	Stalled       bool `protobuf:"varint,45,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,45,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Set by the leader: the members for which the log grows too quickly to catch up from a snapshot.
+	Outrun        []uint64 `protobuf:"varint,46,rep,packed,name=outrun,proto3" json:"outrun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +515,13 @@ func (x *GroupReport) GetStalled() bool {
 	return false
 }
 
+func (x *GroupReport) GetOutrun() []uint64 {
+	if x != nil {
+		return x.Outrun
+	}
+	return nil
+}
+
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -604,7 +613,7 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xaa\x05\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xc2\x05\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -627,7 +636,8 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\x0fobjecting_store\x18! \x01(\tR\x0eobjectingStore\x12\x18\n" +
 	"\afounded\x18\" \x01(\bR\afounded\x12 \n" +
 	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12\x18\n" +
-	"\astalled\x18- \x01(\bR\astalled\"X\n" +
+	"\astalled\x18- \x01(\bR\astalled\x12\x16\n" +
+	"\x06outrun\x18. \x03(\x04R\x06outrun\"X\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

@@ -30,13 +30,16 @@ func (o observation) problems() []Problem {
 	leaders := Leaders(o.reports)
 	for i, node := range o.roster.Nodes {
 		report := o.reports[i]
-		behind := 0
+		behind, outrun := 0, 0
 		for group, leader := range leaders {
 			// For a moment after a quick restart, a leader still goes by what the node's last incarnation said.
 			// So the node must say so too. On an empty disk, it may have no replica yet.
 			confirmed := slices.ContainsFunc(report.GetGroups(), func(own *GroupReport) bool { return own.Group == group && !own.Unconfirmed })
 			if slices.Contains(leader.Voters, node.Id) && (!confirmed || !slices.Contains(leader.CaughtUp, node.Id)) {
 				behind++
+			}
+			if slices.Contains(leader.Outrun, node.Id) {
+				outrun++
 			}
 		}
 		switch {
@@ -65,6 +68,9 @@ func (o observation) problems() []Problem {
 		case leaders[roster.RootGroup] != nil && (node.Down || node.Incarnation != report.Incarnation):
 			problems = append(problems, Problem{node.Name + " has not yet reported to the root group.",
 				"It tries every second.", "If this lasts, check that it can reach the meta nodes."})
+		case outrun > 0:
+			problems = append(problems, Problem{fmt.Sprintf("%s cannot catch up in %d groups: while it takes a snapshot, they write more than their leaders can keep for it.", node.Name, outrun),
+				"It is sent one snapshot after another.", "Lower the load until it has caught up, and check its disk and network. Stop no other meta node meanwhile."})
 		case behind > 0:
 			problems = append(problems, Problem{fmt.Sprintf("%s is behind in %d groups.", node.Name, behind),
 				"It is catching up, and counts for less in a quorum until it has.", "Stop no other meta node meanwhile."})

@@ -40,6 +40,7 @@ func TestEachTroubleIsNamedOnce(t *testing.T) {
 		"a quick restart":  {func(o observation) { o.reports[1].Groups[1].Unconfirmed = true }, []string{"meta-2 is behind in 1 groups"}},
 		"an empty disk":    {func(o observation) { o.reports[1].Groups = o.reports[1].Groups[:1] }, []string{"meta-2 is behind in 1 groups"}},
 		"a hung disk":      {func(o observation) { o.reports[1].Groups[1].Stalled = true }, []string{"meta-2 has been waiting for its disk"}},
+		"futile snapshots": {func(o observation) { o.reports[0].Groups[1].Outrun = []uint64{2} }, []string{"meta-2 cannot catch up in 1 groups"}},
 		"a shard waits":    {func(o observation) { o.reports[0].Groups[1].Waiting = "for meta-2" }, []string{"for meta-2"}},
 		"a full store":     {func(o observation) { o.roster.Nodes[2].Disk = roster.Disk_DISK_FULL }, []string{"store-1 is full"}},
 		"a leader changed": {handOver, nil},

@@ -49,7 +49,9 @@ func (l *leadership) takeAnswer(from uint64, m *Message, unknownIncarnation bool
 	case m.Reject:
 		l.step(toRaftMessage(from, l.self, m))
 	case m.Index > 0: // Zero answers a message of an earlier term, and acknowledges nothing.
-		f.appended = max(f.appended, m.Index)
+		if f.appended = max(f.appended, m.Index); f.appended >= l.known.commit {
+			f.catchUp = catchUp{}
+		}
 		l.showAppended(from, f, min(f.appended, l.appendLimit(f)))
 	}
 	l.release()

@@ -34,7 +34,7 @@ type cluster struct {
 	// delayed holds, by the addresses of a link, what is kept back on it.
 	delayed map[[2]string][]func()
 
-	segmentBytes int64
+	segmentBytes, catchUpBytes int64
 	// overhear, if set, sees each envelope that is sent, and says whether it is lost.
 	overhear func(to string, e *raftgroup.Envelope) (lost bool)
 	// beforeApply, if set, runs once, in the next machine that applies a command.
@@ -148,7 +148,7 @@ func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config
 		ID: n.id, Runtime: n.process, Network: tapped{c.network.From(n.process, address(n.id)), c, address(n.id)},
 		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Logger: slog.New(slog.DiscardHandler),
 		Address: address, Name: address, Founding: founding, MayVote: n.mayVote, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
-		AskWitnesses: noWitnessObjects,
+		AskWitnesses: noWitnessObjects, CatchUpBytes: c.catchUpBytes,
 		NewMachine: func(group uint32, state kv.Reader) raftgroup.Machine {
 			if group == theGroup {
 				n.machines++

@@ -87,11 +87,15 @@ type Config struct {
 	// RetainBytes is how much of the log each group keeps in memory beyond
 	// that, to spare a lagging follower a snapshot. Zero means 8 MiB.
 	RetainBytes int64
+	// CatchUpBytes is how much more all groups together keep, for followers
+	// that are catching up from a snapshot. Zero means 2 GiB.
+	CatchUpBytes int64
 }
 
 const (
 	defaultSegmentBytes = 64 << 20
 	defaultRetainBytes  = 8 << 20
+	defaultCatchUpBytes = 2 << 30
 
 	// MaxCommandBytes bounds one command.
 	MaxCommandBytes = 16 << 20

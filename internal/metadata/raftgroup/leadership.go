@@ -39,6 +39,7 @@ type follower struct {
 	voteless, unknownIncarnation bool
 	// slow is set if its disk has lately kept it waiting.
 	slow bool
+	catchUp
 	// appended and read are what it has acknowledged; the shown ones are as
 	// much of that as the library has been told.
 	appended, appendedShown uint64

@@ -19,6 +19,7 @@ func Open(config Config) (*Host, error) {
 	}
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
+	config.CatchUpBytes = cmp.Or(config.CatchUpBytes, defaultCatchUpBytes)
 	if config.CheckCommand == nil {
 		config.CheckCommand = func(uint32, []byte) error { return nil }
 	}

@@ -101,6 +101,14 @@ func (l *replicaLog) checkpoint(group uint32, flushed uint64) *Record {
 	}
 }
 
+// bytesBetween returns what the entries after one index and up to another cost, as far as the log has them.
+func (l *replicaLog) bytesBetween(after, upTo uint64) (bytes int64) {
+	for index := max(after, l.baseIndex); index < min(upTo, l.lastIndex()); index++ {
+		bytes += entryOverheadBytes + int64(len(l.entries[index-l.baseIndex].data))
+	}
+	return bytes
+}
+
 // compact forgets the entries up to flushed, but for the last retainBytes of them.
 func (l *replicaLog) compact(flushed uint64, retainBytes int64) {
 	index := min(max(flushed, l.baseIndex), l.lastIndex())
@@ -108,6 +116,9 @@ func (l *replicaLog) compact(flushed uint64, retainBytes int64) {
 		if retainBytes -= entryOverheadBytes + int64(len(l.entries[index-l.baseIndex-1].data)); retainBytes < 0 {
 			break
 		}
+	}
+	if index == l.baseIndex {
+		return
 	}
 	l.baseTerm, _ = l.termAt(index)
 	l.baseIndex, l.entries = index, slices.Clone(l.entries[index-l.baseIndex:])

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/kv"
@@ -20,19 +21,9 @@ const (
 	pageTimeout = 10 * time.Second
 	// resendPause spaces out snapshots that fail.
 	resendPause = 500 * time.Millisecond
-	// retainWhileSending multiplies the log that is kept while a snapshot is on
-	// its way, since the follower will need all that came after it.
-	retainWhileSending = 16
 )
 
-var errTermOver = errors.New("the sender's term is over")
-
-func (g *group) retainBytes() int64 {
-	if len(g.sendingTo) > 0 {
-		return retainWhileSending * g.host.config.RetainBytes
-	}
-	return g.host.config.RetainBytes
-}
+var errNotNeeded = errors.New("the sender's term is over, or the follower has caught up")
 
 func (g *group) startSending(to uint64) {
 	if g.sendingTo[to] {
@@ -65,15 +56,15 @@ func (h *Host) sendSnapshot(ctx context.Context, to uint64, page *Page) error {
 	}
 	defer turn.Release()
 	if !h.awaitWriteBack(h.group(page.Group), task.Forever) {
-		return errTermOver
+		return errNotNeeded
 	}
 	snapshot := h.config.Store.NewSnapshot()
 	defer snapshot.Close()
 	state := readState(snapshot, page.Group)
 	from, end := slotPrefix(page.Group, state.Slot), slotPrefix(page.Group, state.Slot+1)
 	for ; from != nil; page.Number++ {
-		if !h.leadsIn(page.Group, page.Term) {
-			return errTermOver
+		if !h.needsSnapshot(to, page) {
+			return errNotNeeded
 		}
 		if page.Pairs, from = readPairs(snapshot, from, end); from == nil {
 			page.State = state
@@ -81,14 +72,23 @@ func (h *Host) sendSnapshot(ctx context.Context, to uint64, page *Page) error {
 		if err := h.sendPage(ctx, to, page); err != nil {
 			return err
 		}
+		if page.Number == 0 {
+			h.keepLogFor(to, page, state.Index)
+		}
 	}
 	return nil
 }
 
-func (h *Host) leadsIn(group uint32, term uint64) (leads bool) {
-	g := h.group(group)
-	g.do(func() { leads = g.leadsIn(term) })
-	return leads
+// needsSnapshot reports whether a transfer should go on. The library may have asked for it
+// while the follower was still installing the one before.
+func (h *Host) needsSnapshot(to uint64, page *Page) (needs bool) {
+	g := h.group(page.Group)
+	g.do(func() {
+		g.node.WithProgress(func(node uint64, _ raft.ProgressType, progress tracker.Progress) {
+			needs = needs || node == to && g.leadsIn(page.Term) && progress.State == tracker.StateSnapshot
+		})
+	})
+	return needs
 }
 
 // readPairs returns a page's worth, and the key to go on from if there is more.

@@ -16,6 +16,9 @@ type GroupStatus struct {
 	CaughtUp []uint64
 	// FitToLead are those of them whose disks have not been slow lately.
 	FitToLead []uint64
+	// Outrun is set on the leader: the members whose last snapshot was in vain,
+	// because the log grew by more than could be kept for them.
+	Outrun []uint64
 	// Stalled is set while the replica has been waiting for its disk for several seconds.
 	Stalled bool
 	// Waiting tells an operator why the group cannot elect or commit. It is
@@ -52,7 +55,7 @@ func (g *group) status() GroupStatus {
 		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, RecoveryState: g.recoveryState,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
 		CaughtUp: g.lead.caughtUp(), TimeUnknown: g.established() && g.lead.timeUnknown, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
-		FitToLead: g.lead.fitToLead(), Stalled: g.waitsForDisk(stalledTicks, hungTicks),
+		FitToLead: g.lead.fitToLead(), Outrun: g.outrun(), Stalled: g.waitsForDisk(stalledTicks, hungTicks),
 		Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
 }

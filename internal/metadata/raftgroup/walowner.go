@@ -55,11 +55,13 @@ func (o *walOwner) Durable(writes []write) {
 
 // Checkpoint returns what the flushed store lacks, and forgets the entries before that.
 func (o *walOwner) Checkpoint() wal.Payload {
-	checkpoint := &Frame{}
+	checkpoint, spareBytes := &Frame{}, o.host.config.CatchUpBytes
 	for _, g := range o.host.allGroups() {
 		g.mu.Lock()
 		checkpoint.Records = append(checkpoint.Records, g.log.checkpoint(g.id, g.flushed))
-		g.log.compact(g.flushed, g.retainBytes())
+		retain, spent := g.retainBytes(spareBytes)
+		g.log.compact(g.flushed, retain)
+		spareBytes -= spent
 		g.mu.Unlock()
 	}
 	return checkpoint

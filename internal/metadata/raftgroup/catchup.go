@@ -1,0 +1,56 @@
+package raftgroup
+
+// A follower that is sent a snapshot needs all entries that come after it. Those pile up while the snapshot
+// travels and is installed, and if the leader dropped them it would send another snapshot, without end.
+// So it keeps them until the follower has caught up, as far as the host's Config.CatchUpBytes allow.
+
+// retainWhileSending multiplies the log that is kept until a follower has taken the first page of its snapshot.
+const retainWhileSending = 16
+
+// catchUp is how a follower is getting on after a snapshot. It is zero once the follower has caught up.
+type catchUp struct {
+	snapshotIndex uint64
+	// outrun is set if the log that it needed was too large to keep.
+	outrun bool
+}
+
+func (h *Host) keepLogFor(to uint64, page *Page, snapshotIndex uint64) {
+	g := h.group(page.Group)
+	g.do(func() {
+		if g.leadsIn(page.Term) && g.lead.followers[to] != nil {
+			g.lead.followers[to].snapshotIndex = snapshotIndex
+		}
+	})
+}
+
+// retainBytes returns how much of the flushed log to keep, and how much of that comes out of spareBytes.
+func (g *group) retainBytes(spareBytes int64) (retain, spent int64) {
+	if retain = g.host.config.RetainBytes; len(g.sendingTo) > 0 {
+		retain *= retainWhileSending
+	}
+	if g.lead == nil {
+		return retain, 0
+	}
+	for _, f := range g.lead.followers {
+		if f.snapshotIndex == 0 || g.ticks-f.heardTick > abandonTicks {
+			continue
+		}
+		if needed := g.log.bytesBetween(max(f.snapshotIndex, f.appended), g.flushed) - retain; needed > spareBytes {
+			f.catchUp = catchUp{outrun: true}
+		} else {
+			f.outrun = f.outrun && f.appended < f.snapshotIndex // Past a snapshot, with its log kept, it is on its way.
+			spent = max(spent, needed)
+		}
+	}
+	return retain + spent, spent
+}
+
+// outrun returns GroupStatus.Outrun.
+func (g *group) outrun() (nodes []uint64) {
+	for _, node := range g.known.members.all() {
+		if g.lead != nil && g.lead.followers[node].outrun {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,31 @@
+package raftgroup_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestALeaderNamesAFollowerForWhichItCannotKeepEnoughLog(t *testing.T) {
+	if _, err := playSeed(1, 3, func(c *cluster) {
+		c.catchUpBytes = 1 << 10
+		for _, n := range c.nodes {
+			c.crash(n)
+			c.start(n)
+		}
+		leader := c.settle(c.nodes...)
+		c.save(leader, 64, 256<<10)
+		follower := c.without(leader)[0]
+		c.network.Conditions.ShortestDelay, c.network.Conditions.LongestDelay = 5*time.Millisecond, 10*time.Millisecond
+		c.crash(follower)
+		c.wipe(follower)
+		c.start(follower)
+		c.until("the leader to say so", func() bool {
+			_, _ = c.propose(leader, 64<<10)
+			return slices.Contains(leader.status().Outrun, follower.id)
+		})
+		c.check(len(c.settle(c.nodes...).status().Outrun) == 0, "it still says so without the load")
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
