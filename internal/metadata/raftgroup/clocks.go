@@ -26,15 +26,32 @@ const (
 // A node that has just started may hear only two clocks that disagree. So leaders
 // pass on the time that they stamp, and every node carries that on by itself.
 type clocks struct {
-	self uint64
-	rt   task.Runtime
+	self, boot uint64
+	rt         task.Runtime
 
 	mu    sync.Mutex
-	peers map[uint64]reading
+	peers map[uint64]*peerClock
+	// stoodStill is how much the local monotonic clock has missed (see suspension.go). The local times below include it.
+	stoodStill time.Duration
+	// doubtSince is what that clock showed when a peer found it behind, or zero once that is settled.
+	doubtSince time.Duration
+	// jumpedAt is when some clock was last seen to jump ahead.
+	jumpedAt       time.Duration
+	ownOffsetNanos int64
 	// agreed is the time that this node last told, or was told by a leader.
 	agreed reading
 	// passOnUntil is how long after telling the time itself this node passes it on.
 	passOnUntil time.Duration
+}
+
+// peerClock is what is known of one peer's clocks.
+type peerClock struct {
+	reading
+	roundTrip
+	// This node has been sending it envelopes from askedSince to askedAt, without an answer or a long pause.
+	askedSince, askedAt time.Duration
+	// settingNanos is its wall clock less its monotonic one. It changes only when the former is set.
+	settingNanos int64
 }
 
 // reading is a clock as an offset to the local one that never jumps.
@@ -60,30 +77,67 @@ func (r reading) after(unixNanos int64, elapsed time.Duration) reading {
 }
 
 func newClocks(self uint64, rt task.Runtime) *clocks {
-	return &clocks{self: self, rt: rt, peers: map[uint64]reading{}}
+	return &clocks{self: self, boot: rt.Random() | 1, rt: rt, peers: map[uint64]*peerClock{}}
 }
 
 // sign writes this node's times on an envelope, for its peer to hear.
-func (c *clocks) sign(e *Envelope) {
+func (c *clocks) sign(e *Envelope, to uint64) {
+	// In this order, a pause between the two is like a delay on the way.
 	e.ClockUnixNanos = c.rt.Now().UnixNano()
-	elapsed := c.rt.Elapsed()
+	e.ElapsedNanos, e.Boot = int64(c.rt.Elapsed()), c.boot
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if elapsed < c.passOnUntil {
+	elapsed := time.Duration(e.ElapsedNanos) + c.stoodStill
+	if elapsed < c.passOnUntil && c.doubtSince == 0 {
 		e.AgreedUnixNanos = int64(elapsed) + c.agreed.offsetNanos
+	}
+	if p := c.peers[to]; p != nil {
+		e.EchoBoot, e.EchoElapsedNanos, e.EchoHeardNanos = p.boot, int64(p.sent), int64(p.arrived)
+		if p.askedAt <= p.heardAt || elapsed-p.askedAt > clockMemory {
+			p.askedSince = elapsed
+		}
+		p.askedAt = elapsed
 	}
 }
 
 func (c *clocks) hear(e *Envelope) {
-	elapsed := c.rt.Elapsed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if r := c.peers[e.From]; r.known || len(c.peers) < maxPeers {
-		c.peers[e.From] = r.after(e.ClockUnixNanos, elapsed)
+	monotonic := c.rt.Elapsed()
+	p := c.peers[e.From]
+	switch {
+	case p == nil && len(c.peers) >= maxPeers:
+		return
+	case p == nil || p.boot != e.Boot:
+		p = &peerClock{}
+		c.peers[e.From] = p
+	case time.Duration(e.ElapsedNanos) < p.sent: // It was overtaken.
+		return
+	}
+	if c.compareMonotonic(&p.roundTrip, e, monotonic); c.inDoubt(monotonic) {
+		return
+	}
+	elapsed, before, setting := monotonic+c.stoodStill, p.reading, e.ClockUnixNanos-e.ElapsedNanos
+	p.offsetNanos -= max(p.settingNanos-setting, 0) // A clock that was set back has not just been slow to arrive.
+	p.reading, p.settingNanos = p.after(e.ClockUnixNanos, elapsed), setting
+	if !before.known || time.Duration(p.offsetNanos-before.offsetNanos) > clockTolerance {
+		c.jumpedAt = elapsed
 	}
 	if e.AgreedUnixNanos != 0 {
 		c.agreed = c.agreed.after(e.AgreedUnixNanos, elapsed)
 	}
+}
+
+// timeOf returns a peer's time. Its clock may have been corrected since it was heard, and two clocks that
+// were ahead in turn must not pass for a majority. So after a long silence, or another clock's jump, it
+// takes the time no further than was agreed, until the peer has been heard again or is evidently down.
+func (c *clocks) timeOf(p *peerClock, elapsed time.Duration) int64 {
+	current := p.heardAt >= c.jumpedAt && elapsed-p.heardAt <= clockMemory
+	down := p.askedAt > p.heardAt && p.askedAt-p.askedSince > clockMemory && elapsed-p.askedAt <= clockMemory
+	if current || down || !c.agreed.known {
+		return int64(elapsed) + p.offsetNanos
+	}
+	return int64(elapsed) + min(p.offsetNanos, c.agreed.offsetNanos)
 }
 
 // tell returns the time by the voters' clocks, in Unix nanoseconds: the latest that a
@@ -94,11 +148,19 @@ func (c *clocks) tell(voters []uint64) (now, latest int64) {
 	times := make([]int64, 0, 8)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.inDoubt(elapsed) {
+		return 0, math.MaxInt64
+	}
+	elapsed += c.stoodStill
+	if time.Duration(own-int64(elapsed)-c.ownOffsetNanos) > clockTolerance {
+		c.jumpedAt = elapsed
+	}
+	c.ownOffsetNanos = own - int64(elapsed)
 	for _, node := range voters {
 		if node == c.self {
 			times = append(times, own)
-		} else if r := c.peers[node]; r.known {
-			times = append(times, int64(elapsed)+r.offsetNanos)
+		} else if p := c.peers[node]; p != nil && p.known {
+			times = append(times, c.timeOf(p, elapsed))
 		}
 	}
 	majority := len(voters)/2 + 1

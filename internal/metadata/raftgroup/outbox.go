@@ -88,7 +88,7 @@ func (o *outbox) send(p peerBatch) {
 		return
 	}
 	envelope := &Envelope{From: o.config.ID, Messages: p.messages}
-	o.clocks.sign(envelope)
+	o.clocks.sign(envelope, p.to)
 	// An envelope that is refused is one more that was lost.
 	_ = o.config.Network.Send(address, rpc.Route{Name: envelopeRoute, Class: rpc.Small}, envelope)
 }

@@ -29,8 +29,15 @@ type Envelope struct {
 	Messages       []*Message             `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
 	// The time by a majority of clocks, if the sender leads a group and can tell.
 	AgreedUnixNanos int64 `protobuf:"fixed64,4,opt,name=agreed_unix_nanos,json=agreedUnixNanos,proto3" json:"agreed_unix_nanos,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's monotonic clock, and a random number for the start from which that counts.
+	ElapsedNanos int64  `protobuf:"varint,5,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
+	Boot         uint64 `protobuf:"fixed64,6,opt,name=boot,proto3" json:"boot,omitempty"`
+	// The same two from the last envelope that came the other way, and the sender's monotonic clock when it came.
+	EchoElapsedNanos int64  `protobuf:"varint,7,opt,name=echo_elapsed_nanos,json=echoElapsedNanos,proto3" json:"echo_elapsed_nanos,omitempty"`
+	EchoBoot         uint64 `protobuf:"fixed64,8,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"`
+	EchoHeardNanos   int64  `protobuf:"varint,9,opt,name=echo_heard_nanos,json=echoHeardNanos,proto3" json:"echo_heard_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -87,6 +94,41 @@ func (x *Envelope) GetMessages() []*Message {
 func (x *Envelope) GetAgreedUnixNanos() int64 {
 	if x != nil {
 		return x.AgreedUnixNanos
+	}
+	return 0
+}
+
+func (x *Envelope) GetElapsedNanos() int64 {
+	if x != nil {
+		return x.ElapsedNanos
+	}
+	return 0
+}
+
+func (x *Envelope) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Envelope) GetEchoElapsedNanos() int64 {
+	if x != nil {
+		return x.EchoElapsedNanos
+	}
+	return 0
+}
+
+func (x *Envelope) GetEchoBoot() uint64 {
+	if x != nil {
+		return x.EchoBoot
+	}
+	return 0
+}
+
+func (x *Envelope) GetEchoHeardNanos() int64 {
+	if x != nil {
+		return x.EchoHeardNanos
 	}
 	return 0
 }
@@ -1014,12 +1056,17 @@ var File_internal_metadata_raftgroup_raftgroup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\xab\x01\n" +
+	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\xd9\x02\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
 	"\bmessages\x18\x03 \x03(\v2\x19.quarry.raftgroup.MessageR\bmessages\x12*\n" +
-	"\x11agreed_unix_nanos\x18\x04 \x01(\x10R\x0fagreedUnixNanos\"\x92\x04\n" +
+	"\x11agreed_unix_nanos\x18\x04 \x01(\x10R\x0fagreedUnixNanos\x12#\n" +
+	"\relapsed_nanos\x18\x05 \x01(\x03R\felapsedNanos\x12\x12\n" +
+	"\x04boot\x18\x06 \x01(\x06R\x04boot\x12,\n" +
+	"\x12echo_elapsed_nanos\x18\a \x01(\x03R\x10echoElapsedNanos\x12\x1b\n" +
+	"\techo_boot\x18\b \x01(\x06R\bechoBoot\x12(\n" +
+	"\x10echo_heard_nanos\x18\t \x01(\x03R\x0eechoHeardNanos\"\x92\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +

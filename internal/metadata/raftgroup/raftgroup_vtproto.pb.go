@@ -28,6 +28,11 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.From = m.From
 	r.ClockUnixNanos = m.ClockUnixNanos
 	r.AgreedUnixNanos = m.AgreedUnixNanos
+	r.ElapsedNanos = m.ElapsedNanos
+	r.Boot = m.Boot
+	r.EchoElapsedNanos = m.EchoElapsedNanos
+	r.EchoBoot = m.EchoBoot
+	r.EchoHeardNanos = m.EchoHeardNanos
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -375,6 +380,21 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		}
 	}
 	if this.AgreedUnixNanos != that.AgreedUnixNanos {
+		return false
+	}
+	if this.ElapsedNanos != that.ElapsedNanos {
+		return false
+	}
+	if this.Boot != that.Boot {
+		return false
+	}
+	if this.EchoElapsedNanos != that.EchoElapsedNanos {
+		return false
+	}
+	if this.EchoBoot != that.EchoBoot {
+		return false
+	}
+	if this.EchoHeardNanos != that.EchoHeardNanos {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -861,6 +881,33 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoHeardNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoHeardNanos))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.EchoBoot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EchoBoot))
+		i--
+		dAtA[i] = 0x41
+	}
+	if m.EchoElapsedNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoElapsedNanos))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Boot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.ElapsedNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedNanos))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AgreedUnixNanos != 0 {
 		i -= 8
@@ -1742,6 +1789,21 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.AgreedUnixNanos != 0 {
 		n += 9
 	}
+	if m.ElapsedNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedNanos))
+	}
+	if m.Boot != 0 {
+		n += 9
+	}
+	if m.EchoElapsedNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoElapsedNanos))
+	}
+	if m.EchoBoot != 0 {
+		n += 9
+	}
+	if m.EchoHeardNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoHeardNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2171,6 +2233,83 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AgreedUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedNanos", wireType)
+			}
+			m.ElapsedNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+			}
+			m.Boot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoElapsedNanos", wireType)
+			}
+			m.EchoElapsedNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoElapsedNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoBoot", wireType)
+			}
+			m.EchoBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EchoBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoHeardNanos", wireType)
+			}
+			m.EchoHeardNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoHeardNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4297,6 +4436,83 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AgreedUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedNanos", wireType)
+			}
+			m.ElapsedNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+			}
+			m.Boot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoElapsedNanos", wireType)
+			}
+			m.EchoElapsedNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoElapsedNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoBoot", wireType)
+			}
+			m.EchoBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EchoBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoHeardNanos", wireType)
+			}
+			m.EchoHeardNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoHeardNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
