@@ -44,7 +44,7 @@ func (a *age) note(read tcp.Arrival) {
 
 // hidden reports whether the last read's bytes may be much older than they seem. The kernel
 // dates only the last bytes, and a client that gives up a TLS connection sends some as it does.
-func (a *age) hidden() bool { return a.secured && a.latest.PeerLeft && a.latest.Waited >= longWait }
+func (a *age) hidden() bool { return a.secured && a.latest.PeerLeft }
 
 // begin is called when the first bytes of a request have been read.
 func (a *age) begin() {
@@ -52,7 +52,7 @@ func (a *age) begin() {
 	defer a.mu.Unlock()
 	a.began, a.heldUp = a.latest.At.Add(-tcp.ArrivalError), 0
 	if a.hidden() {
-		a.began = earlier(a.began.Add(-longWait), a.latest.After)
+		a.began = earlier(a.began, a.latest.After)
 	}
 	a.floor = later(a.floor, a.began)
 }
@@ -69,7 +69,8 @@ func (a *age) Ages() (first, last time.Duration) {
 	defer a.mu.Unlock()
 	sent := a.latest.At.Add(-a.heldUp)
 	if a.hidden() {
-		sent = sent.Add(-longWait)
+		// They are taken to be older than what its client has sent elsewhere since.
+		sent = earlier(sent, later(sent.Add(-longWait), a.latest.After))
 	}
 	return time.Since(a.began), time.Since(later(sent, a.floor))
 }

@@ -23,6 +23,12 @@ func TestARequestIsDatedByWhenItWasSent(t *testing.T) {
 		"behind the end of TLS": {
 			secured: true, reads: []tcp.Arrival{{At: ago(1), Waited: minute, After: ago(6), PeerLeft: true}}, first: 6 * minute, last: minute + longWait,
 		},
+		"just behind the end of TLS": {
+			secured: true, reads: []tcp.Arrival{{At: ago(0), Waited: time.Millisecond, After: ago(1), PeerLeft: true}}, first: minute, last: longWait,
+		},
+		"over TLS, by a sender that does not wait": {
+			secured: true, reads: []tcp.Arrival{{At: ago(1), Waited: minute, After: ago(1), PeerLeft: true}}, first: minute, last: minute,
+		},
 	} {
 		a := &age{secured: c.secured}
 		for i, read := range c.reads {
