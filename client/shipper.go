@@ -113,7 +113,7 @@ func (s *Shipper) lookUp(ctx context.Context, pending []*shipment) {
 			if p.Err = context.Cause(outage); p.Err != nil {
 				return nil
 			}
-			if p.Err = p.inspect(ctx); Temporary(p.Err) {
+			if p.Err = p.inspect(ctx, s.now()); Temporary(p.Err) {
 				return p.Err
 			}
 			p.finished = p.Err != nil
@@ -130,6 +130,8 @@ func (s *Shipper) send(ctx context.Context, pending []*shipment) {
 		if !p.finished && s.ready(p) {
 			options := append(slices.Clip(p.Options), WithIdempotencyKey(p.key))
 			sent, appends = append(sent, p), append(appends, Append{p.File, p.Data, options})
+		} else if p.Err == nil {
+			p.Err = errKeyTooOld // The look at its file is too old already.
 		}
 	}
 	began := s.now()
@@ -150,7 +152,6 @@ func (s *Shipper) conclude(p *shipment) {
 		return
 	}
 	delete(s.ends, name)
-	p.doubt.raised = p.doubt.raised || p.Repeated
 	p.Err, p.Repeated = p.doubt.qualify(p.Err), false
 }
 

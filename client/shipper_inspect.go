@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 )
 
 const searchBytes = 1 << 20
@@ -19,7 +20,7 @@ type fileEnd struct {
 func endOf(info Info) fileEnd { return fileEnd{info.FileID, info.Size, info.Version} }
 
 // inspect learns where the file ends, and whether an attempt without an answer can have landed.
-func (p *shipment) inspect(ctx context.Context) error {
+func (p *shipment) inspect(ctx context.Context, began time.Time) error {
 	info, readable, err := p.describe(ctx)
 	if err != nil {
 		return err
@@ -31,7 +32,9 @@ func (p *shipment) inspect(ctx context.Context) error {
 		}
 		p.Repeated = p.Repeated || possible
 	}
-	p.end, p.doubt = new(endOf(info)), doubt{}
+	if p.end = new(endOf(info)); p.doubt.raised {
+		p.doubt.since = began // An attempt may still land after this look, and its receipt is then no older.
+	}
 	return nil
 }
 
@@ -43,6 +46,8 @@ func (p *shipment) mayHaveLanded(ctx context.Context, now Info, readable bool) (
 		return false, nil
 	case before.id == "" || before.id != now.FileID || now.RewriteVersion > before.version:
 		return true, nil // The data may have left with another file, or with the old content.
+	case p.File.change("", "", p.Options).header.Get(encodingHeader) != "":
+		return now.Size > before.size, nil // The file gets other bytes than those that are sent.
 	case now.Size-before.size < int64(len(p.Data)):
 		return false, nil
 	case !readable:

@@ -430,6 +430,9 @@ From bbadd92 to 781df11, read by someone who made none of them. No limit, timing
 - Two cases of `TestAShipperOutlastsItsIdempotencyKeys` required that a Shipper take bytes in the file for its own, which is
   [shipper-takes-others-bytes-for-its-own](bugs/shipper-takes-others-bytes-for-its-own.md). They now require the exact content with the second copy, and `Repeated`.
 
+**Accepted** by someone who did not write the change. The old expectations were the bugs themselves. The batch test now checks more than before, and the Shipper's cases still
+check the exact content and offset. "Refused after silence" alone no longer checks the last refusal's code, but the new test does, for three codes.
+
 ## Tests that required a request with two meanings to be guessed
 
 - `TestRenameSourceIsFirstOfAllAKey` required the guess that is the cause of [rename-source-is-guessed](bugs/rename-source-is-guessed.md).

@@ -47,6 +47,16 @@ func (in *stoppableInput) finishingFor() time.Duration {
 	return -1
 }
 
+// endedByItself reports whether the input's end was reached, and no signal can have caused that.
+// A signal to a whole pipeline may end the producer a moment before it is noticed here.
+func (in *stoppableInput) endedByItself() bool {
+	if !in.exhausted || in.local {
+		return in.exhausted
+	}
+	time.Sleep(lastWords)
+	return in.finishedAt.Load() == nil
+}
+
 // abort ends the input at once.
 func (in *stoppableInput) abort() { in.aborted.Store(true) }
 

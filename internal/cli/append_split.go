@@ -37,10 +37,10 @@ func (s *stream) splitInto(prefix string) (err error) {
 	return s.run(split.take, split.finish)
 }
 
-// finish stores a last line without a newline only if the input itself ended there.
-// Otherwise its end is still to come, and the next append would be joined to its start.
+// finish stores a last line without a newline only if the input ended there, and not by a signal.
+// Otherwise it is half a line, and the next append would be joined to it.
 func (s *splitter) finish() {
-	if s.input.exhausted {
+	if len(s.unfinished) == 0 || s.input.endedByItself() {
 		s.send(s.unfinished)
 	} else {
 		s.losses.record(s.unfinished, failed(errHalfLine))

@@ -152,3 +152,16 @@ func TestASignalStoresNoHalfLineOfASplitStream(t *testing.T) {
 	cluster.File(t, folder+"alice").WantContent([]byte("paid 100\n"))
 	wantFile(t, unstored, "alice\tpaid 25")
 }
+
+// Ctrl-C and systemd signal the producer too. It dies in mid-line, which ends the input.
+func TestASignalToTheWholePipelineStoresNoHalfLine(t *testing.T) {
+	t.Parallel()
+	cluster, folder := shared.Get(t), rand.Text()+"/"
+	p := start(t, cluster.Dir, "append", "default/"+folder, "--split", "--json")
+	p.write("alice\tpaid 100\nalice\tpaid 25")
+	p.await("alice")
+	check(t, p.Process.Signal(syscall.SIGTERM))
+	check(t, p.stdin.Close())
+	p.exits(9, "not stored: line 2 ")
+	cluster.File(t, folder+"alice").WantContent([]byte("paid 100\n"))
+}

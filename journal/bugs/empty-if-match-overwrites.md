@@ -13,3 +13,5 @@
 **The same in the APIs.** An empty or malformed `If-None-Match` named no file, so it always held. The HTTP API also ignored a misspelt `If-` or `Quarry-` header,
 and any condition on a request that was not about a file. S3 ignored a copy's condition whose time was malformed. On a write, each now gets 400
 (`TestAMalformedConditionIsNotTakenForNone` in test/api and test/s3). A read still takes a malformed time or `If-None-Match` for none, as HTTP demands.
+
+**Review.** Its test fails without the fix, and the reproduction passes. Empty values for flags that have a default, such as `--anchor` and a rule's `--ttl`, and for `--bucket`, are refused by their own parsers.

@@ -11,3 +11,5 @@
 **Cost.** The API gains a header.
 
 **What remains.** A follower resumes by its name. If the file was renamed before the gap, it ends with `ErrNotFound` or `ErrChanged`, and gets no wrong byte.
+
+**Review.** Its test fails without the fix, and the reproduction passes. Every verb that changes existing bytes was checked to raise the rewrite version.

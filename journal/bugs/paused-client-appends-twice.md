@@ -12,3 +12,6 @@ have landed, and is repeated at any age.
 **Tests.** `TestAClientThatStoodStillRepeatsNothingUnderAForgottenKey`, `TestAnUploadThatNeverLeftWholeIsRepeatedAtAnyAge`.
 
 **Cost.** One reading of the clock for each request.
+
+**Review.** Its first test fails without the fix. A success is also distrusted if it comes over ten minutes after the first unanswered attempt at a small write or a batch.
+That had no test, and now has `TestASuccessThatComesAfterTheKeysLifetimeIsNotTrusted`, which fails without the check.

@@ -12,3 +12,5 @@ The client counts an attempt's connections, and so knows of the transport's repe
 **Tests.** `TestForcedRemovalSaysThatAnAttemptMayStillLand`, `TestARefusalAfterSilenceDoesNotPassForARefusal`. Two older tests were [replaced](../replaced-tests.md).
 
 **Cost.** `rm -f` of a missing name exits with 7 if it met a silent gateway first. Programs get the last refusal's code only from `errors.As`.
+
+**Review.** Its tests fail without the fix, and the reproduction passes. Every place in the commands that tests for a code was read; none takes a doubtful refusal for a plain one.

@@ -11,3 +11,9 @@ appended to since, which the new header `Quarry-Rewrite-Version` shows. So a tru
 **Tests.** `TestAShipperSaysSoWhenItCannotTell`, `TestAShipperSaysSoIfItsDataMayHaveLeftWithATruncation`.
 
 **Cost.** The first append to a new file is named as perhaps stored twice after such an outage, even if it had not landed. The API gains a header.
+
+**Review.** Its tests fail without the fix, and the reproduction passes. Two relatives still stored data twice without `Repeated`, and are fixed:
+
+- A look at the file cleared the doubt, although the last attempt before it could still land. If only refusals followed, the data was later sent under a forgotten
+  key, or named as plainly not stored. The doubt now stays, and dates from the look (`TestAShipperRemembersAnAttemptThatMayLandAfterItsLook`).
+- With `WithContentEncoding`, the Shipper looked for the encoded bytes, which the file never has. Now any growth counts (`TestAShipperDoesNotLookForEncodedBytes`).

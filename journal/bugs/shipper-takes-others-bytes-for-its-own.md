@@ -11,3 +11,5 @@
 
 **Cost.** If an append landed, lost its answer, and no repeat got through for eight minutes, it is now stored twice and named, also by a file's only writer. That was
 exactly once before, by a guess. To be exact there, each entry would have to keep a sequence number for each producer ([weighed here](../the-end-of-a-pipe.md)).
+
+**Review.** Its tests fail without the fix, and the reproduction passes. No path is left that concludes from a file that an attempt has landed. [Two wrongly concluded the opposite](shipper-misjudges-a-long-outage.md).

@@ -12,3 +12,7 @@
 
 **What remains.** The line's second half stays in the pipe, so whoever takes the pipe over must be given the first half before it. Without `--split` the input is a stream of bytes
 that need not have lines, so all that was read is stored, and the next reader of the pipe continues it.
+
+**Review.** Its tests fail without the fix, and the reproduction passes. But Ctrl-C and systemd signal the producer too. It then dies in mid-line, the input ends, and the half line was still stored
+with exit code 0. A pipe's last line without a newline now waits half a second, and is stored only if no signal has come (`TestASignalToTheWholePipelineStoresNoHalfLine`).
+A producer that dies alone cannot be told from one that ends without a newline.

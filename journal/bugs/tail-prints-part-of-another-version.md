@@ -10,3 +10,5 @@ and it begins again, up to 20 times. After that it exits with 4.
 **Tests.** `TestTailPrintsTheEndOfOneVersion`.
 
 **Cost.** None.
+
+**Review.** Its test fails without the fix, and the reproduction passes. `--bytes`, `--from` and `--follow` were read, and go through the same check.

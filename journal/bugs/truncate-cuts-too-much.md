@@ -9,3 +9,5 @@
 **Tests.** `TestScripts/mistakes`.
 
 **Cost.** `10M` must be written `10MB` or `10MiB`.
+
+**Review.** Its test fails without the fix, and the reproduction passes. Leading zeros, exponents, fractions, hexadecimal and signs were tried: each is exact and decimal, or refused.
