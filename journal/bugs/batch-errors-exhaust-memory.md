@@ -13,3 +13,5 @@ headers.
 **Tests.** `TestRefusalsQuoteLittleOfALongRequest` in test/attacks.
 
 **Cost.** A long message ends in `...`. Statuses and codes are unchanged.
+
+**Review.** The reproduction passes. A reading of the fix found nothing to mend.

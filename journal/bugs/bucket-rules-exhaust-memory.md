@@ -21,5 +21,5 @@ The gateway took 3.5 GiB.
 **Cost.** A change of a bucket may wait up to 30 s for its turn, and then gets 429. A key that leaves many long answers unread
 gets 429 sooner.
 
-**What remains.** A request about keys or nodes may also be answered with a copy of the roster. Only `requests` bounds how many do
-so at once, and it does not count the copy. They need the right to administer the whole cluster.
+**Review.** The reproduction passes. Requests about keys and nodes still took no turns: 500 at once held 500 answers of the root group. Now every fetch and
+every change of the roster takes one, except a heartbeat's. The operator and the node itself have 64 turns that no access key can take (`TestFewOfTheOperatorsCallsHoldARosterAtOnce`).

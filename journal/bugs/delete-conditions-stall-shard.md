@@ -19,3 +19,5 @@ but `changes`, which shares the shard between keys, counted a deletion as 1 what
 
 **Cost.** A write with more than about 200 ETags gets 400. A key may have fewer changes under way in a shard if they are long: 350
 deletions of the longest names, where it was 700.
+
+**Review.** The reproduction passes. A reading of the fix found nothing to mend.

@@ -13,5 +13,5 @@ parts that a completion or a listing of parts has fetched, a listing of buckets,
 
 **Cost.** One key may have about 300 large batch deletes in progress at a gateway; more get `SlowDown`.
 
-**What remains.** A document is charged 96 bytes for each element, and an empty lifecycle rule takes about twice that until it is
-refused. Only four documents are decoded at once, so that is bounded.
+**Review.** The reproduction passes. A lifecycle of 300,000 empty rules held 64 MiB, and was charged 29. Its rules are now counted as they are decoded
+(`TestADecodedLifecycleStaysWithinItsCharge`).

@@ -12,3 +12,5 @@ operator can still make a key on a full gateway. A body over its limit is now re
 **Tests.** `TestUnfinishedBodiesOfRulesAreCharged` in test/attacks.
 
 **Cost.** One key may send about nine bodies of 4 MiB to a gateway at once.
+
+**Review.** The reproduction passes. A reading of the fix found nothing to mend.

@@ -17,3 +17,5 @@ are linear in the length of the head, which its connection is charged for.
 `TestARequestThatWaitsToBeAdmittedEndsWithItsPlace`.
 
 **Cost.** None. Signature Version 4 does not allow such a list.
+
+**Review.** The reproduction passes. A reading of the fix found nothing to mend.

@@ -44,3 +44,15 @@ func TestDecodedDocumentsStayWithinTheirMemory(t *testing.T) {
 	}
 	runtime.KeepAlive(waiting)
 }
+
+func TestADecodedLifecycleStaysWithinItsCharge(t *testing.T) {
+	x := &exchange{handler: New(Config{}).(*handler), ctx: t.Context(), signature: &signature{payload: unsignedPayload}}
+	x.r = httptest.NewRequest(http.MethodPut, "/", strings.NewReader("<L>"+strings.Repeat("<Rule/>", 300_000)+"</L>"))
+	var document lifecycle
+	before := heapBytes()
+	_ = x.readDocument(&document) // It is refused here or later.
+	if held := heapBytes() - before; held > x.document.Held() {
+		t.Errorf("it holds %d MiB, and is charged %d", held>>20, x.document.Held()>>20)
+	}
+	runtime.KeepAlive(document)
+}

@@ -2,6 +2,8 @@ package s3api
 
 import (
 	"cmp"
+	"encoding/xml"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,8 +18,19 @@ import (
 const day = int64(24 * time.Hour)
 
 type lifecycle struct {
-	Rule    []lifecycleRule
+	Rule    lifecycleRules
 	Unknown unknown `xml:",any"`
+}
+
+type lifecycleRules []lifecycleRule
+
+// UnmarshalXML adds a rule. It counts them as they come, since an empty one takes more memory than its tag is charged.
+func (l *lifecycleRules) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
+	if len(*l) == entry.MaxRules {
+		return fmt.Errorf("a lifecycle has at most %d rules", entry.MaxRules)
+	}
+	*l = append(*l, lifecycleRule{})
+	return decoder.DecodeElement(&(*l)[len(*l)-1], &start)
 }
 
 type lifecycleRule struct {
@@ -106,7 +119,7 @@ func (x *exchange) putLifecycle() error {
 	if err := x.readDocument(&document); err != nil {
 		return err
 	}
-	if len(document.Rule) == 0 || len(document.Rule) > entry.MaxRules || len(document.Unknown) > 0 {
+	if len(document.Rule) == 0 || len(document.Unknown) > 0 {
 		return malformedXML("a lifecycle is 1 to %d rules", entry.MaxRules)
 	}
 	var rules []*entry.Rule

@@ -58,7 +58,7 @@ type Client struct {
 	// informed is closed once the root group has answered.
 	informed     chan struct{}
 	informedOnce sync.Once
-	// refreshes bounds the calls of RefreshRosterFor that are under way.
+	// refreshes bounds the calls under way that may be answered with a copy of the roster.
 	refreshes *flow.Limit
 }
 
@@ -83,7 +83,7 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), outliers: health.NewOutliers()}
 	c.breakers = health.NewBreakers[uint64](rt, avoidFor, avoidFor)
 	c.informed, c.successorWaits = make(chan struct{}), task.NewJobs[uint64](rt)
-	c.refreshes = flow.NewLimit(rt, flow.Config{Capacity: refreshesAtOnce, Queue: flow.Unbounded, Wait: retryTimeout})
+	c.refreshes = flow.NewLimit(rt, flow.Config{Capacity: refreshesAtOnce, OperatorRoom: refreshesAtOnce, Queue: flow.Unbounded, Wait: retryTimeout})
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
 		g := &c.groups[shard]

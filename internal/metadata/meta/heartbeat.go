@@ -26,10 +26,10 @@ func (c *Client) Heartbeat(ctx context.Context, describe func() *roster.Node) {
 
 // RefreshRoster returns a roster that has every change made before the call.
 func (c *Client) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
-	err := c.fetchRoster(ctx, nil)
-	return c.Roster(), err
+	return c.RefreshRosterFor(ctx, flow.Operator)
 }
 
+// refreshesAtOnce is for access keys. The operator and the node itself have as many turns more.
 const refreshesAtOnce = 64
 
 // RefreshRosterFor is RefreshRoster for an access key's request. Those take turns,
@@ -40,7 +40,8 @@ func (c *Client) RefreshRosterFor(ctx context.Context, key flow.Key) (*roster.Ro
 		return c.Roster(), unavailable(roster.RootGroup)
 	}
 	defer turn.Release()
-	return c.RefreshRoster(ctx)
+	err = c.fetchRoster(ctx, nil)
+	return c.Roster(), err
 }
 
 func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
@@ -65,6 +66,11 @@ func (c *Client) ChangeRoster(ctx context.Context, command *roster.Command) (*ro
 }
 
 func (c *Client) proposeToRoot(ctx context.Context, command *roster.Command) (response *Response, repeated bool, err error) {
+	turn, err := c.refreshes.Acquire(ctx, flow.Operator, 1) // Its answer has the roster too.
+	if err != nil {
+		return nil, false, unavailable(roster.RootGroup)
+	}
+	defer turn.Release()
 	request := &ProposeRequest{Group: roster.RootGroup, Command: rpc.Marshal(command)}
 	response, repeated, err = c.call(ctx, roster.RootGroup, proposeRoute, request, attemptTimeout)
 	c.adopt(response.GetRoster())
