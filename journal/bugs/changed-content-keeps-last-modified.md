@@ -9,3 +9,6 @@
 **Tests.** `TestAnUploadOfOtherRangesOfItsOwnObjectIsAModification`.
 
 **Cost.** None.
+
+**Review.** Its test fails without the fix, and the reproduction passes. But [the time of a link](rename-sets-last-modified-back.md) had made even a whole copy in order
+move S3's `Last-Modified`. Such a copy now keeps the time of the link that it replaces (`TestAWholeCopyOntoItselfInPartsKeepsLastModified`).

@@ -12,3 +12,5 @@ ends with `io.ErrUnexpectedEOF` and not with `ErrNotFound`.
 **Tests.** `TestAFollowerThatIsBehindGetsEachAppendOrNoOrdinaryEnd`, `TestAFollowerThatIsBehindGetsTheTrueReason`, `TestAFollowerThatResumesTooLateDoesNotEndAsAWholeOne`.
 
 **Cost.** One small record for each deletion, expiry or rename, for a quarter of an hour. It is a new kind of record, so the protocol and the format change.
+
+**Review.** Its tests fail without the fix, and the reproduction passes. The records that renames leave under an origin that lives on were checked by reading: a later ending always takes precedence.

@@ -9,3 +9,5 @@
 **Tests.** `TestAFollowOutlivesARenameBetweenLinksOfItsFile`.
 
 **Cost.** None.
+
+**Review.** Its test fails without the fix, and the reproduction passes. An origin that has a successor never returns, so a chain of successors ends.

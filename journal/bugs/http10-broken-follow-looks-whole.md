@@ -10,3 +10,5 @@ closes below TLS, so that no close_notify is sent. A gateway that stops breaks s
 **Tests.** `TestABrokenFollowDoesNotLookWholeInHTTP10`.
 
 **Cost.** Two system calls for each such answer.
+
+**Review.** Its test fails without the fix, and the reproduction passes. With curl, a deletion ends such a follow in order, and a gateway that is stopped or killed resets it.

@@ -9,3 +9,5 @@
 **Tests.** `TestIfUnmodifiedSinceIsNeverIgnored`.
 
 **Cost.** None.
+
+**Review.** Its test fails without the fix, and the reproduction passes. `HEAD`, `?layout` and `?follow` were tried too, and get 412.

@@ -735,6 +735,8 @@ func (m *Lifespan) CloneVT() *Lifespan {
 	r := new(Lifespan)
 	r.CreatedAt = m.CreatedAt
 	r.ModifiedAt = m.ModifiedAt
+	r.NamedAt = m.NamedAt
+	r.TookOver = m.TookOver
 	if rhs := m.Expiry; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Expiry }); ok {
 			r.Expiry = vtpb.CloneVT()
@@ -2640,6 +2642,12 @@ func (this *Lifespan) EqualVT(that *Lifespan) bool {
 		return false
 	}
 	if this.ModifiedAt != that.ModifiedAt {
+		return false
+	}
+	if this.NamedAt != that.NamedAt {
+		return false
+	}
+	if this.TookOver != that.TookOver {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5185,6 +5193,21 @@ func (m *Lifespan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TookOver {
+		i--
+		if m.TookOver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.NamedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedAt))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ModifiedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedAt))
 		i--
@@ -7499,6 +7522,12 @@ func (m *Lifespan) SizeVT() (n int) {
 	}
 	if m.ModifiedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedAt))
+	}
+	if m.NamedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NamedAt))
+	}
+	if m.TookOver {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11823,6 +11852,45 @@ func (m *Lifespan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedAt", wireType)
+			}
+			m.NamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TookOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TookOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18896,6 +18964,45 @@ func (m *Lifespan) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedAt", wireType)
+			}
+			m.NamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TookOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TookOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

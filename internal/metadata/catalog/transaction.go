@@ -86,9 +86,12 @@ func (s *Shard) freeze(c *Freeze) *Result {
 	if redirect := frozen(e, c.Transaction); redirect != nil {
 		return redirect
 	}
-	e.Link(c.Pointer.Generation).FrozenBy = c.Transaction
+	link := e.Link(c.Pointer.Generation)
+	link.FrozenBy = c.Transaction
 	s.entries.put(e.Id, e)
-	return &Result{Info: describe(e), Lifespan: &Lifespan{Expiry: e.Expiry.CloneVT(), CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt}}
+	return &Result{Info: describe(e), Lifespan: &Lifespan{
+		Expiry: e.Expiry.CloneVT(), CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt, NamedAt: link.NamedAt, TookOver: link.TookOver,
+	}}
 }
 
 func (s *Shard) decide(c *Decide) *Result {
@@ -143,7 +146,10 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return ended(Outcome_OUTCOME_NO_SUCH_PART)
 	}
 	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
-	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true, NamedAt: s.summary.Now}
+	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true, NamedAt: s.summary.Now, TookOver: c.Replaced != nil}
+	if original := c.Assembly.GetInherited(); original != nil && c.Assembly.Verbatim { // The name's content is as it was.
+		link.NamedAt, link.TookOver = original.NamedAt, original.TookOver
+	}
 	e.Links, e.WriteBeganAt = append(e.Links, link), max(e.WriteBeganAt, s.dated(c.BeganAt))
 	e.Version++
 	if c.Assembly != nil {

@@ -1,0 +1,23 @@
+package api_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+)
+
+// curl -z and wget -N compare the times themselves, and keep what they have unless the answer's is later.
+func TestARenameOverAFileMovesLastModifiedOn(t *testing.T) {
+	current, _ := begin(t)
+	prepared := current.Beside("-prepared")
+	prepared.Put([]byte("NEW"))
+	seen, _ := http.ParseTime(current.Put([]byte("old")).Header.Get("Last-Modified"))
+	awaitTime(time.Now().Add(1100 * time.Millisecond)) // The header counts whole seconds.
+	renamed := prepared.Post("?rename=" + current.Argument())
+	current.Head().WantSameVersion(t, renamed)
+	shown := renamed.Header.Get("Last-Modified")
+	if modified, _ := http.ParseTime(shown); !modified.After(seen) {
+		t.Errorf("the content of %v was replaced by that of %v", seen, modified)
+	}
+	current.Do("GET", "", nil, "Range: bytes=1-", "If-Unmodified-Since: "+shown).Want(t, 206)
+}
