@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/test/knownbug"
 )
 
 // curl -z and wget -N compare the times themselves, and keep what they have unless the answer's is later.
@@ -20,4 +22,17 @@ func TestARenameOverAFileMovesLastModifiedOn(t *testing.T) {
 		t.Errorf("the content of %v was replaced by that of %v", seen, modified)
 	}
 	current.Do("GET", "", nil, "Range: bytes=1-", "If-Unmodified-Since: "+shown).Want(t, 206)
+}
+
+func TestARenameToANameJustFreedMovesLastModifiedOn(t *testing.T) {
+	knownbug.Open(t, "rename-sets-last-modified-back")
+	current, _ := begin(t)
+	prepared := current.Beside("-prepared")
+	prepared.Put([]byte("NEW"))
+	awaitTime(time.Now().Add(1100 * time.Millisecond))
+	seen, _ := http.ParseTime(current.Put([]byte("old")).Header.Get("Last-Modified"))
+	current.Do("DELETE", "", nil).Want(t, 204)
+	if modified, _ := http.ParseTime(prepared.Post("?rename=" + current.Argument()).Header.Get("Last-Modified")); modified.Before(seen) {
+		t.Errorf("the content of %v was followed by that of %v", seen, modified)
+	}
 }
