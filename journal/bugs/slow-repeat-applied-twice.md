@@ -8,7 +8,7 @@
 (`files/renewal.go`). If it finds one, it keeps it, and compares the fingerprint when the body is in. If there is none, that renews the
 request's [term](frozen-gateway-replays-old-writes.md). So a first attempt that commits meanwhile is found too, and a gateway that could not look for too long is refused by the shard.
 
-**Tests.** `TestASlowRepeatIsAppliedOnce`.
+**Tests.** `TestASlowRepeatIsAppliedOnce`, `TestASlowEncodedAppendIsStoredOnce`.
 
 **Cost.** One small commit every 30 s for each slow write with a key, and a new command in the protocol. A batch shows its keys only when it is whole, too late to look
 for them. So its appends that have a key get 503 if it takes over 115 s, which for the longest batch means a link slower than 36 KB/s.

@@ -42,6 +42,8 @@ type Request struct {
 	Fields []*entry.Field
 	// Decoded says that the Body comes from Decode, and so cannot go into an encoded file.
 	Decoded bool
+	// Encoding, if set, has a Decoded Body go through Decode here, because that too waits for bytes.
+	Encoding string
 
 	// assembly makes a rename the completion of an upload.
 	assembly *catalog.Assembly
@@ -99,6 +101,14 @@ func (s *Service) receiveInTime(ctx context.Context, w *write) (receipt *catalog
 		w.term, receipt = renewing.end()
 		w.term.BodyEnded()
 	}()
+	if r := w.request; r.Encoding != "" {
+		decoded, err := s.Decode(ctx, r.Encoding, r.Body)
+		if err != nil {
+			return nil, err
+		}
+		defer decoded.Close()
+		r.Body = decoded
+	}
 	return nil, s.receiver.receive(ctx, w.request, &w.body)
 }
 

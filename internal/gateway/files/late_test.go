@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -261,6 +262,22 @@ func TestASlowRepeatIsAppliedOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASlowEncodedAppendIsStoredOnce(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		var encoded bytes.Buffer
+		zip := gzip.NewWriter(&encoded)
+		_, err := zip.Write([]byte("line"))
+		c.Must(errors.Join(err, zip.Close()))
+		for range 2 {
+			body := &trickle{from: bytes.NewReader(encoded.Bytes()), before: func() { c.Sleep(3 * time.Minute) }}
+			c.Must(changeIn(c.Awaited(), c, &files.Request{
+				Verb: catalog.Verb_VERB_APPEND, Name: "default/log", IdempotencyKey: "k", Body: body, Length: -1, Decoded: true, Encoding: "gzip",
+			}))
+		}
+		c.Check(textOf(c, "default/log") == "line", "the file has %q", textOf(c, "default/log"))
+	})
 }
 
 func TestABusyFileHoldsOffNoWaitingWriter(t *testing.T) {

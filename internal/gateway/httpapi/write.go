@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -58,9 +57,11 @@ func (x *exchange) append() error {
 	if err := x.allowAppend(x.caller, x.name); err != nil {
 		return err
 	}
-	return x.withPlainBody(func(body io.Reader, length int64) error {
-		return x.create(&files.Request{Verb: catalog.Verb_VERB_APPEND, Body: body, Length: length, Decoded: x.encoding() != ""})
-	})
+	request := x.withBody(catalog.Verb_VERB_APPEND)
+	if request.Encoding = x.encoding(); request.Encoding != "" {
+		request.Length, request.Decoded = -1, true
+	}
+	return x.create(request)
 }
 
 func (x *exchange) put() error {
