@@ -68,12 +68,7 @@ func (trial trial) run(t *testing.T) {
 		t: t, cluster: cluster, recorder: recorder,
 		board: rewire(t, cluster), random: rand.New(rand.NewPCG(*seed, 0)),
 	}
-	load := workload.New(
-		workload.Cluster{
-			Gateways: cluster.Gateways, Token: cluster.Token, AdminToken: cluster.AdminToken,
-			S3: workload.Credentials{AccessKey: cluster.S3.AccessKey, SecretKey: cluster.S3.SecretKey},
-		},
-		workload.Options{Seed: *seed, Scale: *scale, Think: 20 * time.Millisecond}, recorder)
+	load := workload.New(forClients(cluster), workload.Options{Seed: *seed, Scale: *scale, Think: 20 * time.Millisecond}, recorder)
 
 	var clients sync.WaitGroup
 	loaded, stop := context.WithCancel(t.Context())
@@ -88,11 +83,21 @@ func (trial trial) run(t *testing.T) {
 		}
 	}
 	load.Settle(t.Context())
-	must(t, recorder.Close())
+	judge(t, recorder, path, trial.check)
+}
 
+func forClients(cluster *testcluster.Cluster) workload.Cluster {
+	return workload.Cluster{
+		Gateways: cluster.Gateways, Token: cluster.Token, AdminToken: cluster.AdminToken,
+		S3: workload.Credentials{AccessKey: cluster.S3.AccessKey, SecretKey: cluster.S3.SecretKey},
+	}
+}
+
+func judge(t *testing.T, recorder *history.Recorder, path string, check func(*history.History) promise.Report) {
+	must(t, recorder.Close())
 	record, err := history.Load(path)
 	must(t, err)
-	report := trial.check(record)
+	report := check(record)
 	t.Logf("\n%v", report)
 	if !report.Passed() {
 		t.Error("a promise was broken, or never put to the test")

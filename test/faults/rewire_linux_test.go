@@ -30,18 +30,30 @@ func rewire(t *testing.T, cluster *testcluster.Cluster) *switchboard.Switchboard
 // plugIn kills a node, and has it come back behind the switchboard.
 func plugIn(t *testing.T, board *switchboard.Switchboard, node *node) {
 	node.Kill(t)
-	path := filepath.Join(node.Argv[slices.Index(node.Argv, "--identity")+1], "node.json")
-	text, err := os.ReadFile(path)
-	must(t, err)
-	var identity map[string]json.RawMessage
-	must(t, json.Unmarshal(text, &identity))
+	path := filepath.Join(identityOf(node), "node.json")
+	identity := readFields(t, path)
 	var address string
 	must(t, json.Unmarshal(identity["address"], &address))
 
 	listen := strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)
 	identity["listen"] = json.RawMessage(`"` + listen + `"`)
-	text, err = json.Marshal(identity)
+	writeFields(t, path, identity)
+	must(t, board.Add(node.Name, address, listen, node.PID))
+}
+
+func identityOf(node *node) (folder string) {
+	return node.Argv[slices.Index(node.Argv, "--identity")+1]
+}
+
+func readFields(t *testing.T, path string) (fields map[string]json.RawMessage) {
+	text, err := os.ReadFile(path)
+	must(t, err)
+	must(t, json.Unmarshal(text, &fields))
+	return fields
+}
+
+func writeFields(t *testing.T, path string, fields map[string]json.RawMessage) {
+	text, err := json.Marshal(fields)
 	must(t, err)
 	must(t, os.WriteFile(path, text, 0o600))
-	must(t, board.Add(node.Name, address, listen, node.PID))
 }

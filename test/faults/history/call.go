@@ -10,6 +10,7 @@ const (
 	DeleteBucket Verb = "delete bucket"
 	CreateKey    Verb = "create key"
 	RevokeKey    Verb = "revoke key"
+	Command      Verb = "command" // a run of the program, with all its attempts; exit code 0 counts as 200
 	Look         Verb = "look"
 )
 

@@ -36,6 +36,14 @@ type Fault struct {
 	// Lost names a store that died at Start, for good. End is when fsck first found
 	// nothing short of copies or fragments, and no operator had acted by then.
 	Lost string `json:",omitzero"`
+
+	// Ailing names a store whose process ran on while its copies were of no use. The fault ended
+	// once they were all replaced, or patience ran out. Noticed says that the status named it by then.
+	Ailing  string `json:",omitzero"`
+	Noticed bool   `json:",omitzero"`
+
+	// Probed says that the fault ended once a write to every shard had succeeded, or patience ran out.
+	Probed bool `json:",omitzero"`
 }
 
 // Audit is one look at the cluster's status and fsck.

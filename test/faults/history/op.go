@@ -33,6 +33,9 @@ type Op struct {
 	// NoSpace is when an attempt last got 507.
 	NoSpace Time `json:",omitzero"`
 
+	// Abandoned is when the client hung up on an attempt that waits in a paused gateway.
+	Abandoned Time `json:",omitzero"`
+
 	Answer Answer
 }
 

@@ -30,6 +30,9 @@ const (
 	Layout Kind = "layout"
 	List   Kind = "list"
 	Repack Kind = "repack"
+
+	// Recopy completes an S3 upload that copies an object onto itself, to change its class or metadata.
+	Recopy Kind = "recopy"
 )
 
 // Writes reports whether a request of this kind is meant to change something.
@@ -87,6 +90,18 @@ type Request struct {
 
 	// Ruled says that Expiry was not sent, but is due by the bucket's rules.
 	Ruled bool `json:",omitzero"`
+
+	// Keyless says that a write carries neither an idempotency key nor an invocation id.
+	Keyless bool `json:",omitzero"`
+
+	// Unheard says that the client sent a write whole, and left without reading the answer.
+	Unheard bool `json:",omitzero"`
+
+	// Stock says that a put makes a file that nobody changes afterwards.
+	Stock bool `json:",omitzero"`
+
+	// Probe says that a write was sent to learn whether its shard serves during a fault.
+	Probe bool `json:",omitzero"`
 
 	// Linger is how long a get dawdles over its body, or a follow listens.
 	Linger time.Duration `json:",omitzero"`

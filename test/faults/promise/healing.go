@@ -31,7 +31,7 @@ func noOrphans(r *record, v *Verdict) {
 // heals: with no operator, the cluster gets its full redundancy back and takes
 // writes again. It counts the faults.
 func heals(r *record, v *Verdict) {
-	requireInTime(r, v, history.Audit.Whole, "the cluster was not whole ten minutes after healing")
+	requireInTime(r, v, history.Audit.Whole, "the cluster was not whole in time after healing")
 	for _, fault := range r.Faults {
 		v.count(true)
 		resumed := slices.ContainsFunc(r.Ops, func(op *history.Op) bool { return op.Acknowledged() && op.Call > fault.End })

@@ -15,6 +15,10 @@ type record struct {
 	*history.History
 	families map[string][]*history.Op
 	files    map[string]*file // by id
+
+	// recopied has the families that were copied onto themselves, which families and files lack:
+	// the documents leave open whether that makes a new file.
+	recopied map[string][]*history.Op
 }
 
 // file is everything that answers said about one file id.
@@ -28,15 +32,21 @@ type file struct {
 }
 
 func index(h *history.History) *record {
-	r := &record{History: h, families: map[string][]*history.Op{}, files: map[string]*file{}}
+	r := &record{History: h, families: map[string][]*history.Op{}, files: map[string]*file{}, recopied: map[string][]*history.Op{}}
 	doubted := map[string]bool{}
 	for _, op := range h.Ops {
 		r.families[op.Family] = append(r.families[op.Family], op)
 		doubted[op.Family] = doubted[op.Family] || op.InDoubt() || op.API == history.S3 && op.Acknowledged()
 	}
+	for family, ops := range r.families {
+		if slices.ContainsFunc(ops, func(op *history.Op) bool { return op.Kind == history.Recopy }) {
+			r.recopied[family] = ops
+			delete(r.families, family)
+		}
+	}
 	for _, op := range h.Ops {
 		id := op.Answer.Version.FileID
-		if id == "" || op.Repeats != 0 {
+		if id == "" || op.Repeats != 0 || r.recopied[op.Family] != nil {
 			continue
 		}
 		if r.files[id] == nil {

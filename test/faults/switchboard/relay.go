@@ -8,7 +8,8 @@ import (
 func (s *Switchboard) putThrough(caller net.Conn, to, address string) {
 	defer caller.Close()
 	from := s.identify(caller)
-	if from == "" && !s.welcoming.Load() || !s.passes(direction{from, to}) {
+	call := direction{from: from, to: to, ofCalls: true}
+	if from == "" && !s.welcoming.Load() || !s.passes(call) || !s.passes(direction{from: from, to: to}) {
 		return
 	}
 	callee, err := new(net.Dialer).DialContext(s.ctx, "tcp4", address)
@@ -16,16 +17,16 @@ func (s *Switchboard) putThrough(caller net.Conn, to, address string) {
 		return
 	}
 	defer context.AfterFunc(s.ctx, func() { _, _ = caller.Close(), callee.Close() })()
-	s.workers.Go(func() { s.relay(callee, caller, direction{to, from}) })
-	s.relay(caller, callee, direction{from, to})
+	s.workers.Go(func() { s.relay(callee, caller, call, direction{from: to, to: from}) })
+	s.relay(caller, callee, call, direction{from: from, to: to})
 }
 
-func (s *Switchboard) relay(source, sink net.Conn, d direction) {
+func (s *Switchboard) relay(source, sink net.Conn, call, d direction) {
 	defer sink.Close()
 	buffer := make([]byte, 64<<10)
 	for {
 		n, readErr := source.Read(buffer)
-		if !s.passes(d) {
+		if !s.passes(call) || !s.passes(d) {
 			return
 		}
 		if _, err := sink.Write(buffer[:n]); err != nil || readErr != nil {

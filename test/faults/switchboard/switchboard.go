@@ -37,7 +37,11 @@ type cut struct {
 	dropped bool // what was held back is lost; set before ended is closed
 }
 
-type direction struct{ from, to string }
+// A direction is that of bytes, or else that in which a connection was made.
+type direction struct {
+	from, to string
+	ofCalls  bool
+}
 
 // New returns a switchboard that works until ctx is done.
 func New(ctx context.Context) *Switchboard {
@@ -78,11 +82,19 @@ func (s *Switchboard) Welcome() (end func()) {
 }
 
 // Cut holds back what one party sends to another, whichever of them called.
-func (s *Switchboard) Cut(from, to string) {
+func (s *Switchboard) Cut(from, to string) { s.cut(direction{from: from, to: to}) }
+
+// CutCalls holds back all on the connections that one party makes to another, as a firewall would.
+// Those that the other makes go on.
+func (s *Switchboard) CutCalls(caller, callee string) {
+	s.cut(direction{from: caller, to: callee, ofCalls: true})
+}
+
+func (s *Switchboard) cut(d direction) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.cuts[direction{from, to}] == nil {
-		s.cuts[direction{from, to}] = &cut{ended: make(chan struct{})}
+	if s.cuts[d] == nil {
+		s.cuts[d] = &cut{ended: make(chan struct{})}
 	}
 }
 

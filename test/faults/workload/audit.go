@@ -19,11 +19,20 @@ const (
 // and has no orphans, or has had its time for that, and then reads everything.
 // The reads come last so that they meet whatever reclamation deleted wrongly.
 func (w *Workload) Settle(ctx context.Context) {
-	waiting, stop := context.WithTimeout(ctx, promise.HealingLimit)
+	w.settle(ctx, promise.HealingLimit, func(audit history.Audit) bool { return audit.Whole() && audit.Swept() })
+}
+
+// SettleWithin is Settle for a drill, which does not wait for orphans to go.
+func (w *Workload) SettleWithin(ctx context.Context, limit time.Duration) {
+	w.settle(ctx, limit, history.Audit.Whole)
+}
+
+func (w *Workload) settle(ctx context.Context, limit time.Duration, well func(history.Audit) bool) {
+	waiting, stop := context.WithTimeout(ctx, limit)
 	defer stop()
 	for turn := 0; ; turn++ {
 		audit, err := w.audit(waiting, turn)
-		if err == nil && audit.Whole() && audit.Swept() || !sleep(waiting, auditPauseQuiet) {
+		if err == nil && well(audit) || !sleep(waiting, auditPauseQuiet) {
 			break
 		}
 	}

@@ -22,7 +22,7 @@ func (c *client) together(parts ...func(*client)) {
 }
 
 func (w *Workload) newClient(seed uint64, family string) *client {
-	return &client{Workload: w, random: rand.New(rand.NewPCG(w.options.Seed, seed)), family: family}
+	return &client{Workload: w, random: rand.New(rand.NewPCG(w.options.Seed, seed)), family: family, gateways: w.gateways}
 }
 
 // think waits between two requests, and reports whether the load goes on.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -28,6 +29,9 @@ type client struct {
 	random  *rand.Rand
 	family  string
 	texture uint64 // content.Noise, or zero
+
+	gateways gateways                  // all, unless it knows better
+	pace     func(io.Reader) io.Reader // holds back its bodies, if set
 }
 
 // do sends a request and records it. A write is retried through other gateways
@@ -81,6 +85,9 @@ func (c *client) attempt(ctx context.Context, op *history.Op, gateway string, ti
 		request, err := newRequest(exchange, gateway, op)
 		if err != nil {
 			return err
+		}
+		if c.pace != nil {
+			request.Body, request.GetBody = io.NopCloser(c.pace(request.Body)), nil
 		}
 		response, err := c.http.Do(request)
 		op.Return = c.recorder.Now()

@@ -94,7 +94,7 @@ func (w *Workload) newRequest(ctx context.Context, gateway string, op *history.O
 }
 
 func (w *Workload) setHeaders(header http.Header, op *history.Op) {
-	if op.Kind.Writes() {
+	if op.Kind.Writes() && !op.Keyless {
 		// In its usual spelling this header makes net/http retry by itself,
 		// which would keep an attempt in doubt out of the history.
 		const key = "idempotency-key"

@@ -61,7 +61,7 @@ func (w *Workload) newS3Request(ctx context.Context, gateway string, op *history
 	default:
 		method, _ = w.route(op.Request)
 	}
-	if op.Kind.Writes() {
+	if op.Kind.Writes() && !op.Keyless {
 		header.Set("Amz-Sdk-Invocation-Id", w.idempotencyKey(op))
 	}
 	setRange(header, op.Request)

@@ -48,19 +48,19 @@ func (c *client) sendParts(ctx context.Context, op *history.Op) error {
 	var begun struct {
 		ID string `xml:"UploadId"`
 	}
-	if err := c.retryInS3(ctx, http.MethodPost, object+"?uploads", nil, &begun); err != nil {
+	if err := c.retryInS3(ctx, http.MethodPost, object+"?uploads", http.Header{}, nil, &begun); err != nil {
 		return err
 	}
 	op.Upload = begun.ID
 	for index, part := range slices.Collect(slices.Chunk(payload(op), partBytes)) {
-		_ = c.retryInS3(ctx, http.MethodPut, fmt.Sprintf("%s?partNumber=%d&uploadId=%s", object, index+1, url.QueryEscape(begun.ID)), part, nil)
+		_ = c.retryInS3(ctx, http.MethodPut, fmt.Sprintf("%s?partNumber=%d&uploadId=%s", object, index+1, url.QueryEscape(begun.ID)), http.Header{}, part, nil)
 	}
 	return ctx.Err()
 }
 
-func (c *client) retryInS3(ctx context.Context, method, path string, body []byte, answer any) error {
+func (c *client) retryInS3(ctx context.Context, method, path string, header http.Header, body []byte, answer any) error {
 	return c.retry(ctx, func(ctx context.Context, gateway string) error {
-		request, err := c.cluster.S3.signed(ctx, gateway, method, path, http.Header{}, body)
+		request, err := c.cluster.S3.signed(ctx, gateway, method, path, header.Clone(), body)
 		if err != nil {
 			return err
 		}

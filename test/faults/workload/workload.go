@@ -108,6 +108,11 @@ func (w *Workload) RunWide(ctx context.Context) {
 	group.Wait()
 }
 
+// RunLight is the background of a drill: a few clients at both doors.
+func (w *Workload) RunLight(ctx context.Context) {
+	w.play(ctx, []scenario{{"scramble", scramble}, {"doors", bothAPIs}, {"log", busyLog}})
+}
+
 // noisy makes a scenario write bytes that do not compress.
 func noisy(play func(context.Context, *client)) func(context.Context, *client) {
 	return func(ctx context.Context, c *client) {
@@ -133,10 +138,15 @@ func (w *Workload) playOverAndOver(ctx context.Context, lane int, s scenario) {
 	for round := 0; ctx.Err() == nil; round++ {
 		c.family = fmt.Sprintf("%s-%d-%d", s.name, lane, round)
 		s.play(ctx, c)
-		w.mutex.Lock()
-		w.finished = append(w.finished, c.family)
-		w.mutex.Unlock()
+		w.finish(c.family)
 	}
+}
+
+// finish has a family revisited from now on, and read back in the end.
+func (w *Workload) finish(family string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.finished = append(w.finished, family)
 }
 
 // families returns those whose scenario is over, oldest first.
