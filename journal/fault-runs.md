@@ -438,3 +438,61 @@ The logs show the first node serving again a fifth of a second after it was kill
 
 The status went by the leaders' word alone. A leader that has not yet heard from a node's new incarnation still counts the old one as confirmed and answering, for up to 2 s. So an operator who
 followed the runbook quickly enough could have stopped a shard in the same way. I found this by reading, and did not reproduce the timing. Each replica now also reports whether it is confirmed, and the status needs both to agree. The test is unchanged.
+
+## The check of the promises on 0742b95
+
+Someone who had not written the code listed 126 promises of the documents, and held the records of real processes against them. Each node had a network namespace and a file system of its own,
+so the faults included power cuts, cuts of the network, and slow, full, failing and rotting disks. The code was that of 0742b95, with only the protocol's number raised, and the seed was 618129.
+The machine had 32 cores and a load average of up to 190.
+
+| part | faults | appends saved | verdict |
+|---|--:|--:|---|
+| three replicas; long faults | | | no verdict: the machine lacked `nft`, so neither began. Both were then started with the same seed |
+| three replicas | 66 | 2,987,054 | held |
+| long faults: beyond the leases, no meta nodes, drains, changes of replicas, rot | 21 | 516,481 | held |
+| five replicas, nine stores in three racks | 50 | 1,966,976 | held |
+| old and empty disks in turn | 6 | 179,005 | held |
+| two meta disks 10 s old | 1 | 54,287 | held: the cluster stopped, and lost nothing |
+| all meta disks 10 s old | 1 | 49,241 | held, in the same way |
+| all meta disks 1 s old | 1 | 29,683 | held, in the same way |
+| three stores of five empty | 1 | 69,466 | no wrong answer. 383 files lacked a slab of which no copy was left, and the status and fsck said so |
+| two meta disks 0.1 s old, beside one that lagged | 1 | 52,051 | **broken**: 173 appends lost, and the status said healthy (`recent-meta-backup-loses-writes`) |
+| all meta disks 10 s old, and no store had been told of those seconds | 1 | 90,955 | **broken**: 16,134 appends lost, and 124 files unreadable (`unwitnessed-writes-are-lost`) |
+| all meta disks and three stores 10 s old, and the other stores late | 1 | 164,485 | **broken**: stale answers, and 23,452 appends lost (`most-stores-old-serves-stale`) |
+
+In the broken parts versions repeated, repeats got other answers, and reads, followers and conditions went by the wrong content. The examples that were read all fit those rollbacks, and none showed a new bug.
+
+### `faultload` on one machine
+
+The same code, the wide workload, and seed 326152, on 24 nodes on loopback: five meta nodes with five replicas, twelve stores in three racks, four gateways and three repackers. There were 18 faults in nine minutes, at a
+load average of 80 to 240: kills of a store, two meta nodes, a rack, all stores, all meta nodes and everything; pauses, one of 70 s; a store and a meta node that took no calls; lost packets; old and empty disks; a drain; and a store lost for good.
+No power was cut, no clock set and no disk filled. **It passed:** in 418,374 operations, the 37 promises other than `full cluster` were exercised, and held.
+
+## The drills
+
+Within the documents' assumptions those checks found nothing on 0742b95, although an independent review had reproduced 123 bugs there. [The drills](../test/faults/PROMISES.md#the-drills) take the steps behind
+some of the worst. Each ran once on 0742b95's code, with seed 1, and then as the fixes came.
+
+| drill | on 0742b95 | bug |
+|---|---|---|
+| attempts with keys at a paused gateway | passed after a pause of 14 s; **failed** after one of 16 minutes | `frozen-gateway-replays-old-writes` |
+| attempts without keys | **failed**: newer writes were undone | `short-pause-undoes-rclones-writes` |
+| commands at a paused gateway | **failed**: both were carried out again | `late-admin-request-undoes-a-later-one` |
+| a dead, a read-only and a hung disk | all three **failed**: not named, and copies not replaced, in five minutes | `dead-disk-stays-healthy` |
+| a store that takes no calls | **failed**: 31 of 31 files kept their copy there | `unreachable-store-never-repaired` |
+| an upload that outlasts the disks | **failed**: acknowledged, and unreadable | `long-upload-acknowledged-without-copies` |
+| a change of class or metadata | **failed**: both live logs lost an append | `changing-a-logs-class-drops-appends` |
+| rule commands together | **failed**: 12 of 24 rules were lost | `concurrent-bucket-rules-are-lost` |
+| gateways that start first | **failed**: 404 for a bucket that existed | `restarted-gateway-denies-a-bucket` |
+| a slow meta disk | **failed**: none of 48 names took a write in three minutes | `slow-voter-elections-never-end` |
+| a full meta disk | **failed**: 12 of 48 took none | `full-meta-disk-stops-its-shards` |
+| a revival elsewhere | **failed**: the wait did not end | `revive-elsewhere-never-elects` |
+| a leader that no gateway reaches | **failed**: 21 of 48 took none in a minute | `leader-out-of-the-gateways-reach` |
+| HTTPS, with senders that leave | **failed**: the first put was dropped | `https-drops-writes-of-clients-that-leave` |
+| HTTPS, under kills and a pause | passed | |
+
+The drill of the full disk was mended twice before it was committed. Its first draft passed on 0742b95: it rewrote the same thousand entries, and now writes new ones. The second failed on the fixed code,
+because every panic fails a test, and a panic is how a meta node is meant to end on a full disk. It now accepts that one message from that one node.
+
+On commits that still lacked their fixes, the drills without keys and of commands failed once more (5154bee), and that of the upload twice (5154bee, 211e7cd). With its fix in, each of the others passed every time:
+three to six runs, at a load average of 100 to 220, and for twelve of them one on two cores. The drills of the leader and of the senders that leave are expected to fail until their bugs are fixed.
