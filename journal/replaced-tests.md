@@ -442,6 +442,13 @@ check the exact content and offset. "Refused after silence" alone no longer chec
 - One seed of `FuzzServesAsNetHTTPDoes` required that a request with both `Content-Length` and `Transfer-Encoding` be served, and its connection kept, as net/http
   does and RFC 9112 forbids. `TestABodyWhoseEndIsInDoubtIsRefused` sends the same bytes, and requires that neither it nor the next request is served.
 
+Checked by someone who did not replace them. **The first two are accepted:** the rename's test keeps every step and check, and the helpers name the same keys.
+**So is the seed,** as its test was at fault. But the two exemptions that came with it **were wider than their reason, and are narrowed.** They excused every write in HTTP/1.0, also
+with a length, and every conversation with a length in one request and chunks in another. `leavesAnEndInDoubt` now looks at one head at a time, and both of those cases are seeds.
+
+One row of `TestABodyWhoseEndIsInDoubtIsRefused` required 411 for every `POST` in HTTP/1.0 without a length, which [turned sound requests away](bugs/http10-chunked-put-empties-file.md).
+It now requires that the body cannot be read and that nothing behind it is served. `TestAPostInOldHTTPNeedsALengthOnlyForABody` requires the 411 of appends and batches.
+
 ## Tests that the marks in the identities changed
 
 - `TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt`, `TestHalfOfTheStoresCannotVouchForOldMetadata` and `TestStoppingAStoreWithAWrongFolderLetsTheClusterGoOn`

@@ -10,3 +10,5 @@
 **Tests.** `TestAnUpdateOfRulesKeepsOneThatOvertakesIt` in client; the script `rules_together` and `TestARuleKeepsTheSettingsThatHaveNoFlag` in internal/cli.
 
 **Cost.** One more field in the protocol. Commands that collide wait and try again, for as long as `--retry-for` allows.
+
+**Review.** The reproduction passes. Reading found nothing: the condition is checked in the commit, and rules that were changed and changed back are rightly taken for unchanged.

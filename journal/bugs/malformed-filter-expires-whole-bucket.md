@@ -11,3 +11,6 @@ The HTTP API had the same flaw in JSON: a rule with a repeated setting or a `nul
 **Tests.** `TestNoPieceOfALifecycleIsDropped`, `TestNoPieceOfADeletionIsDropped` and `TestNoPieceOfARuleInJSONIsDropped` in test/s3.
 
 **Cost.** XML bodies and rules are parsed twice.
+
+**Review.** All four kinds of document were held against the types that they are decoded into, and no piece was found that is still dropped.
+The uploads and completions of awscli and s3cmd pass, as do s3cmd's batch deletions and the tests with the AWS and MinIO SDKs. An expiry on a `PATCH` is still ignored, which docs/api.md says and a test requires.

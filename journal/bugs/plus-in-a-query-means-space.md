@@ -12,3 +12,6 @@ A write's query had one more silent guess: the value in `?accept-loss=false` or 
 **Tests.** `TestABarePlusInAQueryIsRefused` and `TestAValueThatWouldBeIgnoredIsRefused` in test/api, `TestABarePlusInASourceIsRefused` in test/s3, and `TestNamesInAQueryMayHaveSpacesAndPluses` in client.
 
 **Cost.** A program that sends `+` for a space must send `%20`. That includes the Go client of earlier releases, for names with spaces.
+
+**Review.** awscli, rclone and s3cmd copy, move and change a key with a plus and a space. Go's `url.Values` and Python's `urlencode` do get 400 for a space, also in a listing's `prefix` and `after`.
+No narrower rule is safe. Scripts delete what they list, and an escaped slash does not tell the two kinds of client apart, since Go's `url.PathEscape` escapes the slash and leaves the plus.

@@ -10,3 +10,6 @@ those that relied on the guess now get `NoSuchKey`, with a message that says wha
 **Tests.** `TestRenameSourceWithoutASlashIsAlwaysAKey` in test/s3. It [replaces](../replaced-tests.md) a test that expected the guess.
 
 **Cost.** A client that wrote `bucket/key` must write `/bucket/key` or `key`.
+
+**Review.** The meaning of a source now depends on its spelling alone. Two relatives still replaced an object and dropped a piece of the request: a rename with a body, which now gets 400,
+and a copy or a rename with the value of a checksum, which gets 501 (`TestNothingOfACopyOrARenameIsDropped`).

@@ -12,3 +12,5 @@ A node also saves its roster, within a second, when the buckets or their rules c
 
 **Cost.** While the root group is down, a command that names a file without a slash waits, as nobody can tell whether that name is a bucket. `default/NAME` works.
 Each node writes one small file after a change of buckets or rules.
+
+**Review.** The reproduction passes. Every other place that says `no_such_bucket` was read, and none turns a failure to ask into it.

@@ -10,3 +10,5 @@ A damaged upload gets 503 and stores nothing, and a read breaks off.
 **Tests.** `TestDamageInATemporaryFileFailsAnUpload` and `TestDamageInATemporaryFileFailsARead` in internal/gateway/files.
 
 **Cost.** Two passes of xxhash over each chunk that spills, and eight bytes of memory for each page of a long layout.
+
+**Review.** The reproduction passes. Reading found no other way in which a gateway takes bytes back from a temporary file.

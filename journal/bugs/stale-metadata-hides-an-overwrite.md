@@ -14,3 +14,6 @@ hidden, so that a copy cannot bring them back, and a tool can set them anew. A p
 
 **What remains.** Quarry cannot know what other user metadata means, and keeps it. A tool that compares only sizes when it finds no MD5 still overlooks
 a change that keeps the size, though the ETag and `Last-Modified` show it.
+
+**Review.** `s3cmd sync` 2.3 still skips a change that keeps the size, though no header that it gets is stale. It ignores times, and takes any ETag with a hyphen for no checksum,
+as it does with S3's multipart uploads. Without the hyphen, clients would take the ETag for an MD5 and reject sound downloads, and a true MD5 would take a read of the whole file.

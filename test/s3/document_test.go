@@ -108,3 +108,14 @@ func TestAMalformedConditionIsNotTakenForNone(t *testing.T) {
 	}
 	b.want("a", []byte("kept"))
 }
+
+func TestNothingOfACopyOrARenameIsDropped(t *testing.T) {
+	b := newBucket(t)
+	b.put("from", []byte("source"))
+	b.put("to", []byte("kept"))
+	const checksum, renameSource = "X-Amz-Checksum-Crc32: AAAAAA==", "X-Amz-Rename-Source: from"
+	wantIn(t, b.sendByHand("PUT", "to", "", "X-Amz-Copy-Source: "+*b.name+"/from", checksum), "NotImplemented")
+	wantIn(t, b.sendByHand("PUT", "to?renameObject", "", renameSource, checksum), "NotImplemented")
+	wantIn(t, b.sendByHand("PUT", "to?renameObject", "body", renameSource), "InvalidRequest")
+	b.want("to", []byte("kept"))
+}

@@ -86,3 +86,18 @@ func TestACopyInPartsShortensAnObjectThatItHasSeen(t *testing.T) {
 	must(upload.complete())(t)
 	b.want("b", []byte("012"))
 }
+
+func TestACompletionThatNamesTheETagMayShorten(t *testing.T) {
+	b := newBucket(t)
+	seen := b.put("a", []byte("0123456789")).ETag
+	upload := b.beginPartialCopy("a")
+	upload.add("a", "bytes=0-4", nil)
+	completion := b.completion("a", upload.id, upload.parts...)
+	completion.IfMatch = new("*")
+	b.refused("ConditionalRequestConflict")(b.CompleteMultipartUpload(t.Context(), completion))
+	completion.IfMatch = seen
+	for range 2 {
+		must(b.CompleteMultipartUpload(t.Context(), completion))(t)
+	}
+	b.want("a", []byte("01234"))
+}

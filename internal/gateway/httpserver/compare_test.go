@@ -127,6 +127,7 @@ func conversations() (all []string) {
 			"GET %s HTTP/1.0\r\n\r\n", "GET %s HTTP/1.0\r\nConnection: keep-alive\r\n\r\n",
 			"POST %s HTTP/1.1\r\nHost: h\r\nContent-Length: " + strconv.Itoa(len(next)) + "\r\n\r\n" + next,
 			"PUT %s HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\nTail: 1\r\n\r\n",
+			"PUT %s HTTP/1.0\r\nConnection: keep-alive\r\nContent-Length: 2\r\n\r\nabPUT / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
 			"PUT %s HTTP/1.1\r\nHost: h\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\nab",
 		} {
 			all = append(all, fmt.Sprintf(rest, path)+next)
@@ -158,10 +159,18 @@ var differsOnPurpose = regexp.MustCompile(strings.Join([]string{
 	` [^/\s]\S* HTTP/|CONNECT `, // So a target that names a host needs none, and HTTP/2's preface gets 505.
 	`(?i)(connection|expect):.*[^\s,:][ \t]+[^\s,]`, // Only commas separate their words.
 	`(?i)expect:[^\n]*\n(?s:.*)expect:`,             // A second Expect is heeded.
-	// A body whose end is in doubt is refused.
-	`(?i)content-length:(?s:.*)transfer-encoding:|transfer-encoding:(?s:.*)content-length:`,
-	`(PUT|POST|PATCH) \S+ HTTP/1\.0|HTTP/1\.0(?is:.*transfer-encoding:)`,
 }, "|")).MatchString
+
+var requestLine, emptyLine = regexp.MustCompile(`((?:PUT|POST|PATCH) \S+)? HTTP/1\.(\d)`), regexp.MustCompile(`\n\r?\n`)
+
+// leavesAnEndInDoubt reports whether a conversation has a head that net/http serves, and RFC 9112 (6.1) says not to.
+func leavesAnEndInDoubt(sent string) bool {
+	return slices.ContainsFunc(requestLine.FindAllStringSubmatchIndex(sent, -1), func(at []int) bool {
+		head, writes, isOld := strings.ToLower(emptyLine.Split(sent[at[1]:], 2)[0]), at[2] >= 0, sent[at[4]] == '0'
+		hasLength, hasEncoding := strings.Contains(head, "\ncontent-length:"), strings.Contains(head, "\ntransfer-encoding:")
+		return hasLength && hasEncoding || isOld && !hasLength && (writes || hasEncoding)
+	})
+}
 
 // A request could be smuggled if the two disagreed on where one ends, or on whether to go on after it.
 func FuzzServesAsNetHTTPDoes(f *testing.F) {
@@ -181,7 +190,7 @@ func FuzzServesAsNetHTTPDoes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, sent string) {
 		got, want := h.converse(t, ours.Addr().String(), sent), h.converse(t, theirs.Addr().String(), sent)
-		if got != want && (slices.Contains(seeds, sent) || !differsOnPurpose(sent)) {
+		if got != want && (slices.Contains(seeds, sent) || !differsOnPurpose(sent) && !leavesAnEndInDoubt(sent)) {
 			t.Errorf("for %.300q\ngot  %.900s\nwant %.900s", sent, got, want)
 		}
 	})

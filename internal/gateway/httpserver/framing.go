@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 )
 
@@ -37,12 +38,23 @@ func beginsWith(line []byte, name string) bool {
 
 // check refuses a request whose body could be taken for a shorter one, or for none (RFC 9112, 6.1).
 func (f *framing) check(r *http.Request) error {
-	takesBody := r.Method == http.MethodPut || r.Method == http.MethodPost || r.Method == http.MethodPatch
 	switch {
 	case f.hasLength && f.hasEncoding:
 		return refusal{http.StatusBadRequest, "a request has Content-Length or Transfer-Encoding, not both"}
-	case r.ProtoMinor == 0 && !f.hasLength && (takesBody || f.hasEncoding):
-		return refusal{http.StatusLengthRequired, "HTTP/1.0 needs a Content-Length, and has no chunks"}
+	case r.ProtoMinor > 0 || f.hasLength:
+	case r.Method == http.MethodPut || r.Method == http.MethodPatch || f.hasEncoding:
+		return refusal{http.StatusLengthRequired, errNoLength.Error()}
+	case r.Method == http.MethodPost: // Many need no body, and nginx passes those on in just this way.
+		r.Body, r.ContentLength = unframedBody{}, -1
 	}
 	return nil
 }
+
+// errNoLength is what a handler gets that reads the body of a POST in HTTP/1.0 without a length.
+var errNoLength = errors.New("HTTP/1.0 needs a Content-Length, and has no chunks")
+
+// unframedBody never ends, so it passes for no empty body, and its connection serves no further request.
+type unframedBody struct{}
+
+func (unframedBody) Read([]byte) (int, error) { return 0, errNoLength }
+func (unframedBody) Close() error             { return nil }

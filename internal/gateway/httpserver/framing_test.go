@@ -19,16 +19,24 @@ func TestABodyWhoseEndIsInDoubtIsRefused(t *testing.T) {
 		next   = "GET /next HTTP/1.1\r\nHost: h\r\n\r\n"
 	)
 	for sent, status := range map[string]string{
-		"PUT / HTTP/1.0\r\n" + chunks:                                                                    "411",
-		"PUT / HTTP/1.0\r\n\r\nhello":                                                                    "411",
-		"POST / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n":                                              "411",
-		"PATCH / HTTP/1.0\r\n\r\nhello":                                                                  "411",
-		"GET / HTTP/1.0\r\nConnection: keep-alive\r\n" + chunks:                                          "411",
-		"PUT / HTTP/1.0\r\ncontent-length: 5\r\n" + chunks:                                               "400",
+		"PUT / HTTP/1.0\r\n" + chunks:                           "411",
+		"PUT / HTTP/1.0\r\n\r\nhello":                           "411",
+		"POST / HTTP/1.0\r\n" + chunks:                          "411",
+		"PATCH / HTTP/1.0\r\n\r\nhello":                         "411",
+		"GET / HTTP/1.0\r\nConnection: keep-alive\r\n" + chunks: "411",
+		"PUT / HTTP/1.0\r\ncontent-length: 5\r\n" + chunks:      "400",
 		"POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n": "400",
 	} {
 		if got := h.converse(t, l.Addr().String(), sent+next); got != "\n"+status+"\nthen whole: true" {
 			t.Errorf("for %q got %s", sent, got)
+		}
+	}
+
+	// A POST may need no body. But nobody can read one, and nothing after it is served.
+	for path, broken := range map[string]string{"/": "broken=true", "/ignore": "broken=false"} {
+		got := h.converse(t, l.Addr().String(), "POST "+path+" HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"+next)
+		if !strings.Contains(got, `"" `+broken+"\nHTTP/1.0 200 OK") || strings.Count(got, "200 OK") != 1 {
+			t.Errorf("a POST to %s without a length got %s", path, got)
 		}
 	}
 

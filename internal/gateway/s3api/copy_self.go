@@ -118,7 +118,7 @@ func guardOriginal(parts []*catalog.Part, asked *catalog.Conditions) (*catalog.C
 		return asked, nil
 	case !asked.Met(original):
 		return nil, files.ErrConditionFailed
-	case mayCutOff: // The client may have taken the size before an append.
+	case mayCutOff && !slices.Contains(asked.Match, original.ETag()): // The client may have taken the size before an append.
 		return nil, problem.New(http.StatusConflict, "ConditionalRequestConflict",
 			"the object is longer than its copy: try again, or to shorten it, copy its parts with x-amz-copy-source-if-match")
 	}

@@ -13,6 +13,9 @@ import (
 )
 
 func (x *exchange) rename() error {
+	if x.r.ContentLength != 0 {
+		return invalidRequest("a rename has no body")
+	}
 	request := x.request(catalog.Verb_VERB_RENAME)
 	request.IdempotencyKey = cmp.Or(x.header("X-Amz-Client-Token"), request.IdempotencyKey)
 	source, err := x.renameSource()

@@ -139,8 +139,9 @@ func (r route) honours(header string) bool {
 			return true
 		}
 	}
-	hasBody := r.method == http.MethodPut || r.method == http.MethodPost
-	return hasBody && (header == "x-amz-checksum-algorithm" || algorithmOfHeader(header) != "")
+	writes := r.method == http.MethodPut || r.method == http.MethodPost
+	hasSource := strings.HasSuffix(r.header, "-source") // Then there is no body to hold a checksum against.
+	return writes && (header == "x-amz-checksum-algorithm" || algorithmOfHeader(header) != "" && !hasSource)
 }
 
 // hasMeaning reports whether a header can change what a request does, beyond how it travels.
