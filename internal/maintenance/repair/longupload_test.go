@@ -36,7 +36,7 @@ func (b *trickle) Read(into []byte) (int, error) {
 }
 
 // While one long body arrives, the operator gives the stores new disks. As the runbook says, that
-// goes one store at a time, and only when the status is healthy. Five more minutes pass each time.
+// goes one store at a time, and only when the status is healthy. A minute more passes each time.
 func TestALongUploadOutlivesTheReplacementOfDisks(t *testing.T) {
 	for name, during := range map[string]bool{"during the upload": true, "control: after it": false} {
 		t.Run(name, func(t *testing.T) {
@@ -47,7 +47,7 @@ func TestALongUploadOutlivesTheReplacementOfDisks(t *testing.T) {
 						c.CutPower(store)
 						c.Wipe(store)
 						c.Start(store)
-						c.Sleep(5 * time.Minute)
+						c.Sleep(time.Minute)
 						for range 60 {
 							if c.Healthy() {
 								break

@@ -62,3 +62,19 @@ func TestALackOfSpaceOrDescriptorsDoesNotCountAgainstADisk(t *testing.T) {
 		}
 	})
 }
+
+func TestADiskThatHangsInOnePlaceIsRepairedAround(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+		bad := fileOf(c.PlantSlabs(1, "store-1", "store-2", "store-3")[0], 0)
+		faulty := c.RestartOnFaultyDisk("store-1")
+		c.Until("health", time.Minute, c.Healthy)
+		faulty.Fault = func(rt task.Runtime, operation, name string) error {
+			if operation == "read" && name == bad {
+				rt.Wait(context.Background(), nil, task.Forever)
+			}
+			return nil
+		}
+		c.Until("the repair", 5*time.Minute, func() bool { return countOn(c, "store-1") == 0 })
+		c.Check(disksShownAs(c, "stalled") == 1, "the status does not show the stall")
+	})
+}

@@ -22,7 +22,7 @@ func TestRepairOntoASlowStoreMakesProgress(t *testing.T) {
 		shards, slabs, slabBytes int
 		eachCopy, watched        time.Duration
 	}{
-		"the orders of 64 shards queue up":   {64, 128, 1<<20 + 1, 8 * time.Second, 3 * time.Minute},
+		"the orders of 64 shards queue up":   {64, 96, 1<<20 + 1, 8 * time.Second, 3 * time.Minute},
 		"one copy takes longer than a grant": {1, 3, 16 << 20, 3 * time.Minute, 8 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {

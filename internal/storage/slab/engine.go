@@ -29,6 +29,8 @@ type Engine struct {
 	// unusable and stalled are what the probe has found. They end when the disk works again.
 	unusable, stalled atomic.Bool
 	drafts            atomic.Uint64
+	// These count the reads of verifications, so that the probe notices one that never ends.
+	readsBegun, readsEnded atomic.Uint64
 	// Syncs of the directory take turns, so that none can succeed on the
 	// strength of another's having taken the error.
 	directoryTurn  *flow.Limit

@@ -28,6 +28,7 @@ func (e *Engine) Probe(ctx context.Context, rt task.Runtime) {
 		rt.Go(func() {
 			defer close(ended)
 			err = writeError(e.probe())
+			e.awaitVerification(ctx, rt)
 		})
 		if !rt.Wait(ctx, ended, stalledAfter) && ctx.Err() == nil {
 			e.logger.Error("the disk has stopped answering, so its copies will be replaced unless it recovers", "for", stalledAfter)
@@ -43,6 +44,16 @@ func (e *Engine) Probe(ctx context.Context, rt task.Runtime) {
 			e.logger.Error("the disk cannot be used, so its copies will be replaced unless it recovers", "error", err)
 		} else if !unusable && (wasUnusable || wasStalled) {
 			e.logger.Info("the disk works again")
+		}
+	}
+}
+
+// awaitVerification waits for a block that is being verified. A disk may hang in some
+// places only, and one such read would end the scrub of all the store's copies.
+func (e *Engine) awaitVerification(ctx context.Context, rt task.Runtime) {
+	for begun := e.readsBegun.Load(); e.readsEnded.Load() < begun; {
+		if !task.Sleep(ctx, rt, time.Second) {
+			return
 		}
 	}
 }
@@ -70,12 +81,15 @@ func (e *Engine) probe() error {
 	if err := e.hasRoom(SpaceNormal); err != nil {
 		return err
 	}
-	content := []byte{1}
+	content := make([]byte, 4096)
 	if _, err := file.WriteAt(content, 0); err != nil {
 		return err
 	}
 	if err := e.sync(file); err != nil {
 		return err
+	}
+	if cached, ok := file.(disk.Cached); ok {
+		cached.Evict(int64(len(content)))
 	}
 	return readFully(file, content, 0)
 }

@@ -45,6 +45,8 @@ func (e *Engine) Verify(ctx context.Context, id ID, shape Shape, pace func(bytes
 		if int64(len(buffer)) < block.Length {
 			buffer = make([]byte, block.Length)
 		}
+		e.readsBegun.Add(1)
+		defer e.readsEnded.Add(1)
 		if err := e.Read(ctx, id, []Span{block}, buffer[:block.Length]); err != nil {
 			return 0, err
 		}
