@@ -10,7 +10,6 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -78,9 +77,6 @@ func forbidScript(header http.Header) {
 // withPlainBody calls use with the request's body, decoded if it has an encoding. The
 // length is -1 if unknown.
 func (x *exchange) withPlainBody(use func(body io.Reader, length int64) error) error {
-	if x.r.ContentLength < 0 && x.r.Proto == "HTTP/1.0" {
-		return problem.New(http.StatusLengthRequired, "bad_request", "HTTP/1.0 needs a Content-Length")
-	}
 	if x.encoding() == "" {
 		return use(x.r.Body, x.r.ContentLength)
 	}

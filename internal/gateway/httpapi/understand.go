@@ -21,6 +21,9 @@ func (x *exchange) understand(r *route) error {
 	if value := x.query.Get(r.parameter); value != "" && value != "true" && value != "1" && !slices.Contains(valuedParameters, r.parameter) {
 		return invalid("?%s takes no value, so it cannot heed %.80q", r.parameter, value) // Such as ?accept-loss=false.
 	}
+	if x.r.ContentLength < 0 && x.r.Proto == "HTTP/1.0" && (r.name == "append" || r.name == "batch") {
+		return problem.New(http.StatusLengthRequired, "bad_request", "HTTP/1.0 needs a Content-Length")
+	}
 	for name, values := range x.fields {
 		switch {
 		case !strings.HasPrefix(name, "If-") && !strings.HasPrefix(name, "Quarry-"):
