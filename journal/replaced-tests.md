@@ -457,3 +457,8 @@ It now requires that the body cannot be read and that nothing behind it is serve
 - `TestBatchesArePacedUnderLoadButNotForALoneWriter` makes all fsyncs instant, and now does so for the identities too, which a commit did not touch before.
 - The trials of `slowleader_test.go` do the same for the identities alone, so a commit takes as long as it did. Without that, "one of eight" under a light load
   no longer found its slow node within seven seconds: a stutter stands out less from commits that take two fsyncs. That is a cost of [the marks](bugs/recent-meta-backup-loses-writes.md).
+
+## A rotated key's namespace
+
+The test of rotation in `keyring` required that a new version's namespace of idempotency keys be the empty one, which is the cause of
+[cluster-keys-share-idempotency-keys](bugs/cluster-keys-share-idempotency-keys.md). It now requires that it be the old version's.

@@ -2,13 +2,10 @@ package api_test
 
 import (
 	"testing"
-
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // "Each key has idempotency keys of its own." The token and the admin token are two keys.
 func TestTheKeysOfClusterJSONHaveIdempotencyKeysOfTheirOwn(t *testing.T) {
-	knownbug.Open(t, "cluster-keys-share-idempotency-keys")
 	file, _ := begin(t)
 	asAdmin := file.Via(shared.Get(t).Admin(0))
 	file.Append([]byte("tick\n"), "Idempotency-Key: 1")

@@ -137,7 +137,7 @@ func (s *Service) groupByName(ctx context.Context, appends []Append, batched []b
 			Verb: catalog.Verb_VERB_APPEND, Name: a.Name, IdempotencyKey: a.IdempotencyKey, Conditions: a.Conditions, Expiry: a.Expiry,
 			Fields: a.Fields, Decoded: a.Decoded, sender: sender,
 		}
-		b.request, b.route, b.attempt = &requests[i], group.route, attempt
+		b.request, b.route, b.attempt = &requests[i], group.route, attempt+uint64(i)<<32 // Two appends may have one key.
 		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)
 		b.key, b.term = s.hashKey(b.request), s.meta.NewTerm(ctx, a.IdempotencyKey)
 		b.identify()

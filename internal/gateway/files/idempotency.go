@@ -60,7 +60,10 @@ func (s *Service) hashKey(request *Request) []byte {
 	for _, field := range [...]string{request.Name, request.Destination, request.IdempotencyKey} {
 		text = append(binary.AppendUvarint(text, uint64(len(field))), field...)
 	}
-	sum := sha256.Sum256(append(text, request.sender.Namespace()...))
+	if request.assembly == nil { // An upload is completed once, whoever asks.
+		text = append(text, request.sender.Namespace()...)
+	}
+	sum := sha256.Sum256(text)
 	return sum[:catalog.KeyBytes]
 }
 

@@ -38,6 +38,7 @@ type orderedAppends struct {
 
 // takeReplies drops the appends that an attempt has decided. A refusal behind a
 // redirect decides nothing, because its condition may count on the appends before it.
+// A used key is used whatever they do, and the next shard would not know that.
 func (group *orderedAppends) takeReplies() {
 	group.redirect = nil
 	group.appends = slices.DeleteFunc(group.appends, func(a *batchedAppend) bool {
@@ -45,7 +46,7 @@ func (group *orderedAppends) takeReplies() {
 		if err == nil && group.redirect == nil && isRedirect(result.Outcome) {
 			group.redirect = result
 		}
-		if group.redirect != nil && result.GetOutcome() != catalog.Outcome_OUTCOME_DONE {
+		if group.redirect != nil && result.GetOutcome() != catalog.Outcome_OUTCOME_DONE && result.GetOutcome() != catalog.Outcome_OUTCOME_KEY_REUSED {
 			return false
 		}
 		a.conclude(result, err)

@@ -90,8 +90,8 @@ func (x *exchange) completeUpload() error {
 		Location, Bucket, Key, ETag string
 		Checksums                   []element
 		ChecksumType                string `xml:",omitempty"`
-	}{Location: x.location(), Bucket: x.bucket, Key: x.key, ETag: info.ETag(), Checksums: checksumElements(whole.Attributes)}
-	_, checksum := checksumOf(whole.Attributes)
+	}{Location: x.location(), Bucket: x.bucket, Key: x.key, ETag: info.ETag(), Checksums: checksumElements(info.Attributes)}
+	_, checksum := checksumOf(info.Attributes)
 	result.ChecksumType = checksumType(checksum)
 	return x.answerDocument("CompleteMultipartUploadResult", result)
 }

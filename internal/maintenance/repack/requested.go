@@ -2,6 +2,7 @@ package repack
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,21 +13,42 @@ import (
 	"fernhill.example/quarry/internal/storage/placement"
 )
 
-// requestedAtOnce bounds the repacks that users have asked for and that are under way.
-const requestedAtOnce = 8
+const (
+	// requestedAtOnce bounds the repacks that users have asked for and that are under way.
+	requestedAtOnce = 8
+	mostSetbacks    = 16
+)
 
-// File repacks all that a file holds now, whether or not repacking is paused.
+// File repacks all that a file holds now, whether or not repacking is paused. It ends in ErrInputsChanged
+// only if it has left the file untouched. Once a swap has committed, it takes changes in and goes on.
 func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
-	const mostSetbacks = 16
 	turn, err := r.requested.Acquire(ctx, keyring.From(ctx).FlowKey(), 1)
 	if err != nil {
 		return err
 	}
 	defer turn.Release()
+	var done progress
+	for range mostSetbacks {
+		if err = r.fileFrom(ctx, info, &done); !errors.Is(err, ErrInputsChanged) || !done.touched {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: only a part was repacked, as %s", meta.ErrUnavailable, err.Error())
+}
+
+// progress is how far a requested repack has come.
+type progress struct {
+	from    int64
+	touched bool
+}
+
+// fileFrom goes on with a requested repack until it is done or refused.
+func (r *Repacker) fileFrom(ctx context.Context, info *catalog.Info, done *progress) error {
 	shard, setbacks := entry.ShardOf(info.File), 0
 	var planned *entry.Entry // The file as it was when this window was last planned.
-	for from := int64(0); ; {
-		j, err := r.window(ctx, shard, &catalog.FileQuery{Target: byID(info.File), From: from, To: info.Size}, planned)
+	for {
+		j, err := r.window(ctx, shard, &catalog.FileQuery{Target: byID(info.File), From: done.from, To: info.Size}, planned)
+		done.touched = done.touched || j != nil && j.swapped()
 		// If a store has gone meanwhile, the next plan has a narrower code.
 		if err != nil && (j == nil || setbacks == mostSetbacks || j.code <= placement.ColdCode(r.meta.Roster())) {
 			return err
@@ -35,7 +57,7 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 		case failed < 0 && j.plan.Cursor == 0:
 			return nil
 		case failed < 0:
-			from, planned = j.plan.Cursor, nil
+			done.from, planned = j.plan.Cursor, nil
 		case refused >= 0:
 			// This report has no round, and only counts the refusals.
 			report := &catalog.RepackReport{File: info.File, Refusals: j.report().Refusals}

@@ -570,7 +570,7 @@ type Info struct {
 	// The attributes' tag, which takes the place of the usual ETag.
 	Tag  string     `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
 	Tier entry.Tier `protobuf:"varint,11,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
-	// Only in the answer to a FileQuery; in a listing, only its sums.
+	// Only in the answer to a FileQuery; in a listing or for a completed upload, only its sums.
 	Attributes *entry.Attributes `protobuf:"bytes,12,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// When a link or a rename gave the file the name that was asked for, or zero.
 	NamedAt int64 `protobuf:"varint,13,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`

@@ -167,9 +167,15 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		}
 	}
 	if own := e.Bucket(); own == "" || own == entry.BucketOf(link.Name) {
-		link.Guest = false
+		for _, l := range e.Links {
+			l.Guest = entry.BucketOf(l.Name) != entry.BucketOf(link.Name)
+		}
 	}
-	return s.receipts.issue(t, describeAs(e, link)).about(e)
+	info := describeAs(e, link)
+	if sums := c.Assembly.GetAttributes().GetSums(); sums != nil { // A repeat of the completion must show them too.
+		info.Attributes = &entry.Attributes{Sums: sums}
+	}
+	return s.receipts.issue(t, info).about(e)
 }
 
 func (s *Shard) thaw(c *Thaw) {

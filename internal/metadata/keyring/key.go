@@ -101,13 +101,13 @@ func (k *Key) Scoped() bool { return k != nil && len(k.buckets) > 0 }
 func (k *Key) MayRead() bool { return k == nil || k.right.includes(Read) }
 
 // Namespace keeps this key's idempotency keys apart from those of others, who
-// could otherwise fetch its answers, or use a key up before it does. The keys of
-// cluster.json share the empty one, so a request can be repeated across a rotation.
+// could otherwise fetch its answers, or use a key up before it does. A key of
+// cluster.json goes by its name, so a request can be repeated across a rotation.
 func (k *Key) Namespace() string {
-	if k == nil || k.ring == nil || k.name != "" {
+	if k == nil || k.ring == nil {
 		return ""
 	}
-	return k.id
+	return cmp.Or(k.name, k.id)
 }
 
 // FlowKey is the name under which the key gets its share of a gateway.

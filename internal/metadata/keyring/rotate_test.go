@@ -31,7 +31,7 @@ func TestAGatewayThatSleptThroughARotationRefusesTheOldKey(t *testing.T) {
 			if _, err := other.ByToken(t.Context(), old); !errors.Is(err, ErrUnknown) || inUse.Check(t.Context()) == nil {
 				t.Errorf("the old %s: %v", name, err)
 			}
-			if key, err := other.ByToken(t.Context(), next.Token()); err != nil || key.right != inUse.right || key.cluster != inUse.cluster || key.Namespace() != "" {
+			if key, err := other.ByToken(t.Context(), next.Token()); err != nil || key.right != inUse.right || key.cluster != inUse.cluster || key.Namespace() != inUse.Namespace() {
 				t.Errorf("the new %s: %+v, %v", name, key, err)
 			}
 			if _, err := other.ByToken(t.Context(), created.Token()); err != nil {
