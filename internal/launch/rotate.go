@@ -129,5 +129,9 @@ func (r *Rotation) call(gateways []string, request func(*client.Client) error) e
 		return err
 	}
 	defer c.Close()
-	return request(c)
+	if err = request(c); errors.Is(err, client.ErrUnknownOutcome) {
+		// There is nothing to look at first: the file's keys are valid either way, and the next run supersedes this request.
+		return fmt.Errorf("%w, so run the command again: %s", client.ErrUnavailable, err.Error())
+	}
+	return err
 }
