@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/reclaim"
@@ -16,6 +18,7 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	server.SaveWitness(context.Background())
 	server.Register(n.Mux)
 	n.guard.Granted = server.Granted
 	n.always(server.Recount)

@@ -101,7 +101,7 @@ func TestFsckCountsAllDeadBytesOfASharedSlab(t *testing.T) {
 	}
 	cluster.WaitFsck(t, "live and dead bytes that add up to the stored", func(report testcluster.Fsck) bool {
 		use := measureDisk(cluster)
-		maps.DeleteFunc(use, func(path string, _ int64) bool { return filepath.Base(path) == store.WitnessFile })
+		maps.DeleteFunc(use, func(path string, _ int64) bool { return strings.HasPrefix(filepath.Base(path), store.WitnessFile) })
 		unexplained := use.total() - copies*live - report.DeadBytes
 		return report.OrphanBytes == 0 && report.DeadBytes > 0 && max(unexplained, -unexplained) < 64*kib
 	})

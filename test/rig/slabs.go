@@ -3,6 +3,7 @@ package rig
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -48,11 +49,11 @@ func (c *Cluster) PlantSlabs(count int, stores ...string) []*catalog.Slab {
 	return records
 }
 
-// Copies names all that a store has on its disk, but for its one record of how far the metadata has come,
-// and the draft that replaces it.
+// Copies names all that a store has on its disk, but for the two files with its record of how far the metadata
+// has come, and the drafts that replace them.
 func (c *Cluster) Copies(name string) []string {
 	return slices.DeleteFunc(c.Disks[name].Names(), func(file string) bool {
-		return file == store.WitnessFile || file == store.WitnessFile+".new"
+		return strings.HasPrefix(file, store.WitnessFile)
 	})
 }
 

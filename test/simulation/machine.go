@@ -47,9 +47,9 @@ type machine struct {
 	gateway *node.Gateway
 }
 
-// copies names all that a store has on its disk, but for its one record of how far the metadata has come.
+// copies names all that a store has on its disk, but for the two files with its record of how far the metadata has come.
 func (m *machine) copies() []string {
-	return slices.DeleteFunc(m.disk.Names(), func(name string) bool { return name == store.WitnessFile })
+	return slices.DeleteFunc(m.disk.Names(), func(name string) bool { return name == store.WitnessFile || name == store.WitnessFile+".copy" })
 }
 
 func (m *machine) running() bool { return m.process != nil && m.process.Alive() }

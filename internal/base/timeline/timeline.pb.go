@@ -169,8 +169,10 @@ func (x *Point) GetTerm() uint64 {
 
 // Points has at most one point for each group, sorted by group.
 type Points struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Points        []*Point               `protobuf:"bytes,1,rep,name=points,proto3" json:"points,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Points []*Point               `protobuf:"bytes,1,rep,name=points,proto3" json:"points,omitempty"`
+	// The store once lost its record, so it may have seen any point of a group that is missing here.
+	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *Points) GetPoints() []*Point {
 		return x.Points
 	}
 	return nil
+}
+
+func (x *Points) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 // History lists the timelines that a group's log has gone through.
@@ -450,9 +459,10 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"recoveries\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"8\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"R\n" +
 	"\x06Points\x12.\n" +
-	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\"~\n" +
+	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"~\n" +
 	"\aHistory\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x06R\bfounding\x12\x1e\n" +
 	"\n" +

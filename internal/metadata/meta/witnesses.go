@@ -45,7 +45,13 @@ func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.WitnessReport) {
 		}
 	})
 	t.Witnesses = slices.DeleteFunc(t.Witnesses, func(w raftgroup.Witness) bool { return w.Seen == nil })
-	t.Enough = 2*len(t.Witnesses) > len(stores)
+	vouching := 0
+	for _, w := range t.Witnesses {
+		if !w.Seen.Partial || len(w.Seen.Points) > s.cluster.Shards {
+			vouching++
+		}
+	}
+	t.Enough = 2*vouching > len(stores)
 	t.Outdated, t.Unheard = s.compareReplicas(ctx, furthestPoints(t.Witnesses))
 	return t
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"sync"
 
@@ -20,6 +19,9 @@ import (
 
 // WitnessFile lies beside the slabs, and says which metadata they belong to.
 const WitnessFile = "WITNESS"
+
+// witnessCopy has the same content, as one wrong bit would make the store vouch for any metadata.
+const witnessCopy = WitnessFile + ".copy"
 
 // witness remembers how far each metadata group has come (see package timeline). With
 // that the store keeps outdated metadata from starting, and from changing its copies.
@@ -39,18 +41,30 @@ type witness struct {
 
 func openWitness(rt task.Runtime, engine *slab.Engine, logger *slog.Logger) (*witness, error) {
 	w := &witness{engine: engine, logger: logger, saving: flow.NewSemaphore(rt, 1), seen: &timeline.Points{}, disputed: map[uint32]bool{}}
-	content, err := engine.ReadFile(WitnessFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return w, nil
-	} else if disk.IsShortage(err) {
-		return nil, fmt.Errorf("read %s: %w", WitnessFile, err)
+	intact := 0
+	for _, name := range []string{witnessCopy, WitnessFile} { // The file is never older than its copy.
+		content, err := engine.ReadFile(name)
+		if disk.IsShortage(err) {
+			return nil, fmt.Errorf("read %s: %w", name, err)
+		}
+		seen := &timeline.Points{}
+		if encoded, whole := disk.CutChecksum(content); err == nil && whole && seen.UnmarshalVT(encoded) == nil {
+			w.seen, intact = seen, intact+1
+		}
 	}
-	if encoded, intact := disk.CutChecksum(content); err != nil || !intact || w.seen.UnmarshalVT(encoded) != nil {
-		// The other stores are witnesses too, and this one learns the points again within seconds.
-		logger.Warn("the record of how far the metadata had come is damaged, and is begun anew", "file", WitnessFile)
-		w.seen = &timeline.Points{}
+	w.unsaved = intact < 2
+	if w.seen.Partial = w.seen.Partial || intact == 0 && engine.Usage().Copies > 0; intact == 0 && w.seen.Partial {
+		logger.Warn("the record of how far the metadata had come is lost, so this store vouches for none until it has heard from every group", "file", WitnessFile)
 	}
 	return w, nil
+}
+
+// SaveWitness writes the store's record if a copy of it is missing. It comes before the first slab,
+// so that a store with slabs and no record is one that has lost it.
+func (s *Server) SaveWitness(ctx context.Context) {
+	if err := s.witness.save(ctx); err != nil {
+		s.witness.logger.Warn("the record of how far the metadata has come could not be saved", "cause", err)
+	}
 }
 
 func (w *witness) report(context.Context, *SeenRequest) (*timeline.Points, error) {
@@ -112,7 +126,9 @@ func (w *witness) save(ctx context.Context) error {
 	if !wanted {
 		return nil
 	}
-	err = w.engine.WriteFile(WitnessFile, disk.WithChecksum(encoded))
+	if err = w.engine.WriteFile(WitnessFile, disk.WithChecksum(encoded)); err == nil {
+		err = w.engine.WriteFile(witnessCopy, disk.WithChecksum(encoded))
+	}
 	if err != nil {
 		w.mu.Lock()
 		w.unsaved = true
@@ -129,6 +145,8 @@ func (w *witness) admit(timelineID uint64, ids ...slab.ID) error {
 	for _, id := range ids {
 		if seen := w.seen.Of(entry.ShardOf(id.Slab)); seen != nil && seen.Timeline != timelineID {
 			return ErrOtherTimeline
+		} else if seen == nil && w.seen.Partial {
+			return ErrOtherTimeline // It may have known another.
 		}
 	}
 	return nil
