@@ -17,13 +17,34 @@ import (
 const (
 	// maxTimelines bounds a history. Few restarts begin a timeline, so it spans years.
 	maxTimelines = 1024
-	// MaxRecoveries keeps Floor within the 52 bits that an id has for its counter.
-	MaxRecoveries = 1<<12 - 1
+
+	// MaxRecoveries and the next two keep a floor within the 52 bits that an id has for its counter, with room to count on.
+	MaxRecoveries = 1<<10 - 1
+	maxClockShare = 1 << 51
+	maxFloor      = 1<<52 - 1<<48
+
+	// clockStartMicros is the year 2025. The clock's share of a floor grows until 2096.
+	clockStartMicros = 1_735_689_600_000_000
+	// blindSkip is the least that a floor rises by if the clock is of no use.
+	blindSkip = 1 << 36
 )
 
-// Floor is where counters go on after a recovery. It lies above every value that the
-// lost part of the log can have given out, so that no id is used twice.
+// Floor is the share that the recoveries have in a floor.
 func Floor(recoveries uint32) uint64 { return uint64(recoveries) << 40 }
+
+// NextFloor returns where counters go on in a new timeline. The log may have lost its end, so that must
+// lie above every value which the lost part can have given out, even if that had timelines of its own.
+// Only a clock knows of those, and no counter rises by a million in a second. If the clock is
+// behind the last floor, the timeline's random id keeps two starts from one backup apart.
+func (h *History) NextFloor(id uint64, recoveries uint32, nowUnixNanos int64) uint64 {
+	recoveries = max(recoveries, h.GetRecoveries())
+	least := h.GetFloor() + Floor(recoveries-h.GetRecoveries())
+	floor := Floor(recoveries) + uint64(min(max(nowUnixNanos/1000-clockStartMicros, 0), maxClockShare))
+	if floor <= least {
+		floor = least + blindSkip + id%blindSkip
+	}
+	return min(floor, maxFloor)
+}
 
 // Current returns the id of the latest timeline, or zero if there is none yet.
 func (h *History) Current() uint64 {

@@ -229,7 +229,9 @@ type History struct {
 	// Rises each time that an operator accepts the loss of writes.
 	Recoveries uint32 `protobuf:"varint,2,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
 	// The oldest first.
-	Timelines     []*Timeline `protobuf:"bytes,3,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	Timelines []*Timeline `protobuf:"bytes,3,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	// Where the counters went on when the latest timeline began.
+	Floor         uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *History) GetTimelines() []*Timeline {
 		return x.Timelines
 	}
 	return nil
+}
+
+func (x *History) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
 }
 
 // Timeline is the part of a log from one entry up to the next timeline.
@@ -462,13 +471,14 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\"R\n" +
 	"\x06Points\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\bR\apartial\"~\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"\x94\x01\n" +
 	"\aHistory\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x06R\bfounding\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x02 \x01(\rR\n" +
 	"recoveries\x127\n" +
-	"\ttimelines\x18\x03 \x03(\v2\x19.quarry.timeline.TimelineR\ttimelines\";\n" +
+	"\ttimelines\x18\x03 \x03(\v2\x19.quarry.timeline.TimelineR\ttimelines\x12\x14\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\";\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +

@@ -41,3 +41,23 @@ func TestAHistoryIsBoundedAndStillContainsWhatItHasForgotten(t *testing.T) {
 		t.Errorf("it has %d timelines, and contains the early point: %v", len(history.Timelines), history.Contains(early, 1<<20))
 	}
 }
+
+func TestTwoStartsFromOneBackupGetDifferentFloors(t *testing.T) {
+	const year2030, second = 1_893_456_000_000_000_000, 1_000_000_000
+	backup := &History{}
+	backup.Floor = backup.NextFloor(1, 0, year2030)
+	first, later := backup.NextFloor(3, 0, year2030+second), backup.NextFloor(5, 0, year2030+2*second)
+	if first < backup.Floor+1_000_000 || later < first+1_000_000 {
+		t.Errorf("the floors are %d, %d and %d", backup.Floor, first, later)
+	}
+	// The clocks have been set back.
+	if one, other := backup.NextFloor(1<<30|1, 0, 0), backup.NextFloor(1<<33|1, 0, 0); one <= later || other <= later || one == other {
+		t.Errorf("without a clock the floors are %d and %d", one, other)
+	}
+	if recovered := backup.NextFloor(7, 1, 0); recovered < backup.Floor+Floor(1) {
+		t.Errorf("a recovery goes on from %d", recovered)
+	}
+	if highest := backup.NextFloor(9, MaxRecoveries, 1<<63-1); highest >= 1<<52 {
+		t.Errorf("%d does not fit into an id", highest)
+	}
+}

@@ -48,6 +48,7 @@ const (
 	// slabTable.
 	slabSpace     space = 's' // slab                   → Slab
 	cordonedSpace space = 'w' //                        → CordonedStores
+	skippedSpace  space = 'j' // last id, first id        ids that a new timeline has skipped
 	slabQueue     space = 'S' // slab                     slabs that are not simply sealed
 	suspectQueue  space = 'U' // slab
 	// inventoryIndex.

@@ -16,8 +16,16 @@ type leaseTable struct {
 
 func (t *leaseTable) get(holder uint64) *Lease { return t.records.get(t.r, holder) }
 
+// forWriting returns a holder's lease, unless that covers only reads.
+func (t *leaseTable) forWriting(holder uint64) *Lease {
+	if lease := t.get(holder); !lease.GetFenced() {
+		return lease
+	}
+	return nil
+}
+
 func (t *leaseTable) isOpen(writer, serial uint64) bool {
-	lease := t.get(writer)
+	lease := t.forWriting(writer)
 	// A long upload keeps thousands of slabs open.
 	_, listedOpen := slices.BinarySearch(lease.GetOpenSerials(), serial)
 	return lease != nil && (serial >= lease.NextSerial || listedOpen)
@@ -35,7 +43,7 @@ func (t *leaseTable) renew(c *Renew) *Result {
 	if lease == nil {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
-	old := t.get(lease.Holder)
+	old := t.forWriting(lease.Holder)
 	switch {
 	case old == nil && (c.Ticket == nil || *c.Ticket != t.summary.Ticket):
 		return &Result{Outcome: Outcome_OUTCOME_NO_LEASE, Ticket: t.summary.Ticket}
@@ -67,6 +75,15 @@ func (t *leaseTable) expire(c *ExpireLease) {
 	}
 }
 
+// fenceAll fences every slab, and leaves the reads their pins.
+func (t *leaseTable) fenceAll() {
+	for _, lease := range t.all() {
+		fenced := lease.CloneVT()
+		fenced.Fenced = true
+		t.records.put(lease.Holder, fenced)
+	}
+}
+
 // endAll ends every lease.
 func (t *leaseTable) endAll() {
 	for _, lease := range t.all() {
@@ -80,7 +97,7 @@ func (t *leaseTable) fence(writer, serial uint64) bool {
 	if t.isOpen(writer, serial) {
 		return false
 	}
-	if t.get(writer) == nil {
+	if t.forWriting(writer) == nil {
 		t.summary.Ticket++
 	}
 	return true

@@ -391,6 +391,7 @@ func (m *Lease) CloneVT() *Lease {
 	r.NextSerial = m.NextSerial
 	r.Watermark = m.Watermark
 	r.RenewedAt = m.RenewedAt
+	r.Fenced = m.Fenced
 	if rhs := m.OpenSerials; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1231,6 +1232,9 @@ func (this *Lease) EqualVT(that *Lease) bool {
 		}
 	}
 	if this.RenewedAt != that.RenewedAt {
+		return false
+	}
+	if this.Fenced != that.Fenced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2658,6 +2662,18 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fenced {
+		i--
+		if m.Fenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RenewedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewedAt))
 		i--
@@ -3871,6 +3887,9 @@ func (m *Lease) SizeVT() (n int) {
 	}
 	if m.RenewedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewedAt))
+	}
+	if m.Fenced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7047,6 +7066,26 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Fenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11785,6 +11824,26 @@ func (m *Lease) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Fenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,12 +83,19 @@ func (c *Command) needsTime() bool {
 	}
 }
 
-// Recover makes it safe to go on from old metadata. Ids skip those that the lost part of the log may have
-// given out. All leases end, as their holders may have slabs whose records were lost with it.
-func (s *Shard) Recover(w kv.Writer, floor uint64) {
+// Resume makes it safe to go on from metadata that may be old. Ids skip those that a lost part of the log may have
+// given out. All open slabs are fenced, as their writers may have some whose records were lost with it.
+func (s *Shard) Resume(w kv.Writer, floor uint64) {
 	s.r, s.w = w, w
-	s.summary.Ids = max(s.summary.Ids, floor)
-	s.summary.Ticket = max(s.summary.Ticket, floor)
+	s.slabs.skipTo(floor)
+	s.summary.Ticket = max(s.summary.Ticket+1, floor)
+	s.leases.fenceAll()
+}
+
+// Recover is Resume for metadata whose lost part has been given up, with the slabs that only it knew. All leases end.
+func (s *Shard) Recover(w kv.Writer, floor uint64) {
+	s.Resume(w, floor)
+	w.DeleteRange(skippedSpace.key(), skippedSpace.end())
 	s.leases.endAll()
 }
 

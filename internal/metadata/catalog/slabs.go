@@ -55,7 +55,20 @@ func (t *slabTable) get(id uint64) *Slab { return load[Slab](t.r, slabSpace.key(
 // deleted reports whether a slab without a record once had one. A record is made before the slab's
 // first byte, and removed only after the slab is condemned. So such a slab's copies may be deleted.
 func (t *slabTable) deleted(id uint64) bool {
-	return entry.ShardOf(id) == t.Shard && id <= entry.NewID(t.Shard, t.summary.Ids)
+	return entry.ShardOf(id) == t.Shard && id <= entry.NewID(t.Shard, t.summary.Ids) && !t.skipped(id)
+}
+
+// skipTo moves the counter of ids ahead. Newer metadata, which may yet be put back, may have given out those between.
+func (t *slabTable) skipTo(floor uint64) {
+	if floor > t.summary.Ids {
+		t.w.Set(skippedSpace.key(entry.NewID(t.Shard, floor), entry.NewID(t.Shard, t.summary.Ids+1)), nil)
+		t.summary.Ids = floor
+	}
+}
+
+func (t *slabTable) skipped(id uint64) bool {
+	next := firstKeys(t.r, skippedSpace.key(id), skippedSpace.end(), 1)
+	return len(next) > 0 && number(next[0], 1) <= id
 }
 
 // save also makes the decision to delete: it condemns a slab that every shard has fenced, and every holder has released.

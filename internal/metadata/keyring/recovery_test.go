@@ -7,13 +7,11 @@ import (
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // A key is made after the backup, and so is lost by "quarry recover". The operator makes it anew through one
 // gateway, while another has had no request since.
 func TestAGatewayForgetsAKeyThatARecoveryLost(t *testing.T) {
-	knownbug.Open(t, "stale-keys-after-recovery")
 	play(t, func(_ *sim.Process, maker, other *Ring, way *link, lost *Key) {
 		way.roster = (&roster.Roster{}).Recover(timeline.Floor(1))
 		_, _ = maker.List(t.Context())

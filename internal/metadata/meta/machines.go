@@ -46,6 +46,7 @@ func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command [
 	return &Response{Results: m.shard.Apply(w, index, now, batch)}
 }
 
+func (m *shardMachine) Resume(w kv.Writer, floor uint64)  { m.shard.Resume(w, floor) }
 func (m *shardMachine) Recover(w kv.Writer, floor uint64) { m.shard.Recover(w, floor) }
 
 func (m *shardMachine) Flush(w kv.Writer) {
@@ -86,6 +87,7 @@ func (m *rootMachine) Apply(w kv.Writer, index uint64, now time.Time, encoded []
 	return response
 }
 
+func (m *rootMachine) Resume(w kv.Writer, floor uint64)  { m.Recover(w, floor) }
 func (m *rootMachine) Recover(_ kv.Writer, floor uint64) { m.roster = m.roster.Recover(floor) }
 
 func (m *rootMachine) Flush(w kv.Writer) { w.Set(rosterKey, rpc.Marshal(m.roster)) }

@@ -36,8 +36,10 @@ type Machine interface {
 	// now is the leader's stamp, raised so that it never falls, or zero if the leader
 	// could not tell the time. The result goes to the proposer. The command may be kept, but not changed.
 	Apply(w kv.Writer, index uint64, now time.Time, command []byte) any
-	// Recover is called when the group goes on from old disks because the operator has accepted a loss.
+	// Resume is called when the group goes on from disks that seem current, but may be old.
 	// Counters that must never repeat a value go on from floor.
+	Resume(w kv.Writer, floor uint64)
+	// Recover is called instead if the operator has given up all that the disks lack.
 	Recover(w kv.Writer, floor uint64)
 	// Applied is called after each run of Apply calls, once any new view will
 	// hold them, and before their proposers are answered.

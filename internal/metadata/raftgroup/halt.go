@@ -69,7 +69,7 @@ func (h *Host) checkEntry(group uint32, entry *raftpb.Entry) error {
 		return nil
 	case kind == commandKind:
 		return h.config.CheckCommand(group, command)
-	case len(entry.Data) == 0, kind == confirmationKind && len(command) == 0, kind == timelineKind && len(command) == 4:
+	case len(entry.Data) == 0, kind == confirmationKind && len(command) == 0, kind == timelineKind && len(command) == timelineCommandBytes:
 		return nil
 	default:
 		return fmt.Errorf("%w: the entry is of an unknown kind %d", protocol.ErrNotUnderstood, entry.Data[0])

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -27,19 +28,26 @@ func readHistory(keys kv.Reader) (history *timeline.History) {
 
 // proposeTimeline begins a timeline, which is also a recovery if the operator has accepted a loss.
 func (g *group) proposeTimeline() {
-	recoveries := binary.LittleEndian.AppendUint32(nil, g.acceptedRecoveries())
+	now, _ := g.host.clocks.tell(g.known.members.voters)
+	command := binary.LittleEndian.AppendUint32(nil, g.acceptedRecoveries())
+	command = binary.LittleEndian.AppendUint64(command, uint64(cmp.Or(now, g.host.rt.Now().UnixNano())))
 	// A new leader has room for it. One that is overloaded leaves the operator to ask again.
-	_ = g.node.Propose(encodePayload(timelineKind, g.host.rt.Random()|1, recoveries))
+	_ = g.node.Propose(encodePayload(timelineKind, g.host.rt.Random()|1, command))
 }
 
-// beginTimeline applies that proposal.
-func (a *applier) beginTimeline(keys kv.Writer, index, id uint64, encodedRecoveries []byte) {
-	before := a.history.GetRecoveries()
-	a.history = a.history.Begin(id, index, binary.LittleEndian.Uint32(encodedRecoveries))
+// beginTimeline applies that proposal. Even if nobody has objected, the log may have lost its end.
+func (a *applier) beginTimeline(keys kv.Writer, index, id uint64, command []byte) {
+	before, recoveries, now := a.history, binary.LittleEndian.Uint32(command), int64(binary.LittleEndian.Uint64(command[4:]))
+	a.history = before.Begin(id, index, recoveries)
+	if before != nil {
+		a.history.Floor = before.NextFloor(id, recoveries, now)
+	}
 	keys.Set(historyKey, rpc.Marshal(a.history))
-	if a.history.Recoveries > before {
+	if a.history.Recoveries > before.GetRecoveries() {
 		a.group.logger.Warn("going on from these disks, as the operator has accepted the loss of anything later")
-		a.machine.Recover(keys, timeline.Floor(a.history.Recoveries))
+		a.machine.Recover(keys, a.history.Floor)
+	} else if before != nil {
+		a.machine.Resume(keys, a.history.Floor)
 	}
 }
 

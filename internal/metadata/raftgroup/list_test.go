@@ -31,6 +31,7 @@ func (l *list) Apply(w kv.Writer, index uint64, now time.Time, command []byte) a
 	return string(command)
 }
 
+func (*list) Resume(kv.Writer, uint64)  {}
 func (*list) Recover(kv.Writer, uint64) {}
 
 func (*list) Flush(kv.Writer) {}

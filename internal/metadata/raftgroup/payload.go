@@ -7,9 +7,10 @@ import "encoding/binary"
 const (
 	commandKind      = 1 // the number is the leader's stamp, in Unix nanoseconds, or zero
 	confirmationKind = 2 // the number is the incarnation that is confirmed
-	timelineKind     = 3 // the number is the new timeline's id, and four bytes count the recoveries
+	timelineKind     = 3 // the number is the new timeline's id, four bytes count the recoveries, and eight are the time
 
-	payloadHeaderBytes = 9
+	payloadHeaderBytes   = 9
+	timelineCommandBytes = 12
 )
 
 func encodePayload(kind byte, number uint64, command []byte) []byte {

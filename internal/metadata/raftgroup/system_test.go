@@ -151,6 +151,7 @@ func (counter) Apply(w kv.Writer, _ uint64, _ time.Time, _ []byte) any {
 	return count
 }
 
+func (counter) Resume(kv.Writer, uint64)  {}
 func (counter) Recover(kv.Writer, uint64) {}
 
 func (counter) Flush(kv.Writer) {}

@@ -27,10 +27,12 @@ func (r *Roster) Meets(command *Command) bool {
 	}
 }
 
-// Recover returns the roster with which a cluster goes on from old metadata. Its versions skip
-// those that the lost part of the log may have given out, so that every node and shard adopts it.
+// Recover returns the roster with which a cluster goes on from metadata that may be old. Its versions and
+// counts skip those that the lost part of the log may have given out, so that every node and shard adopts it.
+// It shares no node with the one before, so all count as changed and are sent again.
 func (r *Roster) Recover(floor uint64) *Roster {
-	next := r.WithNodes(r.Nodes)
+	next := r.CloneVT()
+	next.Revocations, next.Rotations = max(r.Revocations, floor)+1, max(r.Rotations, floor)+1
 	next.Version = max(r.Version, floor) + 1
 	next.DrainsChangedAt = next.Version
 	next.RuleSet = &entry.RuleSet{Revision: max(r.RuleSet.GetRevision(), floor) + 1, Rules: r.RuleSet.GetRules()}

@@ -208,7 +208,7 @@ type Roster struct {
 	DrainsChangedAt uint64 `protobuf:"varint,8,opt,name=drains_changed_at,json=drainsChangedAt,proto3" json:"drains_changed_at,omitempty"`
 	// Sorted by id.
 	Keys []*Key `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
-	// How many keys were ever revoked.
+	// Rises whenever a key is revoked, and in each new timeline.
 	Revocations uint64 `protobuf:"varint,10,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// The buckets that someone is trying to delete.
 	DeleteIntents []*DeleteIntent `protobuf:"bytes,11,rep,name=delete_intents,json=deleteIntents,proto3" json:"delete_intents,omitempty"`

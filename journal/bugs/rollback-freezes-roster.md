@@ -1,0 +1,13 @@
+# After the root group had gone back, a gateway ignored the roster
+
+**How it showed.** An independent review put the meta nodes' folders back to before ten new keys. One gateway then adopted no roster: a key that was revoked afterwards went on working there, and a new one got 401.
+
+**Cause.** Nodes compare bare versions of the roster, and those skipped ahead only after `quarry recover`.
+
+**Fix.** The roster's version, the rules' revision and the counts of revocations and rotations now skip to [the floor](rollback-reissues-slab-ids.md) in every timeline but the first, and all nodes of the roster are sent again. The floor follows the clock, so this also holds when the right folders return after wrong ones have run.
+
+**Tests.** `TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollback`.
+
+**Cost.** Every node gets the whole roster once after most replicas of the root group have restarted.
+
+**What remains.** If whole machines go back unnoticed past the start of a timeline, and most of their clocks are set back past it too, the versions may still be too low.

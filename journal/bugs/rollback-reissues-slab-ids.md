@@ -1,0 +1,17 @@
+# After an unnoticed rollback, later appends were lost
+
+**How it showed.** An independent review put the meta nodes' folders back to just before a gateway opened a slab. The gateway went on writing there, the slab's id was issued again, and appends that were acknowledged after the restart could not be read.
+
+**Cause.** Ids skipped ahead and leases ended only after `quarry recover`. But a timeline that nobody has objected to may lack entries too.
+
+**Fix.** Old folders are now stopped by [the marks](recent-meta-backup-loses-writes.md). For whole machines that go back unnoticed, every timeline but the first calls `Shard.Resume`:
+
+- Ids and the leases' ticket go on from a floor, which is the leader's time in microseconds plus 2⁴⁰ for each recovery. So it also lies above the floors of lost timelines, when one backup is restored twice. If the clock is behind the last floor, the floor rises by a random amount.
+- The skipped ids are recorded, and do not count as deleted, since the right folders may yet come back and need those slabs. `quarry recover` forgets that record.
+- Every lease is fenced, so its holder leaves its open slabs. It keeps covering reads until it is replaced.
+
+**Tests.** `TestAnUnnoticedRollbackSpoilsNoLaterWrite`, `TestARestartFencesTheWritersAndKeepsTheReadersPins` and `TestTwoStartsFromOneBackupGetDifferentFloors`.
+
+**Cost.** After most replicas of a shard have restarted, each writer leaves its open slabs, and a long upload that was in progress may have to be repeated. Ids then take nine bytes in a record, not four or five. A cluster can be recovered 1,023 times, not 4,095. The entry that begins a timeline, `History` and `Lease` have one more field each, and shards one more kind of record.
+
+**What remains.** Slabs that only the lost part knew stay on the stores. If only some shards' machines go back, the others accept chunks in such a slab until its writer next renews its leases, which takes two seconds in a small cluster.
