@@ -36,7 +36,7 @@ type outcome struct {
 	index, term uint64
 	result      any
 	change      *Change // it changed the members
-	confirms    bool    // it carried this replica's incarnation
+	confirms    uint64  // the incarnation that it carried, or zero
 }
 
 // applier changes one group's keys, on one goroutine at a time. The library bounds
@@ -126,7 +126,7 @@ func (a *applier) apply(jobs []job) {
 			case entry.GetType() == raftpb.EntryConfChange:
 				o.change = a.changeMembers(entry.Data)
 			case kind == confirmationKind:
-				o.confirms = number == g.incarnation
+				o.confirms = number
 			case kind == timelineKind:
 				a.beginTimeline(keys, o.index, number, command)
 				commands++
@@ -164,7 +164,7 @@ func (g *group) reportApplied(state *State, history *timeline.History, jobs []jo
 		if o.change != nil {
 			g.membersChanged(o.index, *o.change)
 		}
-		if o.confirms {
+		if o.confirms == g.incarnation {
 			g.confirm()
 		}
 		g.proposals.answer(o, g.notLeader)

@@ -22,15 +22,15 @@ const (
 // group is this node's replica of one Raft group. It joins the Raft library to parts that each
 // keep their own state. Its methods and theirs need the mutex, which do takes.
 type group struct {
-	host        *Host
-	id          uint32
-	self        uint64
-	incarnation uint64 // random, and drawn anew at each start
-	logger      *slog.Logger
-	applier     *applier
-	stopped     atomic.Bool
+	host    *Host
+	id      uint32
+	self    uint64
+	logger  *slog.Logger
+	applier *applier
+	stopped atomic.Bool
 
 	mu            sync.Mutex
+	incarnation   uint64 // random, and drawn anew at each start
 	node          *raft.RawNode
 	log           *replicaLog
 	applied       *State            // replaced, never changed

@@ -66,7 +66,8 @@ func Open(config Config) (*Host, error) {
 		wantWitnessReport: task.NewSignal(),
 		newLead:           task.NewSignal(),
 	}
-	h.outbox = newOutbox(config, clocks)
+	h.sequences.heard = map[uint64]uint64{}
+	h.outbox = newOutbox(config, clocks, marks, &h.sequences)
 	h.cadence.host, h.cadence.wake = h, task.NewSignal()
 	h.appliers = newAppliers(h)
 	for _, id := range slices.Sorted(maps.Keys(states)) {

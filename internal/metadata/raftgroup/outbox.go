@@ -19,9 +19,11 @@ const (
 // outbox gathers all groups' messages into an envelope for each peer. Whoever
 // posts also flushes, so that a message waits for no other goroutine unless the host is busy.
 type outbox struct {
-	config Config
-	clocks *clocks
-	wake   task.Signal
+	config    Config
+	clocks    *clocks
+	marks     *marks
+	sequences *sequences
+	wake      task.Signal
 
 	mu        sync.Mutex
 	batches   []peerBatch
@@ -35,8 +37,8 @@ type peerBatch struct {
 	sizeBytes int
 }
 
-func newOutbox(config Config, clocks *clocks) *outbox {
-	return &outbox{config: config, clocks: clocks, wake: task.NewSignal()}
+func newOutbox(config Config, clocks *clocks, marks *marks, sequences *sequences) *outbox {
+	return &outbox{config: config, clocks: clocks, marks: marks, sequences: sequences, wake: task.NewSignal()}
 }
 
 func (o *outbox) post(to uint64, m *Message) {
@@ -87,7 +89,7 @@ func (o *outbox) send(p peerBatch) {
 	if address == "" {
 		return
 	}
-	envelope := &Envelope{From: o.config.ID, Messages: p.messages}
+	envelope := &Envelope{From: o.config.ID, Messages: p.messages, Sequence: o.marks.sequence.Load(), HeardSequence: o.sequences.of(p.to)}
 	o.clocks.sign(envelope, p.to)
 	// An envelope that is refused is one more that was lost.
 	_ = o.config.Network.Send(address, rpc.Route{Name: envelopeRoute, Class: rpc.Small}, envelope)

@@ -36,8 +36,11 @@ type Envelope struct {
 	EchoElapsedNanos int64  `protobuf:"varint,7,opt,name=echo_elapsed_nanos,json=echoElapsedNanos,proto3" json:"echo_elapsed_nanos,omitempty"`
 	EchoBoot         uint64 `protobuf:"fixed64,8,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"`
 	EchoHeardNanos   int64  `protobuf:"varint,9,opt,name=echo_heard_nanos,json=echoHeardNanos,proto3" json:"echo_heard_nanos,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sequence of the sender's marks, and the highest that it has heard from the receiver.
+	Sequence      uint64 `protobuf:"varint,30,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	HeardSequence uint64 `protobuf:"varint,31,opt,name=heard_sequence,json=heardSequence,proto3" json:"heard_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -129,6 +132,20 @@ func (x *Envelope) GetEchoBoot() uint64 {
 func (x *Envelope) GetEchoHeardNanos() int64 {
 	if x != nil {
 		return x.EchoHeardNanos
+	}
+	return 0
+}
+
+func (x *Envelope) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Envelope) GetHeardSequence() uint64 {
+	if x != nil {
+		return x.HeardSequence
 	}
 	return 0
 }
@@ -1056,7 +1073,7 @@ var File_internal_metadata_raftgroup_raftgroup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\xd9\x02\n" +
+	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\x9c\x03\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
@@ -1066,7 +1083,9 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x04boot\x18\x06 \x01(\x06R\x04boot\x12,\n" +
 	"\x12echo_elapsed_nanos\x18\a \x01(\x03R\x10echoElapsedNanos\x12\x1b\n" +
 	"\techo_boot\x18\b \x01(\x06R\bechoBoot\x12(\n" +
-	"\x10echo_heard_nanos\x18\t \x01(\x03R\x0eechoHeardNanos\"\x92\x04\n" +
+	"\x10echo_heard_nanos\x18\t \x01(\x03R\x0eechoHeardNanos\x12\x1a\n" +
+	"\bsequence\x18\x1e \x01(\x04R\bsequence\x12%\n" +
+	"\x0eheard_sequence\x18\x1f \x01(\x04R\rheardSequence\"\x92\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +

@@ -33,6 +33,8 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.EchoElapsedNanos = m.EchoElapsedNanos
 	r.EchoBoot = m.EchoBoot
 	r.EchoHeardNanos = m.EchoHeardNanos
+	r.Sequence = m.Sequence
+	r.HeardSequence = m.HeardSequence
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -395,6 +397,12 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.EchoHeardNanos != that.EchoHeardNanos {
+		return false
+	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.HeardSequence != that.HeardSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -881,6 +889,20 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeardSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.EchoHeardNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoHeardNanos))
@@ -1804,6 +1826,12 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.EchoHeardNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoHeardNanos))
 	}
+	if m.Sequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.HeardSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2306,6 +2334,44 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoHeardNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardSequence", wireType)
+			}
+			m.HeardSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4509,6 +4575,44 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoHeardNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardSequence", wireType)
+			}
+			m.HeardSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -33,6 +33,7 @@ func (h *Host) receiveEnvelope(connection context.Context, request []byte) error
 	if !h.isPeer(envelope.From) {
 		return nil
 	}
+	h.checkReverted(&envelope)
 	h.clocks.hear(&envelope)
 	h.liveness.hear(connection, envelope.From, h.ticks.Load())
 	for _, m := range envelope.Messages {
