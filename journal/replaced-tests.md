@@ -452,7 +452,7 @@ It now requires that the body cannot be read and that nothing behind it is serve
 ## Tests that the marks in the identities changed
 
 - `TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt`, `TestHalfOfTheStoresCannotVouchForOldMetadata` and `TestStoppingAStoreWithAWrongFolderLetsTheClusterGoOn`
-  are about what only the stores can notice. They now roll the identities back with the folders, or the marks would stop the cluster first. Their checks are unchanged.
+  are about what only the stores can notice. They now roll the identities back with the folders, and have the gateway forget what it has passed on, or those would stop the cluster first. Their checks are unchanged.
 - `TestWrongMetadata` and `TestGoingOnFromOldMetadataTakesTheOperatorsWord` no longer wait for the stores to hear of a change. The former keeps that wait for three new mistakes, in which whole machines go back.
 - `TestBatchesArePacedUnderLoadButNotForALoneWriter` makes all fsyncs instant, and now does so for the identities too, which a commit did not touch before.
 - The trials of `slowleader_test.go` do the same for the identities alone, so a commit takes as long as it did. Without that, "one of eight" under a light load

@@ -44,6 +44,7 @@ type Gateway struct {
 // NewGateway assembles a gateway, which keeps only temporary files in scratch.
 func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	n, session, data := newWriter(w)
+	n.Meta.GiveAcknowledged(n.Mux)
 	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
 	keys := keyring.New(w.Runtime, n.Meta, w.Config.Secrets)
 	inspector := inspect.Inspector{Checker: n.checker(), NoteGone: data.NoteGone, Unused: &inspect.UnusedSlabs{}}

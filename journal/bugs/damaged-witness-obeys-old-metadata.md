@@ -5,7 +5,7 @@
 **Cause.** A store whose record was damaged or missing started as one that had seen nothing, although it was full of slabs.
 
 **Fix.** The store keeps the record twice, writes it before it takes its first slab, and mends a bad copy when it starts. If it has slabs and neither file, its record is marked as partial.
-It then counts as absent at an election until it has a point of every group, so a majority of the other stores must vouch, and it takes no order from a shard that it has not heard from.
+It then counts as absent at an election until it has a point of every group, so a majority of the other stores must vouch for the leader that it then follows.
 Old folders alone are now also stopped by [the marks](recent-meta-backup-loses-writes.md).
 
 **Tests.** `TestAStoreWithADamagedWitnessFileVouchesForNothing`, in which whole machines go back, and `TestAStoreThatHasLostBothRecordsCountsAsAbsent`.

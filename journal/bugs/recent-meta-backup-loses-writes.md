@@ -11,10 +11,13 @@
 - The mark rises after the log, and falls before it when a leader replaces entries. So a power cut between the two writes leaves a current folder current. Missing, damaged or older marks begin anew from the log.
 - `quarry recover` overrides the marks as it does the stores. The stores' part is unchanged.
 
+Whole machines that go back take their marks with them. So the answer to each change now names its place in the log, a gateway remembers the latest, and a candidate asks the gateways as it does the stores (`meta/acknowledged.go`).
+
 Writing the mark beside the log, and not after it, would hide the second fsync. But a mark that is one write ahead could then mean a power cut or a rollback, and nothing could tell which.
 
-**Tests.** `TestABackupOfTheLastSecondDoesNotPassForCurrent`, `TestRealMetaNodesOnAVeryRecentBackupDenyNoWrite`, `meta/marks_test.go`, `TestAPowerCutBetweenTheTwoWritesLeavesAFolderCurrent`, `TestWrongMetadata` with the planted bug "the marks never rise", and `model/comeback.pml`.
+**Tests.** `TestABackupOfTheLastSecondDoesNotPassForCurrent`, `TestRealMetaNodesOnAVeryRecentBackupDenyNoWrite`, `meta/marks_test.go`, `TestAGatewayStopsWholeMachinesThatGoBackByAMoment`, `TestAPowerCutBetweenTheTwoWritesLeavesAFolderCurrent`, `TestWrongMetadata` with the planted bug "the marks never rise", and `model/comeback.pml`.
 
-**Cost.** Each fsync of a meta node's log is followed by a second, small one in its identity. A meta node stops if it cannot write there. A leader that stutters stands out less from the others. Votes have one more field. An election among restarted replicas always asks the other meta nodes, which takes a second if one is silent.
+**Cost.** Each fsync of a meta node's log is followed by a second, small one in its identity. A meta node stops if it cannot write there. A leader that stutters stands out less from the others. Votes and the answers to changes have one more field, and gateways one more call. An election among restarted replicas always asks the other meta nodes and the gateways, which takes a second if one is silent.
 
-**What remains.** If whole machines go back, identities included, only the stores can notice, as before. Closing that window would take a write to a majority of the stores inside every commit.
+**What remains.** If whole machines go back, identities included, and the gateways that passed the lost answers on have restarted or are out of reach, only the stores can notice, as before.
+Closing that window would take a write to a majority of the stores inside every commit, and no change could be made without them. `TestWholeMachinesThatGoBackByAMomentDenyNoWrite` shows it, and is expected to fail.

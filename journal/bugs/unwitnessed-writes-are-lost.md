@@ -10,4 +10,4 @@
 
 **Cost.** None beyond that of the marks.
 
-**What remains.** Whole machines that go back, identities included, are noticed only by the stores, as before.
+**What remains.** Whole machines that go back, identities included, are noticed only by a gateway that has kept running, or by the stores as before.

@@ -42,6 +42,8 @@ type Cluster struct {
 	HungState string
 	// BeforeListing, if set, runs in a meta node as it begins to scan names for a listing. It may take time.
 	BeforeListing func(task.Runtime)
+	// GatewayForgets has the gateway tell the meta nodes nothing of what they have acknowledged, as if it had restarted.
+	GatewayForgets bool
 
 	world    *sim.World
 	network  *sim.Network
@@ -102,6 +104,9 @@ type overheard struct {
 }
 
 func (o overheard) Call(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
+	if o.cluster.GatewayForgets && route.Name == "gateway.acknowledged" {
+		return nil
+	}
 	err := o.Network.Call(ctx, address, route, request, response)
 	if delay := o.cluster.CommitDelay; err == nil && delay > 0 && strings.HasPrefix(route.Name, "meta.propose") && !task.Sleep(ctx, o.cluster.Processes[o.from], delay) {
 		return ctx.Err()

@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -71,6 +72,8 @@ type groupClient struct {
 	foundAt atomic.Int64
 	// refusedAt is when a request was last turned away for overload, or zero.
 	refusedAt atomic.Int64
+	// committed is the latest change that the group has acknowledged.
+	committed atomic.Pointer[timeline.Point]
 
 	time shardTime
 
@@ -173,6 +176,7 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		switch {
 		case err == nil && response.Status == Status_STATUS_ANSWERED:
 			c.found(group, believed, node)
+			c.groups[group].noteCommitted(response.Committed)
 			return response, repeated, nil
 		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
 			c.found(group, believed, node)

@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -39,11 +40,14 @@ func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command [
 	batch, err := m.decoder.Decode(command)
 	mustDecode(err)
 	m.unnoted = true
+	response := &Response{}
 	// Leases are renewed even in an idle cluster, and nothing is lost with a renewal.
 	if len(batch.Commands) == 0 || slices.ContainsFunc(batch.Commands, func(c *catalog.Command) bool { return c.GetRenew() == nil }) {
 		m.changedAt.Store(index)
+		response.Committed = &timeline.Point{}
 	}
-	return &Response{Results: m.shard.Apply(w, index, now, batch)}
+	response.Results = m.shard.Apply(w, index, now, batch)
+	return response
 }
 
 func (m *shardMachine) Resume(w kv.Writer, floor uint64)  { m.shard.Resume(w, floor) }
@@ -83,7 +87,7 @@ func (m *rootMachine) Apply(w kv.Writer, index uint64, now time.Time, encoded []
 		m.roster = m.roster.Apply(&command)
 	}
 	m.server.changedAt[roster.RootGroup].Store(index)
-	response.Roster = m.roster
+	response.Roster, response.Committed = m.roster, &timeline.Point{}
 	return response
 }
 

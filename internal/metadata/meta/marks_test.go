@@ -26,6 +26,7 @@ func wantStandstillUntil(c *rig.Cluster, right folders, name, want string) {
 
 func TestOldFoldersStopThoughNoStoreWasToldOfTheLaterWrites(t *testing.T) {
 	rig.Play(t, replicated, func(c *rig.Cluster) {
+		c.GatewayForgets = true
 		c.Must(c.Append("default/log", []byte("old")))
 		c.Sleep(witnessWindow)
 		for _, meta := range allMetas {
@@ -44,6 +45,7 @@ func TestOldFoldersStopThoughNoStoreWasToldOfTheLaterWrites(t *testing.T) {
 
 func TestOldFoldersStopThoughMostStoresAreAsOldAndTheRestAreDown(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 5}, func(c *rig.Cluster) {
+		c.GatewayForgets = true
 		old := slices.Concat(allMetas, allStores)
 		c.Must(c.Append("default/log", []byte("old")))
 		backup := backUp(c, old)
@@ -64,6 +66,7 @@ func TestTwoOldFoldersCatchUpUnlessTheThirdLags(t *testing.T) {
 		t.Run(fmt.Sprint("lags=", lags), func(t *testing.T) {
 			rig.Play(t, replicated, func(c *rig.Cluster) {
 				c.Must(c.Append("default/log", []byte("old")))
+				c.GatewayForgets = true
 				if lags {
 					c.Isolate("meta-3")
 					c.Sleep(5 * time.Second)

@@ -70,7 +70,7 @@ func merge(proposals []proposal) raftgroup.Proposal {
 		}
 		for _, p := range proposals {
 			if err == nil {
-				response, results = &Response{Results: results[:p.Commands]}, results[p.Commands:]
+				response, results = &Response{Results: results[:p.Commands], Committed: response.GetCommitted()}, results[p.Commands:]
 			}
 			p.done(respond(response, err))
 		}

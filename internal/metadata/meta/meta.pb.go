@@ -102,7 +102,9 @@ type Response struct {
 	// To a ProposeAllRequest: one for each proposal.
 	Each []*Response `protobuf:"bytes,9,rep,name=each,proto3" json:"each,omitempty"`
 	// TOO_LATE or SUPERSEDED, if a command to the root group or an AcceptLossRequest was refused for that.
-	Lateness      catalog.Outcome `protobuf:"varint,70,opt,name=lateness,proto3,enum=quarry.catalog.Outcome" json:"lateness,omitempty"`
+	Lateness catalog.Outcome `protobuf:"varint,70,opt,name=lateness,proto3,enum=quarry.catalog.Outcome" json:"lateness,omitempty"`
+	// Where a proposal stands in its group's log, unless it only renews leases.
+	Committed     *timeline.Point `protobuf:"bytes,90,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *Response) GetLateness() catalog.Outcome {
 		return x.Lateness
 	}
 	return catalog.Outcome(0)
+}
+
+func (x *Response) GetCommitted() *timeline.Point {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
 }
 
 // ProposeRequest holds a catalog.Batch, or for the root group a roster.Command.
@@ -929,6 +938,42 @@ func (x *RosterRequest) GetAlive() []uint64 {
 	return nil
 }
 
+type AcknowledgedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgedRequest) Reset() {
+	*x = AcknowledgedRequest{}
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgedRequest) ProtoMessage() {}
+
+func (x *AcknowledgedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgedRequest.ProtoReflect.Descriptor instead.
+func (*AcknowledgedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{13}
+}
+
 type MetaAddressesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -937,7 +982,7 @@ type MetaAddressesRequest struct {
 
 func (x *MetaAddressesRequest) Reset() {
 	*x = MetaAddressesRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +994,7 @@ func (x *MetaAddressesRequest) String() string {
 func (*MetaAddressesRequest) ProtoMessage() {}
 
 func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1007,7 @@ func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddressesRequest.ProtoReflect.Descriptor instead.
 func (*MetaAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
 }
 
 // MetaAddresses are the meta nodes that a node knows of, each an rpc.Target.
@@ -975,7 +1020,7 @@ type MetaAddresses struct {
 
 func (x *MetaAddresses) Reset() {
 	*x = MetaAddresses{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1032,7 @@ func (x *MetaAddresses) String() string {
 func (*MetaAddresses) ProtoMessage() {}
 
 func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1045,7 @@ func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddresses.ProtoReflect.Descriptor instead.
 func (*MetaAddresses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MetaAddresses) GetTargets() []string {
@@ -1020,7 +1065,7 @@ type RefreshCordonsRequest struct {
 
 func (x *RefreshCordonsRequest) Reset() {
 	*x = RefreshCordonsRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1077,7 @@ func (x *RefreshCordonsRequest) String() string {
 func (*RefreshCordonsRequest) ProtoMessage() {}
 
 func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1090,7 @@ func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshCordonsRequest.ProtoReflect.Descriptor instead.
 func (*RefreshCordonsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RefreshCordonsRequest) GetShard() uint32 {
@@ -1066,7 +1111,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1123,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1136,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcceptLossRequest) GetIncarnation() uint64 {
@@ -1111,7 +1156,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1168,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1181,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompareRequest) GetPoints() []*timeline.Point {
@@ -1158,7 +1203,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1215,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1228,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Comparison) GetCurrent() []uint32 {
@@ -1211,7 +1256,7 @@ var File_internal_metadata_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xc7\x03\n" +
+	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xfd\x03\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x120\n" +
@@ -1223,7 +1268,8 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\x120\n" +
 	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12)\n" +
 	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
-	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\"\xa2\x01\n" +
+	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x124\n" +
+	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\"\xa2\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -1274,7 +1320,8 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
-	"\x05alive\x18\x03 \x03(\x04R\x05alive\"\x16\n" +
+	"\x05alive\x18\x03 \x03(\x04R\x05alive\"\x15\n" +
+	"\x13AcknowledgedRequest\"\x16\n" +
 	"\x14MetaAddressesRequest\")\n" +
 	"\rMetaAddresses\x12\x18\n" +
 	"\atargets\x18\x01 \x03(\tR\atargets\"-\n" +
@@ -1309,7 +1356,7 @@ func file_internal_metadata_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(Status)(0),                   // 0: quarry.meta.Status
 	(*Response)(nil),              // 1: quarry.meta.Response
@@ -1325,44 +1372,46 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(*Backlogs)(nil),              // 11: quarry.meta.Backlogs
 	(*Backlog)(nil),               // 12: quarry.meta.Backlog
 	(*RosterRequest)(nil),         // 13: quarry.meta.RosterRequest
-	(*MetaAddressesRequest)(nil),  // 14: quarry.meta.MetaAddressesRequest
-	(*MetaAddresses)(nil),         // 15: quarry.meta.MetaAddresses
-	(*RefreshCordonsRequest)(nil), // 16: quarry.meta.RefreshCordonsRequest
-	(*AcceptLossRequest)(nil),     // 17: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),        // 18: quarry.meta.CompareRequest
-	(*Comparison)(nil),            // 19: quarry.meta.Comparison
-	(*catalog.Result)(nil),        // 20: quarry.catalog.Result
-	(*catalog.Answer)(nil),        // 21: quarry.catalog.Answer
-	(*roster.Roster)(nil),         // 22: quarry.roster.Roster
-	(*roster.Receipt)(nil),        // 23: quarry.roster.Receipt
-	(catalog.Outcome)(0),          // 24: quarry.catalog.Outcome
-	(*catalog.Query)(nil),         // 25: quarry.catalog.Query
-	(*catalog.FileQuery)(nil),     // 26: quarry.catalog.FileQuery
-	(*roster.Node)(nil),           // 27: quarry.roster.Node
-	(*timeline.Point)(nil),        // 28: quarry.timeline.Point
-	(*raftgroup.LogEnd)(nil),      // 29: quarry.raftgroup.LogEnd
+	(*AcknowledgedRequest)(nil),   // 14: quarry.meta.AcknowledgedRequest
+	(*MetaAddressesRequest)(nil),  // 15: quarry.meta.MetaAddressesRequest
+	(*MetaAddresses)(nil),         // 16: quarry.meta.MetaAddresses
+	(*RefreshCordonsRequest)(nil), // 17: quarry.meta.RefreshCordonsRequest
+	(*AcceptLossRequest)(nil),     // 18: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),        // 19: quarry.meta.CompareRequest
+	(*Comparison)(nil),            // 20: quarry.meta.Comparison
+	(*catalog.Result)(nil),        // 21: quarry.catalog.Result
+	(*catalog.Answer)(nil),        // 22: quarry.catalog.Answer
+	(*roster.Roster)(nil),         // 23: quarry.roster.Roster
+	(*roster.Receipt)(nil),        // 24: quarry.roster.Receipt
+	(catalog.Outcome)(0),          // 25: quarry.catalog.Outcome
+	(*timeline.Point)(nil),        // 26: quarry.timeline.Point
+	(*catalog.Query)(nil),         // 27: quarry.catalog.Query
+	(*catalog.FileQuery)(nil),     // 28: quarry.catalog.FileQuery
+	(*roster.Node)(nil),           // 29: quarry.roster.Node
+	(*raftgroup.LogEnd)(nil),      // 30: quarry.raftgroup.LogEnd
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	20, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	21, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	22, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	23, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	21, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	22, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	23, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	24, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
-	24, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
-	2,  // 7: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	25, // 8: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	26, // 9: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	26, // 10: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
-	12, // 11: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	27, // 12: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	28, // 13: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	29, // 14: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	25, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
+	26, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
+	2,  // 8: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
+	27, // 9: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	28, // 10: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	28, // 11: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	12, // 12: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	29, // 13: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	26, // 14: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	30, // 15: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_meta_meta_proto_init() }
@@ -1376,7 +1425,7 @@ func file_internal_metadata_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_meta_meta_proto_rawDesc), len(file_internal_metadata_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,24 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
+func TestAGatewayStopsWholeMachinesThatGoBackByAMoment(t *testing.T) {
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		c.Must(c.Append("default/old", []byte("old")))
+		c.Sleep(5 * time.Second)
+		backup := backUpMachines(c, allMetas)
+		c.Must(c.Append("default/saved", []byte("saved")))
+		right := restartMachines(c, allMetas, backup)
+		c.GatewayForgets = false
+		c.Until("the status to say so", 10*time.Second, says(c, "gateway-1 has seen later changes"))
+		c.Check(status(c).OutdatedGroups == 3, "the status says %q", status(c).Problems)
+
+		restartMachines(c, allMetas, right)
+		c.GatewayForgets = false
+		c.Check(string(c.Read("default/saved")) == "saved", "the file is damaged")
+	})
+}
+
+// The gateway has restarted too.
 func TestWholeMachinesThatGoBackByAMomentDenyNoWrite(t *testing.T) {
 	knownbug.Open(t, "recent-meta-backup-loses-writes")
 	rig.Play(t, replicated, func(c *rig.Cluster) {

@@ -33,18 +33,16 @@ type Witnesses interface {
 	Witness(ctx context.Context, address string, request *timeline.Updates) (*timeline.Points, error)
 }
 
-// askWitnesses asks all stores, whether or not the roster, which may be old, has them as down.
+// askWitnesses asks all stores and gateways, whether or not the roster, which may be old, has them as down.
 func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.WitnessReport) {
 	asking, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	stores := s.client.Roster().WithRole(config.Store)
-	t.Witnesses = make([]raftgroup.Witness, len(stores))
-	task.Each(s.rt, len(stores), len(stores), func(i int) {
-		if seen, err := s.witnesses.Seen(asking, stores[i].Target()); err == nil {
-			t.Witnesses[i] = raftgroup.Witness{Name: stores[i].Name, Seen: seen}
-		}
-	})
-	t.Witnesses = slices.DeleteFunc(t.Witnesses, func(w raftgroup.Witness) bool { return w.Seen == nil })
+	task.All(s.rt,
+		func() { t.Witnesses = s.askEach(asking, stores, s.witnesses.Seen) },
+		func() {
+			t.Gateways = s.askEach(asking, s.client.Roster().WithRole(config.Gateway), s.client.askAcknowledged)
+		})
 	vouching := 0
 	for _, w := range t.Witnesses {
 		if !w.Seen.Partial || len(w.Seen.Points) > s.cluster.Shards {
@@ -52,8 +50,19 @@ func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.WitnessReport) {
 		}
 	}
 	t.Enough = 2*vouching > len(stores)
-	t.Outdated, t.Unheard = s.compareReplicas(ctx, furthestPoints(t.Witnesses))
+	t.Outdated, t.Unheard = s.compareReplicas(ctx, furthestPoints(slices.Concat(t.Witnesses, t.Gateways)))
 	return t
+}
+
+// askEach returns the points of those nodes that answer.
+func (s *Server) askEach(ctx context.Context, nodes []*roster.Node, ask func(context.Context, string) (*timeline.Points, error)) []raftgroup.Witness {
+	answers := make([]raftgroup.Witness, len(nodes))
+	task.Each(s.rt, len(nodes), len(nodes), func(i int) {
+		if seen, err := ask(ctx, nodes[i].Target()); err == nil {
+			answers[i] = raftgroup.Witness{Name: nodes[i].Name, Seen: seen}
+		}
+	})
+	return slices.DeleteFunc(answers, func(w raftgroup.Witness) bool { return w.Seen == nil })
 }
 
 // furthestPoints returns the last point that any witness has seen in each timeline.

@@ -70,8 +70,9 @@ func backUpMachines(c *rig.Cluster, names []string) machines {
 	return machines{backUp(c, names), backUpIdentities(c, names)}
 }
 
-// restartMachines is restart for whole machines.
+// restartMachines is restart for whole machines. The gateway knows no better either.
 func restartMachines(c *rig.Cluster, names []string, backup machines) machines {
+	c.GatewayForgets = true
 	for _, name := range names {
 		c.CutPower(name)
 	}

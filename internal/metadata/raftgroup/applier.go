@@ -167,6 +167,9 @@ func (g *group) reportApplied(state *State, history *timeline.History, jobs []jo
 		if o.confirms == g.incarnation {
 			g.confirm()
 		}
+		if result, ok := o.result.(PointedResult); ok && history != nil && len(g.proposals.waiting) > 0 {
+			result.SetPoint(history.Point(g.id, o.index, o.term))
+		}
 		g.proposals.answer(o, g.notLeader)
 	}
 	for _, j := range jobs {

@@ -28,6 +28,7 @@ import (
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
 )
 
 // Machine is one replica's state machine. One goroutine at a time calls its methods.
@@ -48,6 +49,9 @@ type Machine interface {
 	// It may come before the last run's Applied.
 	Flush(w kv.Writer)
 }
+
+// PointedResult is a result of Apply that wants to know where its entry stands, before its proposer gets it.
+type PointedResult interface{ SetPoint(*timeline.Point) }
 
 // Config is what a Host is made from.
 type Config struct {

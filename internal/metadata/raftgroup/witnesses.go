@@ -33,7 +33,9 @@ const (
 // WitnessReport is what the witnesses have seen of all groups.
 type WitnessReport struct {
 	Witnesses []Witness
-	// Enough is set if enough of them have answered.
+	// Gateways know what has been acknowledged to them. They have no data, so another founding is nothing to them.
+	Gateways []Witness
+	// Enough is set if enough of the witnesses have answered.
 	Enough bool
 	// Outdated is set if, in some group, the replicas that answer are all behind the witnesses or their own marks.
 	// The other groups then wait too. They may come from the same backup, and only
@@ -148,6 +150,11 @@ func (g *group) objectionIn(t WitnessReport) (objection Objection) {
 	if t.Outdated {
 		objection.Kind = timeline.Objection_OBJECTION_OTHER_GROUP
 	}
+	for _, gateway := range t.Gateways {
+		if seen := gateway.Seen.Of(g.id); seen != nil && seen.Founding == g.history.GetFounding() && !g.holds(seen) {
+			objection = Objection{timeline.Objection_OBJECTION_OUTDATED, gateway.Name}
+		}
+	}
 	for _, witness := range t.Witnesses {
 		switch seen := witness.Seen.Of(g.id); {
 		case seen == nil || g.holds(seen):
@@ -218,7 +225,7 @@ func (h *Host) AcceptLoss(ctx context.Context) {
 	for _, g := range h.allGroups() {
 		g.do(func() {
 			recoveries := g.history.GetRecoveries()
-			for _, witness := range t.Witnesses {
+			for _, witness := range slices.Concat(t.Witnesses, t.Gateways) {
 				recoveries = max(recoveries, witness.Seen.Of(g.id).GetRecoveries())
 			}
 			if g.history == nil || recoveries >= timeline.MaxRecoveries || g.objectionIn(t).Kind == timeline.Objection_OBJECTION_OTHER_FOUNDING {

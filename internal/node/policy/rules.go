@@ -20,6 +20,8 @@ var routes = map[string]route{
 	"node.report":     allow(&inspect.ReportRequest{}, gateways|metas),
 	"node.directions": allow(&meta.MetaAddressesRequest{}, everyone).evenIfExcluded(),
 
+	"gateway.acknowledged": allow(&meta.AcknowledgedRequest{}, metas).withoutWaiting(),
+
 	"raft.envelope": allow(&raftgroup.Envelope{}, metas, isCaller("from")),
 	"raft.page":     allow(&raftgroup.Page{}, metas, isCaller("from")),
 

@@ -145,8 +145,6 @@ func (w *witness) admit(timelineID uint64, ids ...slab.ID) error {
 	for _, id := range ids {
 		if seen := w.seen.Of(entry.ShardOf(id.Slab)); seen != nil && seen.Timeline != timelineID {
 			return ErrOtherTimeline
-		} else if seen == nil && w.seen.Partial {
-			return ErrOtherTimeline // It may have known another.
 		}
 	}
 	return nil

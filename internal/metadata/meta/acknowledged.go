@@ -1,0 +1,49 @@
+package meta
+
+import (
+	"context"
+
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+// The stores hear of a change up to a second after its client does. The gateway that passed the
+// answer on knows sooner, so it is a witness too, for as long as it runs. It keeps nothing on
+// a disk, and so can only object to metadata, and never vouch for it.
+
+var acknowledgedRoute = rpc.Route{Name: "gateway.acknowledged"}
+
+// SetPoint fills in where a change stands in its group's log.
+func (r *Response) SetPoint(p *timeline.Point) {
+	if r.Committed != nil {
+		r.Committed = p
+	}
+}
+
+// noteCommitted keeps the latest point that a group has acknowledged to this process. The point may be nil.
+func (g *groupClient) noteCommitted(p *timeline.Point) {
+	for p.GetTimeline() != 0 {
+		known := g.committed.Load()
+		if known.GetTimeline() == p.Timeline && known.Index >= p.Index || g.committed.CompareAndSwap(known, p) {
+			return
+		}
+	}
+}
+
+// GiveAcknowledged lets the meta nodes ask what they have acknowledged to this process.
+func (c *Client) GiveAcknowledged(mux rpc.Mux) {
+	rpc.Handle(mux, acknowledgedRoute, func(context.Context, *AcknowledgedRequest) (*timeline.Points, error) {
+		points := &timeline.Points{}
+		for i := range c.groups {
+			if p := c.groups[i].committed.Load(); p != nil {
+				points.Set(p)
+			}
+		}
+		return points, nil
+	})
+}
+
+func (c *Client) askAcknowledged(ctx context.Context, gateway string) (*timeline.Points, error) {
+	points := &timeline.Points{}
+	return points, c.network.Call(ctx, gateway, acknowledgedRoute, &AcknowledgedRequest{}, points)
+}
