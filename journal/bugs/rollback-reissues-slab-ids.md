@@ -8,10 +8,11 @@
 
 - Ids and the leases' ticket go on from a floor, which is the leader's time in microseconds plus 2⁴⁰ for each recovery. So it also lies above the floors of lost timelines, when one backup is restored twice. If the clock is behind the last floor, the floor rises by a random amount.
 - The skipped ids are recorded, and do not count as deleted, since the right folders may yet come back and need those slabs. `quarry recover` forgets that record.
-- Every lease is fenced, so its holder leaves its open slabs. It keeps covering reads until it is replaced.
+- Every lease is suspended: it covers reads as before, but no chunk is committed until its holder has looked up its open slabs, and closed those without a record (`lease/suspension.go`).
+  A first attempt fenced all open slabs. That failed an upload which had outwaited its shard's restart (`TestWritesThatOutwaitTheirShardsOutageKeepTheirBytes`).
 
-**Tests.** `TestAnUnnoticedRollbackSpoilsNoLaterWrite`, `TestARestartFencesTheWritersAndKeepsTheReadersPins` and `TestTwoStartsFromOneBackupGetDifferentFloors`.
+**Tests.** `TestAnUnnoticedRollbackSpoilsNoLaterWrite`, `TestARestartSuspendsTheWritersAndKeepsTheReadersPins` and `TestTwoStartsFromOneBackupGetDifferentFloors`.
 
-**Cost.** After most replicas of a shard have restarted, each writer leaves its open slabs, and a long upload that was in progress may have to be repeated. Ids then take nine bytes in a record, not four or five. A cluster can be recovered 1,023 times, not 4,095. The entry that begins a timeline, `History` and `Lease` have one more field each, and shards one more kind of record.
+**Cost.** After most replicas of a shard have restarted, each writer's first commit there waits for two renewals and a lookup. If the home shard of an open slab is silent, that takes two seconds, and an upload in that slab must be repeated. Ids then take nine bytes in a record, not four or five. A cluster can be recovered 1,023 times, not 4,095. The entry that begins a timeline, `History`, `Lease`, `Renew` and `Result` have one more field each, and shards one more kind of record.
 
 **What remains.** Slabs that only the lost part knew stay on the stores. If only some shards' machines go back, the others accept chunks in such a slab until its writer next renews its leases, which takes two seconds in a small cluster.

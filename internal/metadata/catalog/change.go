@@ -156,6 +156,8 @@ func (s *Shard) check(c *Change, e *entry.Entry) Outcome {
 		return Outcome_OUTCOME_TOO_LARGE
 	case !s.leases.admits(c.Writer, c.Chunks):
 		return Outcome_OUTCOME_FENCED
+	case s.leases.suspends(c.Writer, c.Chunks):
+		return Outcome_OUTCOME_NO_LEASE
 	}
 	return Outcome_OUTCOME_DONE
 }

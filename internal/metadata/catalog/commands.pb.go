@@ -2558,7 +2558,9 @@ type Renew struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Present when the holder knows that it has no lease, and asks for a new one.
-	Ticket        *uint64 `protobuf:"varint,2,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`
+	Ticket *uint64 `protobuf:"varint,2,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`
+	// The holder has heard of this suspension, and has since closed each slab whose record it did not find.
+	Lifts         uint64 `protobuf:"varint,90,opt,name=lifts,proto3" json:"lifts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2603,6 +2605,13 @@ func (x *Renew) GetLease() *Lease {
 func (x *Renew) GetTicket() uint64 {
 	if x != nil && x.Ticket != nil {
 		return *x.Ticket
+	}
+	return 0
+}
+
+func (x *Renew) GetLifts() uint64 {
+	if x != nil {
+		return x.Lifts
 	}
 	return 0
 }
@@ -3352,6 +3361,8 @@ type Result struct {
 	Ticket uint64 `protobuf:"varint,10,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// To Renew: the lease may keep a dead hold from being released, so the next renewal should come soon.
 	RenewSoon bool `protobuf:"varint,40,opt,name=renew_soon,json=renewSoon,proto3" json:"renew_soon,omitempty"`
+	// To Renew: the lease's suspension, if it has one.
+	Suspension uint64 `protobuf:"varint,90,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// With INPUTS_CHANGED.
 	ChangedInput uint32 `protobuf:"varint,11,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
 	// To Freeze.
@@ -3475,6 +3486,13 @@ func (x *Result) GetRenewSoon() bool {
 		return x.RenewSoon
 	}
 	return false
+}
+
+func (x *Result) GetSuspension() uint64 {
+	if x != nil {
+		return x.Suspension
+	}
+	return 0
 }
 
 func (x *Result) GetChangedInput() uint32 {
@@ -3726,10 +3744,11 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"incomplete\x18\n" +
 	" \x01(\bR\n" +
 	"incomplete\x12&\n" +
-	"\x04code\x18\v \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"\\\n" +
+	"\x04code\x18\v \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"r\n" +
 	"\x05Renew\x12+\n" +
 	"\x05lease\x18\x01 \x01(\v2\x15.quarry.catalog.LeaseR\x05lease\x12\x1b\n" +
-	"\x06ticket\x18\x02 \x01(\x04H\x00R\x06ticket\x88\x01\x01B\t\n" +
+	"\x06ticket\x18\x02 \x01(\x04H\x00R\x06ticket\x88\x01\x01\x12\x14\n" +
+	"\x05lifts\x18Z \x01(\x04R\x05liftsB\t\n" +
 	"\a_ticket\"D\n" +
 	"\vExpireLease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1d\n" +
@@ -3776,7 +3795,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xe1\x05\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x81\x06\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -3790,7 +3809,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06ticket\x18\n" +
 	" \x01(\x04R\x06ticket\x12\x1d\n" +
 	"\n" +
-	"renew_soon\x18( \x01(\bR\trenewSoon\x12#\n" +
+	"renew_soon\x18( \x01(\bR\trenewSoon\x12\x1e\n" +
+	"\n" +
+	"suspension\x18Z \x01(\x04R\n" +
+	"suspension\x12#\n" +
 	"\rchanged_input\x18\v \x01(\rR\fchangedInput\x124\n" +
 	"\blifespan\x18\x14 \x01(\v2\x18.quarry.catalog.LifespanR\blifespan\x12\x1f\n" +
 	"\vsweep_again\x18\f \x01(\bR\n" +

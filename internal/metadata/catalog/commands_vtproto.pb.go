@@ -921,6 +921,7 @@ func (m *Renew) CloneVT() *Renew {
 	}
 	r := new(Renew)
 	r.Lease = m.Lease.CloneVT()
+	r.Lifts = m.Lifts
 	if rhs := m.Ticket; rhs != nil {
 		tmpVal := *rhs
 		r.Ticket = &tmpVal
@@ -1199,6 +1200,7 @@ func (m *Result) CloneVT() *Result {
 	r.Index = m.Index
 	r.Ticket = m.Ticket
 	r.RenewSoon = m.RenewSoon
+	r.Suspension = m.Suspension
 	r.ChangedInput = m.ChangedInput
 	r.Lifespan = m.Lifespan.CloneVT()
 	r.SweepAgain = m.SweepAgain
@@ -2906,6 +2908,9 @@ func (this *Renew) EqualVT(that *Renew) bool {
 	if p, q := this.Ticket, that.Ticket; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.Lifts != that.Lifts {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3287,6 +3292,9 @@ func (this *Result) EqualVT(that *Result) bool {
 		return false
 	}
 	if this.WriteBeganAt != that.WriteBeganAt {
+		return false
+	}
+	if this.Suspension != that.Suspension {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5736,6 +5744,13 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lifts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lifts))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Ticket != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Ticket))
 		i--
@@ -6411,6 +6426,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Suspension != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspension))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.WriteBeganAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteBeganAt))
@@ -7730,6 +7752,9 @@ func (m *Renew) SizeVT() (n int) {
 	if m.Ticket != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Ticket))
 	}
+	if m.Lifts != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lifts))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8037,6 +8062,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.WriteBeganAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteBeganAt))
+	}
+	if m.Suspension != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Suspension))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13149,6 +13177,25 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ticket = &v
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lifts", wireType)
+			}
+			m.Lifts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lifts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15119,6 +15166,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WriteBeganAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspension", wireType)
+			}
+			m.Suspension = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Suspension |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20270,6 +20336,25 @@ func (m *Renew) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Ticket = &v
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lifts", wireType)
+			}
+			m.Lifts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lifts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22248,6 +22333,25 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WriteBeganAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspension", wireType)
+			}
+			m.Suspension = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Suspension |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -16,16 +16,8 @@ type leaseTable struct {
 
 func (t *leaseTable) get(holder uint64) *Lease { return t.records.get(t.r, holder) }
 
-// forWriting returns a holder's lease, unless that covers only reads.
-func (t *leaseTable) forWriting(holder uint64) *Lease {
-	if lease := t.get(holder); !lease.GetFenced() {
-		return lease
-	}
-	return nil
-}
-
 func (t *leaseTable) isOpen(writer, serial uint64) bool {
-	lease := t.forWriting(writer)
+	lease := t.get(writer)
 	// A long upload keeps thousands of slabs open.
 	_, listedOpen := slices.BinarySearch(lease.GetOpenSerials(), serial)
 	return lease != nil && (serial >= lease.NextSerial || listedOpen)
@@ -43,7 +35,7 @@ func (t *leaseTable) renew(c *Renew) *Result {
 	if lease == nil {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
-	old := t.forWriting(lease.Holder)
+	old := t.get(lease.Holder)
 	switch {
 	case old == nil && (c.Ticket == nil || *c.Ticket != t.summary.Ticket):
 		return &Result{Outcome: Outcome_OUTCOME_NO_LEASE, Ticket: t.summary.Ticket}
@@ -51,7 +43,7 @@ func (t *leaseTable) renew(c *Renew) *Result {
 		// A new lease opens nothing that its holder wrote before.
 		lease.OpenSerials, t.holders = nil, nil
 	case lease.Sequence <= old.Sequence:
-		return &Result{Index: t.index, RenewSoon: true}
+		return &Result{Index: t.index, RenewSoon: true, Suspension: old.Suspension}
 	default:
 		// A fence is final, whatever the holder says.
 		lease.NextSerial = max(lease.NextSerial, old.NextSerial)
@@ -59,12 +51,14 @@ func (t *leaseTable) renew(c *Renew) *Result {
 			return !t.isOpen(lease.Holder, serial)
 		})
 	}
-	lease.RenewedAt = t.index
+	if lease.RenewedAt, lease.Suspension = t.index, old.GetSuspension(); c.Lifts == lease.Suspension {
+		lease.Suspension = 0
+	}
 	slices.Sort(lease.OpenSerials)
 	slices.Sort(lease.Pins)
 	t.records.put(lease.Holder, lease)
 	t.w.Set(leaseSpace.key(lease.Holder), nil) // Lets the scan in all see a new holder before the flush.
-	return &Result{Index: t.index, RenewSoon: lease.Watermark < t.summary.LastHoldDiedAt || len(lease.Pins) > 0}
+	return &Result{Index: t.index, RenewSoon: lease.Watermark < t.summary.LastHoldDiedAt || len(lease.Pins) > 0, Suspension: lease.Suspension}
 }
 
 func (t *leaseTable) expire(c *ExpireLease) {
@@ -75,13 +69,18 @@ func (t *leaseTable) expire(c *ExpireLease) {
 	}
 }
 
-// fenceAll fences every slab, and leaves the reads their pins.
-func (t *leaseTable) fenceAll() {
+// suspendAll keeps every holder from committing chunks until it has looked up its open slabs. Reads keep their pins.
+func (t *leaseTable) suspendAll() {
 	for _, lease := range t.all() {
-		fenced := lease.CloneVT()
-		fenced.Fenced = true
-		t.records.put(lease.Holder, fenced)
+		suspended := lease.CloneVT()
+		suspended.Suspension = t.summary.Ticket
+		t.records.put(lease.Holder, suspended)
 	}
+}
+
+// suspends reports whether chunks must wait for their writer's next renewals.
+func (t *leaseTable) suspends(writer uint64, chunks []*NewChunk) bool {
+	return len(chunks) > 0 && t.get(writer).GetSuspension() != 0
 }
 
 // endAll ends every lease.
@@ -97,7 +96,7 @@ func (t *leaseTable) fence(writer, serial uint64) bool {
 	if t.isOpen(writer, serial) {
 		return false
 	}
-	if t.forWriting(writer) == nil {
+	if t.get(writer) == nil {
 		t.summary.Ticket++
 	}
 	return true

@@ -1322,8 +1322,8 @@ type Lease struct {
 	Pins []uint64 `protobuf:"varint,6,rep,packed,name=pins,proto3" json:"pins,omitempty"`
 	// The log index of the last renewal.
 	RenewedAt uint64 `protobuf:"varint,7,opt,name=renewed_at,json=renewedAt,proto3" json:"renewed_at,omitempty"`
-	// All of the holder's slabs are fenced, and it must ask for a new lease. Until then this one covers its reads.
-	Fenced        bool `protobuf:"varint,30,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// If not zero, the holder may commit no chunk until a renewal lifts this suspension.
+	Suspension    uint64 `protobuf:"varint,30,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1407,11 +1407,11 @@ func (x *Lease) GetRenewedAt() uint64 {
 	return 0
 }
 
-func (x *Lease) GetFenced() bool {
+func (x *Lease) GetSuspension() uint64 {
 	if x != nil {
-		return x.Fenced
+		return x.Suspension
 	}
-	return false
+	return 0
 }
 
 // Hold is a shard's claim on a slab that its files name.
@@ -2273,7 +2273,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\vfingerprint\x18\n" +
 	" \x01(\x06R\vfingerprint\x12\x1c\n" +
 	"\tdisplaced\x18\v \x01(\x04R\tdisplaced\x12-\n" +
-	"\x12other_fingerprints\x18\f \x03(\x06R\x11otherFingerprints\"\xe8\x01\n" +
+	"\x12other_fingerprints\x18\f \x03(\x06R\x11otherFingerprints\"\xf0\x01\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -2283,8 +2283,10 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x12\n" +
 	"\x04pins\x18\x06 \x03(\x04R\x04pins\x12\x1d\n" +
 	"\n" +
-	"renewed_at\x18\a \x01(\x04R\trenewedAt\x12\x16\n" +
-	"\x06fenced\x18\x1e \x01(\bR\x06fenced\"\xd0\x03\n" +
+	"renewed_at\x18\a \x01(\x04R\trenewedAt\x12\x1e\n" +
+	"\n" +
+	"suspension\x18\x1e \x01(\x04R\n" +
+	"suspension\"\xd0\x03\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +

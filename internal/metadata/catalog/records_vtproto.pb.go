@@ -391,7 +391,7 @@ func (m *Lease) CloneVT() *Lease {
 	r.NextSerial = m.NextSerial
 	r.Watermark = m.Watermark
 	r.RenewedAt = m.RenewedAt
-	r.Fenced = m.Fenced
+	r.Suspension = m.Suspension
 	if rhs := m.OpenSerials; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1234,7 +1234,7 @@ func (this *Lease) EqualVT(that *Lease) bool {
 	if this.RenewedAt != that.RenewedAt {
 		return false
 	}
-	if this.Fenced != that.Fenced {
+	if this.Suspension != that.Suspension {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2662,13 +2662,8 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Fenced {
-		i--
-		if m.Fenced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Suspension != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspension))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3888,8 +3883,8 @@ func (m *Lease) SizeVT() (n int) {
 	if m.RenewedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewedAt))
 	}
-	if m.Fenced {
-		n += 3
+	if m.Suspension != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Suspension))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7068,9 +7063,9 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 			}
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspension", wireType)
 			}
-			var v int
+			m.Suspension = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7080,12 +7075,11 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Suspension |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Fenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11826,9 +11820,9 @@ func (m *Lease) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspension", wireType)
 			}
-			var v int
+			m.Suspension = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11838,12 +11832,11 @@ func (m *Lease) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Suspension |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Fenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,12 +84,12 @@ func (c *Command) needsTime() bool {
 }
 
 // Resume makes it safe to go on from metadata that may be old. Ids skip those that a lost part of the log may have
-// given out. All open slabs are fenced, as their writers may have some whose records were lost with it.
+// given out. All leases are suspended, as their holders may have slabs whose records were lost with it.
 func (s *Shard) Resume(w kv.Writer, floor uint64) {
 	s.r, s.w = w, w
 	s.slabs.skipTo(floor)
 	s.summary.Ticket = max(s.summary.Ticket+1, floor)
-	s.leases.fenceAll()
+	s.leases.suspendAll()
 }
 
 // Recover is Resume for metadata whose lost part has been given up, with the slabs that only it knew. All leases end.

@@ -63,7 +63,7 @@ func (s *Shard) swap(c *Swap) *Result {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	case c.Until < e.Horizon:
 		return ended(Outcome_OUTCOME_SHORT_LIVED)
-	case !s.leases.admits(c.Writer, c.Chunks):
+	case !s.leases.admits(c.Writer, c.Chunks), s.leases.suspends(c.Writer, c.Chunks):
 		return ended(Outcome_OUTCOME_FENCED)
 	case s.summary.RepackPaused && !c.Requested:
 		return ended(Outcome_OUTCOME_PAUSED)

@@ -23,6 +23,8 @@ type renewal struct {
 	sent   bool
 	tries  int
 	ticket *uint64
+	// lifts is the suspension for which the open slabs have been looked up.
+	lifts uint64
 }
 
 // Run renews the leases until ctx ends. It renews all at the same moment, so that those
@@ -64,8 +66,8 @@ func (s *Session) sendWanted(ctx context.Context) {
 	var all []meta.ShardCommands
 	for shard := uint32(1); int(shard) < len(s.shards); shard++ {
 		l := &s.shards[shard]
-		if ticket, ok := l.beginTry(); ok {
-			command := &catalog.Command{Kind: &catalog.Command_Renew{Renew: &catalog.Renew{Lease: s.describe(l, ticket), Ticket: ticket}}}
+		if try, ok := l.beginTry(); ok {
+			command := &catalog.Command{Kind: &catalog.Command_Renew{Renew: &catalog.Renew{Lease: s.describe(l, try.ticket), Ticket: try.ticket, Lifts: try.lifts}}}
 			all = append(all, meta.ShardCommands{Shard: shard, Commands: []*catalog.Command{command}})
 		}
 	}
@@ -79,18 +81,18 @@ func (s *Session) sendWanted(ctx context.Context) {
 }
 
 // beginTry reports whether a command should be sent now, and with which ticket.
-func (l *shardLease) beginTry() (ticket *uint64, ok bool) {
+func (l *shardLease) beginTry() (try renewal, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.current == nil && l.wanted {
 		l.current, l.renewed, l.wanted = &renewal{done: l.renewed}, make(chan struct{}), false
 	}
 	if l.current == nil || l.current.sent {
-		return nil, false
+		return try, false
 	}
 	l.current.sent = true
 	l.current.tries++
-	return l.current.ticket, true
+	return *l.current, true
 }
 
 func (s *Session) endTry(l *shardLease, reply meta.Reply[*catalog.Result]) {
@@ -101,6 +103,15 @@ func (s *Session) endTry(l *shardLease, reply meta.Reply[*catalog.Result]) {
 		l.live.Store(result.Outcome == catalog.Outcome_OUTCOME_DONE)
 	}
 	switch r := l.current; {
+	case err == nil && result.Suspension != 0 && r.tries < mostTries:
+		suspension := result.Suspension
+		s.rt.Go(func() {
+			s.closeUnrecorded(s.doubtAll())
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			r.sent, r.ticket, r.lifts = false, nil, suspension
+			s.hurry.Notify()
+		})
 	case err == nil && l.live.Load():
 		close(r.done)
 		if l.index, l.awaited, l.current = result.Index, result.RenewSoon, nil; l.wanted {

@@ -45,6 +45,8 @@ type Session struct {
 	nextSerial  uint64
 	openSerials []uint64
 	closedAny   bool
+	// slabs has what is known of each open serial.
+	slabs map[uint64]openSlab
 }
 
 // shardLease is this process's side of its lease in one shard.
@@ -71,7 +73,7 @@ type shardLease struct {
 // NewSession returns a holder without leases, for the node with that id. Run gets and keeps them.
 func NewSession(rt task.Runtime, client *meta.Client, node uint64) *Session {
 	s := &Session{rt: rt, meta: client, holder: entry.NewHolder(node, rt.Random()), shards: make([]shardLease, client.Shards()+1)}
-	s.hurry = task.NewSignal()
+	s.hurry, s.slabs = task.NewSignal(), map[uint64]openSlab{}
 	for i := range s.shards {
 		l := &s.shards[i]
 		l.reads, l.renewed = map[*Read]struct{}{}, make(chan struct{})
@@ -131,6 +133,7 @@ func (s *Session) OpenSerial() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.openSerials = append(s.openSerials, s.nextSerial)
+	s.slabs[s.nextSerial] = openSlab{}
 	s.nextSerial++
 	return s.nextSerial - 1
 }
@@ -139,11 +142,17 @@ func (s *Session) OpenSerial() uint64 {
 func (s *Session) CloseSerial(serial uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	delete(s.slabs, serial)
 	if i, open := slices.BinarySearch(s.openSerials, serial); open {
 		s.openSerials, s.closedAny = slices.Delete(s.openSerials, i, i+1), true
 	}
 }
 
 // Outdated reports whether a slab is older than one of the leases, whose shard
-// therefore refuses it.
-func (s *Session) Outdated(serial uint64) bool { return serial < s.floor.Load() }
+// therefore refuses it, or has been closed because its record is gone.
+func (s *Session) Outdated(serial uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, open := s.slabs[serial]
+	return !open || serial < s.floor.Load()
+}

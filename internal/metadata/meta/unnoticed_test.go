@@ -80,7 +80,7 @@ func TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollback(t *testing.T) {
 	})
 }
 
-func TestARestartFencesTheWritersAndKeepsTheReadersPins(t *testing.T) {
+func TestARestartSuspendsTheWritersAndKeepsTheReadersPins(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
 		ctx := context.Background()
 		renew := func(ticket *uint64, sequence uint64) *catalog.Result {
@@ -92,7 +92,7 @@ func TestARestartFencesTheWritersAndKeepsTheReadersPins(t *testing.T) {
 		ticket := renew(nil, 1).Ticket
 		c.Check(renew(&ticket, 2).Outcome == catalog.Outcome_OUTCOME_DONE, "no lease was given")
 		restart(c, allMetas, backUp(c, allMetas))
-		c.Check(renew(&ticket, 3).Outcome == catalog.Outcome_OUTCOME_NO_LEASE, "the lease still lets its holder write")
+		c.Check(renew(&ticket, 3).Suspension != 0, "the lease still lets its holder write")
 		answer, err := c.Meta.Ask(ctx, 1, &catalog.Query{Kind: &catalog.Query_PendingGc{PendingGc: &catalog.Page{}}})
 		c.Must(err)
 		c.Check(slices.ContainsFunc(answer.PendingGc.Leases, func(l *catalog.Lease) bool { return l.Holder == 77 }), "the lease is gone, with its pins")

@@ -103,6 +103,8 @@ func (w *SlabWriter) openIn(ctx context.Context, home uint32, stores []string) (
 		if err = c.session.Refresh(ctx, home); err == nil {
 			err = fmt.Errorf("%w: the lease in shard %d had lapsed", meta.ErrUnavailable, home)
 		}
+	} else if err == nil && !c.session.Recorded(wanted.Serial, result.Slab.Id) {
+		err = fmt.Errorf("%w: shard %d does not show the slab that it has just recorded", meta.ErrUnavailable, home)
 	}
 	if err != nil {
 		c.session.CloseSerial(wanted.Serial)
