@@ -14,6 +14,10 @@
  * An exchange of messages is one step, but acting on its answers is another,
  * so a leader or candidate can be paused for any time with answers in hand.
  *
+ * With MARKS, any number of disks may be stale at once. Each replica then has a
+ * mark that never goes back: its term, and the end of its log. A mark is written
+ * before anyone hears of the write, so here the two are one step.
+ *
  * Each WITHOUT_ flag takes one rule out, and must give a counterexample.
  */
 
@@ -84,6 +88,13 @@ byte votedFor[N];
 byte underWay[N], underWayTo, underWayTerm;
 #endif
 
+#ifdef MARKS
+#define END(i) (LAST_TERM(i) * (ENTRIES + 1) + disk[i].length)
+byte forgotten[N];	/* The mark's end, while the log is behind it. */
+byte forgetful[N];	/* A candidate's voters that once had more than it has. */
+hidden byte markedTerm, satisfied;
+#endif
+
 hidden byte k, m, counted[4], agrees;
 
 inline countFromZero() { EACH(k, 4) { counted[k] = 0 } }
@@ -95,8 +106,26 @@ inline countFromZero() { EACH(k, 4) { counted[k] = 0 } }
 #endif
 #define QUORUM (counted[CONFIRMED] >= MAJORITY || WITH_DATA > MAJORITY || counted[ABSENT] == 0)
 
+#ifdef MARKS
+inline catchUp(i) { if :: END(i) >= forgotten[i] -> forgotten[i] = 0 :: else fi }
+inline beforeRollback(i) { markedTerm = disk[i].term; if :: END(i) > forgotten[i] -> forgotten[i] = END(i) :: else fi }
+inline afterRollback(i) {
+#ifndef WITHOUT_MARKED_TERMS
+	disk[i].term = markedTerm;
+#endif
+	catchUp(i)
+}
+#else
+#define catchUp(i) skip
+#define beforeRollback(i) skip
+#define afterRollback(i) skip
+#endif
+
 inline follow(i) {
 	memory[i].role = FOLLOWER; memory[i].rebooted = 0;
+#ifdef MARKS
+	forgetful[i] = 0;
+#endif
 	EACH(k, N) { memory[i].answered[k] = ABSENT; memory[i].match[k] = 0 }
 }
 
@@ -123,6 +152,9 @@ inline campaign(i) {
 #ifdef WITHOUT_ONE_VOTE_A_TERM
 	votedFor[i] = i;
 #endif
+#ifdef MARKS
+	forgetful[i] = (forgotten[i] > END(i)) << i;
+#endif
 	memory[i].answered[i] = memory[i].recoveryState
 }
 
@@ -148,6 +180,9 @@ inline askForVote(i, j) {
 #ifdef WITHOUT_ONE_VOTE_A_TERM
 		votedFor[j] = i;
 #endif
+#ifdef MARKS
+		forgetful[i] = forgetful[i] | (forgotten[j] > END(i)) << j;
+#endif
 		memory[i].answered[j] = memory[j].recoveryState
 	:: else
 	fi
@@ -156,9 +191,15 @@ inline askForVote(i, j) {
 inline countVotes(i) {
 	countFromZero();
 	EACH(k, N) { counted[memory[i].answered[k]]++ };
+#ifdef MARKS
+	satisfied = 0;
+	EACH(k, N) { satisfied = satisfied + (memory[i].answered[k] != ABSENT && !HAS(forgetful[i], k)) };
+#endif
 	if
 #ifdef WITHOUT_RULE_FOR_VOTES
 	:: PLAIN_MAJORITY ->
+#elif defined(MARKS) && !defined(WITHOUT_MARKED_ENDS)
+	:: QUORUM && (counted[CONFIRMED] >= MAJORITY || satisfied >= MAJORITY) ->
 #else
 	:: QUORUM ->
 #endif
@@ -173,7 +214,8 @@ inline countVotes(i) {
 inline propose(i) {
 	m = disk[i].term << N;
 	EACH(k, N) { m = m | (memory[k].recoveryState != CONFIRMED) << k };
-	disk[i].log[disk[i].length] = m; disk[i].length++
+	disk[i].log[disk[i].length] = m; disk[i].length++;
+	catchUp(i)
 }
 
 inline replicate(i, j) {
@@ -198,6 +240,7 @@ inline replicate(i, j) {
 		:: agrees
 		:: else -> EACH(k, ENTRIES) { disk[j].log[k] = disk[i].log[k] }; disk[j].length = disk[i].length
 		fi;
+		catchUp(j);
 		apply(j, memory[i].commit);
 		memory[i].match[j] = disk[i].length; memory[i].answered[j] = memory[j].recoveryState
 	fi
@@ -277,7 +320,7 @@ inline erase(i, newTerm) {
 	EACH(k, ENTRIES) { disk[i].log[k] = 0 }
 }
 
-#ifdef WITHOUT_ONE_STALE_DISK
+#if defined(WITHOUT_ONE_STALE_DISK) || defined(MARKS)
 #define MAY_ROLL_BACK(i) (rollbacks < ROLLBACKS)
 #else
 #define MAY_ROLL_BACK(i) (rollbacks < ROLLBACKS && (stale & ~BIT(i)) == 0)
@@ -314,10 +357,10 @@ end:	do
 	}
 	:: d_step { MAY_ROLL_BACK(i) && (backupOf == i || backupOf == NOBODY) ->
 		rollbacks++; stale = stale | BIT(i);
-		copyDisk(BACKUP, i); erase(BACKUP, 1); backupOf = NOBODY; restart(i, UNCONFIRMED); skip
+		beforeRollback(i); copyDisk(BACKUP, i); afterRollback(i); erase(BACKUP, 1); backupOf = NOBODY; restart(i, UNCONFIRMED); skip
 	}
 	:: d_step { MAY_ROLL_BACK(i) && backupOf == NOBODY ->
-		rollbacks++; stale = stale | BIT(i); erase(i, 0); restart(i, EMPTY); skip
+		rollbacks++; stale = stale | BIT(i); beforeRollback(i); erase(i, 0); afterRollback(i); restart(i, EMPTY); skip
 	}
 	:: d_step { wipes < WIPES -> wipes++; erase(i, 0); restart(i, EMPTY); skip }
 	od
