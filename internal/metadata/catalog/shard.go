@@ -212,6 +212,9 @@ func (s *Shard) notify(shard uint32, command *Command) {
 		s.apply(command)
 		return
 	}
+	if shard == 0 || int(shard) > s.Shards {
+		return // A writer has made up an id. Nobody could deliver this.
+	}
 	id := s.newID()
 	save(s.w, outboxQueue.key(id), &OutboxMessage{Id: id, Shard: shard, Command: command})
 }
