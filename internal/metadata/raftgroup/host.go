@@ -64,7 +64,7 @@ func (h *Host) Run(ctx context.Context) error {
 
 	cancel()
 	h.mu.Lock()
-	h.running = nil
+	h.running, err = nil, cmp.Or(err, h.halted) // The marks may have failed, on the same disk as the store.
 	h.mu.Unlock()
 	for _, g := range h.allGroups() {
 		g.do(g.stop)
