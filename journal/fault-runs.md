@@ -496,3 +496,7 @@ because every panic fails a test, and a panic is how a meta node is meant to end
 
 On commits that still lacked their fixes, the drills without keys and of commands failed once more (5154bee), and that of the upload twice (5154bee, 211e7cd). With its fix in, each of the others passed every time:
 three to six runs, at a load average of 100 to 220, and for twelve of them one on two cores. The drills of the leader and of the senders that leave are expected to fail until their bugs are fixed.
+
+All of `test/faults` ran once on 211e7cd, in 589 s, which is the time of the wide trial: the drills run beside it. Both long trials passed, with seed 1 and 75,654 and 247,094 operations, and only the upload failed, as said above.
+The pause of 16 minutes passed on that commit too, in 47,631 operations. On 0aa42dd the two drills that are expected to fail still did.
+That of the senders that leave passed on a trial build of 0aa42dd without session tickets; that of the leader has never been seen to pass.
