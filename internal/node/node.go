@@ -46,8 +46,9 @@ type Node struct {
 	emptiedUntil time.Duration
 	// jobs run for the node's life. One that returns an error ends the node.
 	jobs []func(context.Context) error
-	// disk, slow and reporters add what a role has to say about itself.
+	// disk, slabLimit, slow and reporters add what a role has to say about itself.
 	disk      func() roster.Disk
+	slabLimit func() int64
 	slow      func() bool
 	reporters []func(*inspect.Report)
 	// timeline is set on a meta node, which gives the stores its shards' orders.
@@ -64,6 +65,7 @@ func newNode(w World) *Node {
 	n.Meta = meta.NewClient(w.Runtime, n.Network, w.Config.Cluster)
 	n.guard.Members = n.Meta
 	n.disk = func() roster.Disk { return roster.Disk_DISK_FINE }
+	n.slabLimit = func() int64 { return 0 }
 	n.slow = func() bool { return false }
 	n.join()
 	inspect.ServeReports(n.Mux, n.report)
@@ -96,6 +98,7 @@ func (n *Node) describe() *roster.Node {
 	return &roster.Node{
 		Id: c.ID, Name: c.Name, Serial: c.Serial, RevivedAt: c.RevivedAt, Role: string(c.Role), Rack: c.Rack, Address: c.Address,
 		HttpListen: c.HTTPListen, Incarnation: n.incarnation, Disk: n.disk(), Slow: n.slow(), Emptied: n.Runtime.Elapsed() < n.emptiedUntil,
+		SlabLimitBytes: n.slabLimit(),
 	}
 }
 

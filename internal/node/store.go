@@ -7,6 +7,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/reclaim"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -42,6 +43,7 @@ func NewStore(w World, slabs disk.Dir) (*Node, error) {
 			return roster.Disk_DISK_FINE
 		}
 	}
+	n.slabLimit = func() int64 { return placement.SlabLimitFor(server.Usage().TotalBytes) }
 	n.reporters = append(n.reporters, func(report *inspect.Report) {
 		usage := server.Usage()
 		report.StoredBytes, report.FreeBytes, report.Foreign = usage.StoredBytes, usage.RoomBytes, usage.Suspended

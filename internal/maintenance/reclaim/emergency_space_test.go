@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -53,7 +52,6 @@ func wantRoomFromDeletingAThird(t *testing.T, c *rig.Cluster, written int) {
 
 // Files that are written in quick succession share a slab, whose live part then exceeds the emergency space.
 func TestAFullClusterOfSmallDisksEmptiesALongSlab(t *testing.T) {
-	knownbug.Open(t, "small-disks-stay-full")
 	for name, pause := range map[string]time.Duration{"control, short slabs": time.Second, "long slabs": 0} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Shards: 2}, func(c *rig.Cluster) {
@@ -68,7 +66,6 @@ func TestAFullClusterOfSmallDisksEmptiesALongSlab(t *testing.T) {
 
 // Another program takes the last byte of one of six stores, all of which a stripe needs.
 func TestAFullClusterMakesRoomWithoutOneStoresEmergencySpace(t *testing.T) {
-	knownbug.Open(t, "used-emergency-space-frees-nothing")
 	for name, taken := range map[string]bool{"control": false, "the space is taken": true} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Shards: 2, Stores: 6}, func(c *rig.Cluster) {

@@ -84,8 +84,6 @@ type shardGC struct {
 	after uint64
 	// afterDeadHold does the same for the holds that wait to be released.
 	afterDeadHold uint64
-	// afterHold pages through the holds while the cluster is full.
-	afterHold uint64
 	// sweepsBehind counts the passes in a row whose sweeps left work undone.
 	sweepsBehind int
 	// skips is how many more times the shard is passed over.
@@ -119,7 +117,7 @@ func (s *shardGC) look() *workList {
 	if !a.Sweep {
 		s.sweepsBehind = 0
 	}
-	if !a.Sweep && len(a.slabs)+len(a.localWork)+len(a.OutboxMessages)+len(a.StalledTransactions) == 0 && !placement.Full(s.Meta.Roster()) {
+	if !a.Sweep && len(a.slabs)+len(a.localWork)+len(a.OutboxMessages)+len(a.StalledTransactions) == 0 {
 		return nil
 	}
 	return a
@@ -137,7 +135,7 @@ func (s *shardGC) pass(ctx context.Context, work *workList) (again bool) {
 			unfenced = append(unfenced, slab)
 		}
 	}
-	var errs [8]error
+	var errs [7]error
 	task.All(s.Runtime,
 		func() { _, errs[0] = s.Meta.DoAll(ctx, s.shard, work.localWork) },
 		func() { errs[1] = s.sweep(ctx, pendingGC) },
@@ -146,7 +144,6 @@ func (s *shardGC) pass(ctx context.Context, work *workList) (again bool) {
 		func() { errs[4] = s.close(ctx, unfenced) },
 		func() { errs[5] = s.seal(ctx, byState[catalog.SlabState_SLAB_STATE_CLOSED]) },
 		func() { errs[6] = s.delete(ctx, byState[catalog.SlabState_SLAB_STATE_CONDEMNED]) },
-		func() { errs[7] = s.makeRoom(ctx) },
 	)
 	err := errors.Join(errs[:]...)
 	if err != nil {

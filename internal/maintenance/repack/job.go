@@ -60,7 +60,16 @@ func (j *job) starved() bool {
 }
 
 // load reads and plans a window for each query whose file still exists.
-func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, fileQueries []*catalog.FileQuery, effort Effort) ([]*job, error) {
+func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, fileQueries []*catalog.FileQuery, effort Effort) (jobs []*job, err error) {
+	answers, err := r.look(ctx, shard, cover, fileQueries)
+	for _, answer := range answers {
+		jobs = append(jobs, r.newJob(answer, effort))
+	}
+	return jobs, err
+}
+
+// look returns the answers to the queries whose files still exist.
+func (r *Repacker) look(ctx context.Context, shard uint32, cover *lease.Read, fileQueries []*catalog.FileQuery) ([]*catalog.Answer, error) {
 	queries := make([]*catalog.Query, len(fileQueries))
 	for i, fileQuery := range fileQueries {
 		fileQuery.Reader, fileQuery.Limit, fileQuery.Detail = r.session.Holder(), catalog.MaxPage, true
@@ -73,16 +82,13 @@ func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, fi
 			answers, err = r.meta.AskAll(ctx, shard, queries)
 		}
 	}
-	var jobs []*job
+	answers = slices.DeleteFunc(answers, func(a *catalog.Answer) bool { return a.Outcome() != catalog.Outcome_OUTCOME_DONE })
 	var slabs []uint64
 	for _, answer := range answers {
-		if answer.Outcome() == catalog.Outcome_OUTCOME_DONE {
-			jobs = append(jobs, r.newJob(answer, effort))
-			slabs = append(slabs, entry.Slabs(answer.Extents)...)
-		}
+		slabs = append(slabs, entry.Slabs(answer.Extents)...)
 	}
 	cover.Needs(slabs)
-	return jobs, err
+	return answers, err
 }
 
 func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
@@ -92,7 +98,7 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 		return j
 	}
 	if e.Tier == entry.Tier_TIER_COLD {
-		j.code = placement.ColdCode(r.meta.Roster())
+		j.code = r.coldCode(effort)
 	}
 	window := Window{Entry: e, Code: j.code, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}, Now: answer.Now}
 	for _, hold := range answer.Holds {
@@ -100,12 +106,29 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 	}
 	j.plan = NewPlan(window, effort)
 	for _, extents := range j.plan.Ranges {
-		j.swaps = append(j.swaps, &swap{extents: extents, code: j.code, tier: e.Tier, effort: effort, remaining: remaining, request: &catalog.Swap{
-			File: e.Id, From: extents.From(), To: extents.To(), Digest: entry.DigestOf(e, extents.To(), extents),
-			Writer: r.session.Holder(), Until: e.Horizon, Requested: effort == Thorough, RewriteVersion: e.RewriteVersion,
-		}})
+		j.swaps = append(j.swaps, r.newSwap(answer, extents, j.code, effort))
 	}
 	return j
+}
+
+func (r *Repacker) newSwap(answer *catalog.Answer, extents Range, code entry.Code, effort Effort) *swap {
+	e := answer.Entry
+	return &swap{extents: extents, code: code, tier: e.Tier, effort: effort, remaining: e.ExpiresAt() - answer.Now, request: &catalog.Swap{
+		File: e.Id, From: extents.From(), To: extents.To(), Digest: entry.DigestOf(e, extents.To(), extents),
+		Writer: r.session.Holder(), Until: e.Horizon, Requested: effort == Thorough, RewriteVersion: e.RewriteVersion,
+	}}
+}
+
+// coldCode returns the code in which cold bytes are written now.
+func (r *Repacker) coldCode(effort Effort) entry.Code {
+	switch effort {
+	case Freeing:
+		return placement.ReservesCode(r.meta.Roster())
+	case FreeingAsCopies:
+		return entry.Code_CODE_COPIES
+	default:
+		return placement.ColdCode(r.meta.Roster())
+	}
 }
 
 // outlivesItsExpiries tells a file whose end is always near from one that is about to end.

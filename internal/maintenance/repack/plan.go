@@ -70,9 +70,14 @@ const (
 	Tiered Effort = iota
 	// Thorough makes them one.
 	Thorough
-	// Freeing is Tiered in a full cluster: it leaves for later whatever makes no room.
+	// Freeing is for a full cluster. It moves only staged extents, for which the stores have reserved room.
 	Freeing
+	// FreeingAsCopies is Freeing once stripes have long found no room: they need more stores than copies do.
+	FreeingAsCopies
 )
+
+// frees reports whether the effort may use the stores' emergency space.
+func (e Effort) frees() bool { return e == Freeing || e == FreeingAsCopies }
 
 // NewPlan decides which ranges to rewrite. Once a file has had its plans, no
 // extent is staged, in a sparse slab or in the wrong tier, no two small extents are neighbours except
@@ -113,10 +118,28 @@ func NewPlan(w Window, effort Effort) Plan {
 			break
 		}
 	}
-	if keeps := func(r Range) bool { return !w.frees(r) }; effort == Freeing && slices.ContainsFunc(plan.Ranges, keeps) {
-		plan.Ranges, plan.Incomplete = slices.DeleteFunc(plan.Ranges, keeps), true
+	if effort.frees() {
+		plan.keepStaged()
 	}
 	return plan
+}
+
+// keepStaged cuts the ranges down to their runs of staged extents, and leaves the rest for another pass.
+func (p *Plan) keepStaged() {
+	var kept []Range
+	for _, r := range p.Ranges {
+		for i, x := range r {
+			switch {
+			case !x.Chunk.Staged:
+				p.Incomplete = true
+			case i > 0 && r[i-1].Chunk.Staged:
+				kept[len(kept)-1] = append(kept[len(kept)-1], x)
+			default:
+				kept = append(kept, Range{x})
+			}
+		}
+	}
+	p.Ranges = kept
 }
 
 // hotSpots returns the extents that were overwritten a moment ago, such as a log's
@@ -140,13 +163,6 @@ func large(x *entry.Extent) bool { return x.Length >= catalog.LargeExtent }
 func (w Window) mustMove(x *entry.Extent) bool {
 	thawed := x.Chunk.Code.Striped() && w.Entry.GetTier() == entry.Tier_TIER_HOT
 	return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] || x.Chunk.Code < w.Code || thawed || w.wouldShrink(x)
-}
-
-// frees reports whether rewriting a range helps to empty a slab, and takes no more room than it had.
-func (w Window) frees(r Range) bool {
-	mustGo := func(x *entry.Extent) bool { return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] }
-	grows := func(x *entry.Extent) bool { return x.Chunk.Code.Striped() && !w.Code.Striped() }
-	return slices.ContainsFunc(r, mustGo) && !slices.ContainsFunc(r, grows)
 }
 
 // wouldShrink is true of an upload that looked compressible, and once of each extent

@@ -36,7 +36,11 @@ const (
 // node about all its shards at once, so a shard without due files costs no call of its own.
 func (r *Repacker) Run(ctx context.Context, name string) {
 	polls, shards := task.NewJobs[uint64](r.rt), task.NewJobs[uint32](r.rt)
+	freeing := task.NewJobs[struct{}](r.rt)
 	task.Every(ctx, r.rt, idlePause, func() {
+		if r.leadsFreeing(name) && placement.Full(r.meta.Roster()) {
+			freeing.Start(struct{}{}, func() { r.emptySlabs(ctx, name) })
+		}
 		for _, node := range r.meta.Roster().WithRole(config.Meta) {
 			polls.Start(node.Id, func() {
 				backlogs, _ := r.meta.Backlogs(ctx, node) // If it is down, others will lead its shards.
@@ -51,6 +55,7 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 	})
 	polls.Wait()
 	shards.Wait()
+	freeing.Wait()
 }
 
 // workOff serves a shard for as long as it has much to do.
@@ -67,16 +72,19 @@ func (r *Repacker) workOff(ctx context.Context, name string, shard uint32) {
 	}
 }
 
-// makeRoom serves a shard of a full cluster for as long as it has slabs to empty. Shards
-// take turns, or each might have half emptied a slab when the emergency space runs out.
+// makeRoom serves a shard of a full cluster for as long as it has staged bytes to move.
+// Shards take turns, so that what has waited longest goes first.
 func (r *Repacker) makeRoom(ctx context.Context, shard uint32) {
 	turn, err := r.reserves.Acquire(ctx, flow.NoKey, 1)
 	if err != nil {
 		return
 	}
 	defer turn.Release()
-	for placement.Full(r.meta.Roster()) {
-		round, err := r.serve(ctx, shard, Freeing)
+	for stalled := time.Duration(0); placement.Full(r.meta.Roster()); {
+		round, err := r.serve(ctx, shard, effortAfter(stalled))
+		if round.starved {
+			stalled += round.pause
+		}
 		if !round.busy && err == nil {
 			return
 		}
@@ -95,8 +103,8 @@ func (r *Repacker) pauseAfter(ctx context.Context, shard uint32, pause time.Dura
 
 // served is what came of serving a shard once.
 type served struct {
-	// busy is set if it made a swap, or lacked only the room for one.
-	busy bool
+	// busy is set if it made a swap, or lacked only the room for one. In the second case starved is set too.
+	busy, starved bool
 	// more is set if the shard will have more files due after the pause.
 	more  bool
 	pause time.Duration
@@ -125,7 +133,7 @@ func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (resu
 		var failure error
 		jobs, files, failure = r.serveSome(ctx, shard, files, effort)
 		if err = errors.Join(err, failure); slices.ContainsFunc(jobs, (*job).starved) {
-			return served{busy: true, pause: meta.ClaimLength}, err // The same files then come first again.
+			return served{busy: true, starved: true, pause: meta.ClaimLength}, err // The same files then come first again.
 		}
 		result.busy = result.busy || slices.ContainsFunc(jobs, (*job).swapped)
 		if slices.ContainsFunc(jobs, func(j *job) bool { return j.plan.Cursor != 0 }) {
@@ -164,7 +172,7 @@ func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, 
 	}
 	err = r.carryOut(ctx, shard, jobs)
 	for _, j := range jobs {
-		if !j.starved() { // It keeps its place in the queue, so that slabs are emptied one after another.
+		if !j.starved() { // It keeps its place in the queue, so that staging slabs are emptied one after another.
 			reports = append(reports, j.report())
 		}
 	}

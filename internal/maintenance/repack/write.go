@@ -13,6 +13,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // class groups output that is likely to die at about the same time, so that
@@ -83,9 +84,9 @@ func (r *Repacker) writeBatches(ctx context.Context, shard uint32, slabWriter *c
 			payloads, outputs = append(payloads, o.stored), append(outputs, o)
 		}
 	}
-	batchBytes := chunks.MaxLength
-	if swaps[0].effort == Freeing {
-		batchBytes = freeingBatchBytes
+	batchBytes := int(min(chunks.MaxLength, placement.ShortestSlabLimit(r.meta.Roster())))
+	if swaps[0].effort.frees() {
+		batchBytes = min(batchBytes, freeingBatchBytes)
 	}
 	for len(payloads) > 0 {
 		count, bytes := 1, len(payloads[0])
@@ -93,7 +94,7 @@ func (r *Repacker) writeBatches(ctx context.Context, shard uint32, slabWriter *c
 			bytes += len(payloads[count])
 		}
 		writes, pace := r.throttle.allowance(shard)
-		if swaps[0].effort == Freeing {
+		if swaps[0].effort.frees() {
 			pace = chunks.Freeing
 		}
 		if delay := r.throttle.delay(r.rt.Elapsed(), shard, bytes); delay > 0 {

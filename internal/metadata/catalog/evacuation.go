@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -67,21 +68,47 @@ func (t *holdTable) forceEvacuation(slab uint64) {
 // of room then costs at most seven bytes of copying.
 const wastefulShare = 8
 
-func (h *Hold) wasteful() bool {
-	return !h.Staged && !h.Sparse && !h.MustEvacuate && h.LiveBytes > 0 && wastefulShare*h.DeadBytes() >= h.WrittenBytes
+// residentsPage is how many back-references one answer looks at.
+const residentsPage = 256
+
+// wasteful returns those of a page of holds whose slabs a full cluster should empty. There are none while repacking is paused.
+func (v *View) wasteful(page *Page) *Answer {
+	a, seen := &Answer{}, 0
+	if v.summary.RepackPaused {
+		return a
+	}
+	v.r.Scan(holdSpace.key(page.GetAfter()+1), holdSpace.end(), func(key, value []byte) bool {
+		h := decode[Hold](key, value)
+		if !h.Staged && h.LiveBytes > 0 && wastefulShare*h.DeadBytes() >= h.WrittenBytes && !v.leases.isOpen(h.Writer, h.Serial) {
+			a.Holds = append(a.Holds, h)
+		}
+		seen++
+		a.LastId, a.More = number(key, 0), seen == MaxPage
+		return !a.More
+	})
+	return a
 }
 
-// nextWasteful looks at a page of holds, up to the first wasteful one. LastId is zero at their end.
-func (t *holdTable) nextWasteful(page *Page) *Answer {
-	a, seen := &Answer{}, 0
-	t.r.Scan(holdSpace.key(page.GetAfter()+1), holdSpace.end(), func(key, value []byte) bool {
-		if hold := decode[Hold](key, value); hold.wasteful() {
-			a.Holds = []*Hold{hold}
+// residents returns the hold on a slab, and the ranges of files that may still lie in it.
+// There are none while repacking is paused.
+func (v *View) residents(q *Residents) *Answer {
+	a, seen := v.holds.byIDs([]uint64{q.GetSlab()}), 0
+	if v.summary.RepackPaused {
+		return a
+	}
+	v.backRefs.scan(q.GetSlab(), int64(q.GetAfter()), func(_ int64, backRef *BackRef) bool {
+		switch e := v.entries.live(backRef.File); {
+		case e == nil:
+		case e.Assembled: // Its back-references count from the starts of its parts.
+			if !slices.ContainsFunc(a.Residents, func(other *BackRef) bool { return other.File == e.Id }) {
+				a.Residents = append(a.Residents, &BackRef{File: e.Id, Length: e.Size})
+			}
+		case e.EditPending() || v.mayBeIn(q.GetSlab(), e, backRef):
+			a.Residents = append(a.Residents, backRef)
 		}
-		if seen++; seen == MaxPage || a.Holds != nil {
-			a.LastId = number(key, 0)
-		}
-		return a.LastId == 0
+		seen++
+		a.LastId, a.More = uint64(backRef.End), seen == residentsPage
+		return !a.More
 	})
 	return a
 }

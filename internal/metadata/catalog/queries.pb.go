@@ -42,6 +42,7 @@ type Query struct {
 	//	*Query_InventoryDigest
 	//	*Query_SlabsOn
 	//	*Query_Wasteful
+	//	*Query_Residents
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -219,6 +220,15 @@ func (x *Query) GetWasteful() *Page {
 	return nil
 }
 
+func (x *Query) GetResidents() *Residents {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Residents); ok {
+			return x.Residents
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -288,8 +298,12 @@ type Query_SlabsOn struct {
 }
 
 type Query_Wasteful struct {
-	// The next hold whose slab a full cluster should empty, if it is in this page.
+	// The holds in this page whose slabs a full cluster should empty.
 	Wasteful *Page `protobuf:"bytes,30,opt,name=wasteful,proto3,oneof"`
+}
+
+type Query_Residents struct {
+	Residents *Residents `protobuf:"bytes,31,opt,name=residents,proto3,oneof"`
 }
 
 func (*Query_FileQuery) isQuery_Kind() {}
@@ -321,6 +335,8 @@ func (*Query_InventoryDigest) isQuery_Kind() {}
 func (*Query_SlabsOn) isQuery_Kind() {}
 
 func (*Query_Wasteful) isQuery_Kind() {}
+
+func (*Query_Residents) isQuery_Kind() {}
 
 // FileQuery asks for a file's info and, if limit is set, for the extents of a range.
 type FileQuery struct {
@@ -738,6 +754,60 @@ func (x *Page) GetAfterHold() uint64 {
 	return 0
 }
 
+// Residents asks for the hold on a slab, and for a page of the ranges of files that may still lie in it.
+type Residents struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slab  uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
+	// The last_id of the page before.
+	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Residents) Reset() {
+	*x = Residents{}
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Residents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Residents) ProtoMessage() {}
+
+func (x *Residents) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Residents.ProtoReflect.Descriptor instead.
+func (*Residents) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Residents) GetSlab() uint64 {
+	if x != nil {
+		return x.Slab
+	}
+	return 0
+}
+
+func (x *Residents) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 // Audit walks the extents of all files, a page at a time.
 type Audit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -749,7 +819,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +831,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +844,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Audit) GetFile() uint64 {
@@ -802,9 +872,10 @@ type Answer struct {
 	From int64 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
 	To   int64 `protobuf:"varint,6,opt,name=to,proto3" json:"to,omitempty"`
 	// If the target has an origin that is gone: how it ended, unless that is forgotten.
-	Ending *Ending `protobuf:"bytes,50,opt,name=ending,proto3" json:"ending,omitempty"`
-	Holds  []*Hold `protobuf:"bytes,7,rep,name=holds,proto3" json:"holds,omitempty"`
-	Slabs  []*Slab `protobuf:"bytes,8,rep,name=slabs,proto3" json:"slabs,omitempty"`
+	Ending    *Ending    `protobuf:"bytes,50,opt,name=ending,proto3" json:"ending,omitempty"`
+	Holds     []*Hold    `protobuf:"bytes,7,rep,name=holds,proto3" json:"holds,omitempty"`
+	Slabs     []*Slab    `protobuf:"bytes,8,rep,name=slabs,proto3" json:"slabs,omitempty"`
+	Residents []*BackRef `protobuf:"bytes,31,rep,name=residents,proto3" json:"residents,omitempty"`
 	// Of the slabs asked for, those that a long read pins, and those whose deletion is final.
 	Pinned  []uint64 `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Deleted []uint64 `protobuf:"varint,10,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
@@ -839,7 +910,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +922,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +935,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetResult() *Result {
@@ -926,6 +997,13 @@ func (x *Answer) GetHolds() []*Hold {
 func (x *Answer) GetSlabs() []*Slab {
 	if x != nil {
 		return x.Slabs
+	}
+	return nil
+}
+
+func (x *Answer) GetResidents() []*BackRef {
+	if x != nil {
+		return x.Residents
 	}
 	return nil
 }
@@ -1074,7 +1152,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1164,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1177,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Listed) GetName() string {
@@ -1136,7 +1214,7 @@ type PendingGC struct {
 
 func (x *PendingGC) Reset() {
 	*x = PendingGC{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1226,7 @@ func (x *PendingGC) String() string {
 func (*PendingGC) ProtoMessage() {}
 
 func (x *PendingGC) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1239,7 @@ func (x *PendingGC) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingGC.ProtoReflect.Descriptor instead.
 func (*PendingGC) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PendingGC) GetSweep() bool {
@@ -1234,7 +1312,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1324,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1337,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Use) GetSlab() uint64 {
@@ -1294,7 +1372,7 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\x8a\x06\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xc5\x06\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
 	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryH\x00R\tfileQuery\x12*\n" +
@@ -1315,7 +1393,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x05parts\x18\f \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05parts\x12+\n" +
 	"\x10inventory_digest\x18\x14 \x01(\tH\x00R\x0finventoryDigest\x124\n" +
 	"\bslabs_on\x18\x15 \x01(\v2\x17.quarry.catalog.SlabsOnH\x00R\aslabsOn\x122\n" +
-	"\bwasteful\x18\x1e \x01(\v2\x14.quarry.catalog.PageH\x00R\bwastefulB\x06\n" +
+	"\bwasteful\x18\x1e \x01(\v2\x14.quarry.catalog.PageH\x00R\bwasteful\x129\n" +
+	"\tresidents\x18\x1f \x01(\v2\x19.quarry.catalog.ResidentsH\x00R\tresidentsB\x06\n" +
 	"\x04kind\"\xde\x01\n" +
 	"\tFileQuery\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
@@ -1347,10 +1426,13 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x04Page\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
-	"after_hold\x18\x02 \x01(\x04R\tafterHold\"3\n" +
+	"after_hold\x18\x02 \x01(\x04R\tafterHold\"5\n" +
+	"\tResidents\x12\x12\n" +
+	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"3\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\x80\b\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xb7\b\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1360,7 +1442,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x02to\x18\x06 \x01(\x03R\x02to\x12.\n" +
 	"\x06ending\x182 \x01(\v2\x16.quarry.catalog.EndingR\x06ending\x12*\n" +
 	"\x05holds\x18\a \x03(\v2\x14.quarry.catalog.HoldR\x05holds\x12*\n" +
-	"\x05slabs\x18\b \x03(\v2\x14.quarry.catalog.SlabR\x05slabs\x12\x16\n" +
+	"\x05slabs\x18\b \x03(\v2\x14.quarry.catalog.SlabR\x05slabs\x125\n" +
+	"\tresidents\x18\x1f \x03(\v2\x17.quarry.catalog.BackRefR\tresidents\x12\x16\n" +
 	"\x06pinned\x18\t \x03(\x04R\x06pinned\x12\x18\n" +
 	"\adeleted\x18\n" +
 	" \x03(\x04R\adeleted\x12\x1a\n" +
@@ -1416,7 +1499,7 @@ func file_internal_metadata_catalog_queries_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_catalog_queries_proto_rawDescData
 }
 
-var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_metadata_catalog_queries_proto_goTypes = []any{
 	(*Query)(nil),           // 0: quarry.catalog.Query
 	(*FileQuery)(nil),       // 1: quarry.catalog.FileQuery
@@ -1425,65 +1508,69 @@ var file_internal_metadata_catalog_queries_proto_goTypes = []any{
 	(*SlabIDs)(nil),         // 4: quarry.catalog.SlabIDs
 	(*SlabsOn)(nil),         // 5: quarry.catalog.SlabsOn
 	(*Page)(nil),            // 6: quarry.catalog.Page
-	(*Audit)(nil),           // 7: quarry.catalog.Audit
-	(*Answer)(nil),          // 8: quarry.catalog.Answer
-	(*Listed)(nil),          // 9: quarry.catalog.Listed
-	(*PendingGC)(nil),       // 10: quarry.catalog.PendingGC
-	(*Use)(nil),             // 11: quarry.catalog.Use
-	(*Swap)(nil),            // 12: quarry.catalog.Swap
-	(*Target)(nil),          // 13: quarry.catalog.Target
-	(*Result)(nil),          // 14: quarry.catalog.Result
-	(*entry.Extent)(nil),    // 15: quarry.entry.Extent
-	(*entry.Entry)(nil),     // 16: quarry.entry.Entry
-	(*Ending)(nil),          // 17: quarry.catalog.Ending
-	(*Hold)(nil),            // 18: quarry.catalog.Hold
-	(*Slab)(nil),            // 19: quarry.catalog.Slab
-	(*Summary)(nil),         // 20: quarry.catalog.Summary
-	(*Part)(nil),            // 21: quarry.catalog.Part
-	(*InventoryDigest)(nil), // 22: quarry.catalog.InventoryDigest
-	(*Info)(nil),            // 23: quarry.catalog.Info
-	(*Lease)(nil),           // 24: quarry.catalog.Lease
-	(*OutboxMessage)(nil),   // 25: quarry.catalog.OutboxMessage
-	(entry.Code)(0),         // 26: quarry.entry.Code
+	(*Residents)(nil),       // 7: quarry.catalog.Residents
+	(*Audit)(nil),           // 8: quarry.catalog.Audit
+	(*Answer)(nil),          // 9: quarry.catalog.Answer
+	(*Listed)(nil),          // 10: quarry.catalog.Listed
+	(*PendingGC)(nil),       // 11: quarry.catalog.PendingGC
+	(*Use)(nil),             // 12: quarry.catalog.Use
+	(*Swap)(nil),            // 13: quarry.catalog.Swap
+	(*Target)(nil),          // 14: quarry.catalog.Target
+	(*Result)(nil),          // 15: quarry.catalog.Result
+	(*entry.Extent)(nil),    // 16: quarry.entry.Extent
+	(*entry.Entry)(nil),     // 17: quarry.entry.Entry
+	(*Ending)(nil),          // 18: quarry.catalog.Ending
+	(*Hold)(nil),            // 19: quarry.catalog.Hold
+	(*Slab)(nil),            // 20: quarry.catalog.Slab
+	(*BackRef)(nil),         // 21: quarry.catalog.BackRef
+	(*Summary)(nil),         // 22: quarry.catalog.Summary
+	(*Part)(nil),            // 23: quarry.catalog.Part
+	(*InventoryDigest)(nil), // 24: quarry.catalog.InventoryDigest
+	(*Info)(nil),            // 25: quarry.catalog.Info
+	(*Lease)(nil),           // 26: quarry.catalog.Lease
+	(*OutboxMessage)(nil),   // 27: quarry.catalog.OutboxMessage
+	(entry.Code)(0),         // 28: quarry.entry.Code
 }
 var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	1,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
 	2,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
-	12, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
+	13, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
 	4,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
 	4,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
 	6,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
 	6,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
 	6,  // 7: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
-	7,  // 8: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
+	8,  // 8: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
 	6,  // 9: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
 	6,  // 10: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
 	3,  // 11: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
 	5,  // 12: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
 	6,  // 13: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
-	13, // 14: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	14, // 15: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	15, // 16: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	16, // 17: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	17, // 18: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	18, // 19: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	19, // 20: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	7,  // 21: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	9,  // 22: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	10, // 23: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	11, // 24: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	20, // 25: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	21, // 26: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	22, // 27: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	23, // 28: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	24, // 29: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	25, // 30: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	26, // 31: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	7,  // 14: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
+	14, // 15: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	15, // 16: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	16, // 17: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	17, // 18: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	18, // 19: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	19, // 20: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	20, // 21: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	21, // 22: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	8,  // 23: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	10, // 24: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	11, // 25: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	12, // 26: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	22, // 27: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	23, // 28: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	24, // 29: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	25, // 30: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	26, // 31: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	27, // 32: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	28, // 33: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -1509,6 +1596,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_InventoryDigest)(nil),
 		(*Query_SlabsOn)(nil),
 		(*Query_Wasteful)(nil),
+		(*Query_Residents)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1516,7 +1604,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_queries_proto_rawDesc), len(file_internal_metadata_catalog_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,7 +62,9 @@ func (v *View) Ask(query *Query) *Answer {
 	case *Query_Suspects:
 		return v.slabs.page(suspectQueue, q.Suspects)
 	case *Query_Wasteful:
-		return v.holds.nextWasteful(q.Wasteful)
+		return v.wasteful(q.Wasteful)
+	case *Query_Residents:
+		return v.residents(q.Residents)
 	case *Query_PendingGc:
 		return v.pendingGC(q.PendingGc)
 	case *Query_Audit:

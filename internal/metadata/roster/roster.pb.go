@@ -621,9 +621,11 @@ type Node struct {
 	// Only an old copy of the authority needs this, to learn where the node serves.
 	HttpListen string `protobuf:"bytes,22,opt,name=http_listen,json=httpListen,proto3" json:"http_listen,omitempty"`
 	// A store that has run before, and started on an empty folder within the last hour. Its real disk may yet come back.
-	Emptied       bool `protobuf:"varint,60,opt,name=emptied,proto3" json:"emptied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Emptied bool `protobuf:"varint,60,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	// How long a slab may get on a store with a small disk. Zero for any other.
+	SlabLimitBytes int64 `protobuf:"varint,50,opt,name=slab_limit_bytes,json=slabLimitBytes,proto3" json:"slab_limit_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -752,6 +754,13 @@ func (x *Node) GetEmptied() bool {
 		return x.Emptied
 	}
 	return false
+}
+
+func (x *Node) GetSlabLimitBytes() int64 {
+	if x != nil {
+		return x.SlabLimitBytes
+	}
+	return 0
 }
 
 // Key holds no secret. Gateways derive that from the id.
@@ -1726,7 +1735,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\tImbalance\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xf0\x02\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\x9a\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1745,7 +1754,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"revived_at\x18\x15 \x01(\x03R\trevivedAt\x12\x1f\n" +
 	"\vhttp_listen\x18\x16 \x01(\tR\n" +
 	"httpListen\x12\x18\n" +
-	"\aemptied\x18< \x01(\bR\aemptied\"\x8e\x01\n" +
+	"\aemptied\x18< \x01(\bR\aemptied\x12(\n" +
+	"\x10slab_limit_bytes\x182 \x01(\x03R\x0eslabLimitBytes\"\x8e\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +

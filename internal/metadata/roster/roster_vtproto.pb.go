@@ -210,6 +210,7 @@ func (m *Node) CloneVT() *Node {
 	r.RevivedAt = m.RevivedAt
 	r.HttpListen = m.HttpListen
 	r.Emptied = m.Emptied
+	r.SlabLimitBytes = m.SlabLimitBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -930,6 +931,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.HttpListen != that.HttpListen {
+		return false
+	}
+	if this.SlabLimitBytes != that.SlabLimitBytes {
 		return false
 	}
 	if this.Emptied != that.Emptied {
@@ -2065,6 +2069,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.SlabLimitBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlabLimitBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.HttpListen) > 0 {
 		i -= len(m.HttpListen)
@@ -3304,6 +3315,9 @@ func (m *Node) SizeVT() (n int) {
 	l = len(m.HttpListen)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SlabLimitBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlabLimitBytes))
 	}
 	if m.Emptied {
 		n += 3
@@ -5190,6 +5204,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HttpListen = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlabLimitBytes", wireType)
+			}
+			m.SlabLimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlabLimitBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)
@@ -8727,6 +8760,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HttpListen = stringValue
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlabLimitBytes", wireType)
+			}
+			m.SlabLimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlabLimitBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)

@@ -126,7 +126,8 @@ var shardQueries = kindsOf(&catalog.Query{}, map[string]rule{
 	"pending_gc":       by(metas),
 	"suspects":         by(metas),
 	"unscrubbed":       by(metas),
-	"wasteful":         by(metas),
+	"wasteful":         by(repackers),
+	"residents":        by(repackers),
 })
 
 // rosterCommands has a rule for each field of a roster.Command.

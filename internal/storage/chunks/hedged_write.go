@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/placement"
@@ -136,7 +137,7 @@ func (w *hedgedWrite) pickStores(ctx context.Context) ([]string, error) {
 			stores, w.hedges = c.picker.PickAround(w.code, silent), w.hedges+1
 		}
 	}
-	if stores == nil && w.code.Striped() && w.code > placement.ColdCode(c.meta.Roster()) {
+	if stores == nil && w.code.Striped() && w.code > w.widestCode() {
 		return nil, fmt.Errorf("%w for %s", ErrUnavailable, w.code.Label()) // A narrower code need not wait.
 	}
 	if stores != nil || len(w.attempts) > 0 {
@@ -154,6 +155,13 @@ func (w *hedgedWrite) pickStores(ctx context.Context) ([]string, error) {
 		w.backoff.Sleep(ctx, c.rt)
 	}
 	return stores, nil
+}
+
+func (w *hedgedWrite) widestCode() entry.Code {
+	if w.pace == Freeing {
+		return placement.ReservesCode(w.client.meta.Roster())
+	}
+	return placement.ColdCode(w.client.meta.Roster())
 }
 
 // mayAdd bounds a write's attempts. Where all stores are busy, more than a few would only

@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	LongestSlabAge = 30 * time.Second
 	stagingSlabAge = 10 * time.Second
 
-	fullSlabBytes = 128 << 20
+	fullSlabBytes = placement.LongestSlab
 	// fullSlabChunks bounds the work of closing or releasing a slab whose chunks are indexed.
 	fullSlabChunks = 4096
 )
@@ -102,7 +103,7 @@ func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pa
 		return nil, ErrUnavailable
 	}
 	defer turn.Release()
-	if w.current != nil && w.shouldRotate(w.current) {
+	if w.current != nil && (w.shouldRotate(w.current) || w.outgrowsADisk(w.current, payloads)) {
 		w.leave()
 	}
 	finished, err := (&hedgedWrite{SlabWriter: w, payloads: payloads, pace: pace}).run(ctx)
@@ -140,6 +141,16 @@ func (w *SlabWriter) shouldRotate(slab *openSlab) bool {
 		slices.ContainsFunc(slab.record.ExcludedShards, isBack) ||
 		w.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= fullSlabChunks ||
 		slices.ContainsFunc(slab.record.Copies, troubled) && picker.Pick(w.code, w.code.Width()) != nil
+}
+
+// outgrowsADisk reports whether the payloads would make a slab too long for a small disk to empty when
+// it is full. Staging slabs are exempt: the room for emptying those is reserved.
+func (w *SlabWriter) outgrowsADisk(slab *openSlab, payloads [][]byte) bool {
+	length := slab.length*int64(w.code.Needed()) + int64(storedLength(payloads))
+	return w.kind != catalog.SlabKind_SLAB_KIND_STAGING && slices.ContainsFunc(slab.record.Copies, func(held *catalog.Copy) bool {
+		limit := w.client.meta.Roster().Node(held.Store).GetSlabLimitBytes()
+		return limit != 0 && length > limit
+	})
 }
 
 func (w *SlabWriter) enter(slab *openSlab) {

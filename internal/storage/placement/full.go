@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -22,6 +24,37 @@ func AnyFull(current *roster.Roster) bool {
 }
 
 func hasReserve(n *roster.Node) bool { return n.Serving() && n.InService() }
+
+// ReservesCode returns the widest code for a write that may use the emergency space.
+func ReservesCode(current *roster.Roster) entry.Code { return widestOn(current, hasReserve) }
+
+// LongestSlab is the length at which a writer leaves a slab, counted without parity.
+const LongestSlab = 128 << 20
+
+// SlabLimitFor returns how long a slab may get on a disk of this size, or zero for LongestSlab. What lives of a
+// slab must fit into the emergency space, which on a small disk is about a tenth. The limit
+// is a power of two, since some file systems report a size that drifts.
+func SlabLimitFor(diskBytes int64) int64 {
+	const least = 64 << 10
+	if diskBytes == 0 || diskBytes/16 >= LongestSlab {
+		return 0
+	}
+	return 1 << (bits.Len64(uint64(max(diskBytes/16, least))) - 1)
+}
+
+// SlabLimit returns how long a slab on a store may get.
+func SlabLimit(n *roster.Node) int64 { return cmp.Or(n.GetSlabLimitBytes(), LongestSlab) }
+
+// ShortestSlabLimit returns a length that suits every store in service.
+func ShortestSlabLimit(current *roster.Roster) int64 {
+	limit := int64(LongestSlab)
+	for _, n := range current.Nodes {
+		if hasReserve(n) {
+			limit = min(limit, SlabLimit(n))
+		}
+	}
+	return limit
+}
 
 // PickReserves is the last resort after PickAny, for a write that may use the emergency space.
 func (p *Picker) PickReserves(code entry.Code) []string {

@@ -24,7 +24,7 @@ func TakesSlabs(n *roster.Node) bool { return n.Serving() && n.TakesCopies() }
 // ColdCode returns the widest code that new slabs can have now.
 func ColdCode(current *roster.Roster) entry.Code {
 	if Full(current) {
-		return widestOn(current, hasReserve)
+		return ReservesCode(current)
 	}
 	return widestOn(current, TakesSlabs)
 }

@@ -1,0 +1,193 @@
+package repack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/placement"
+)
+
+// A full cluster gets room only from a slab that is wholly empty, and has only its emergency space to copy into.
+// So one repacker empties one slab at a time, whatever the files' places in the queues, and moves no other byte.
+// It begins with the slab in which least lives: if any can be finished, that one can, also after a restart.
+const (
+	// slabsAtATime bounds a survey's result, and how many slabs are still emptied once there is room again.
+	slabsAtATime = 256
+	// A slab whose files keep changing is passed over after mostPasses.
+	mostPasses   = 3
+	starvedPause = 5 * time.Second
+	// stripePatience is longer than it takes for an emptied slab to be deleted. If there is still no room
+	// for a stripe, something else has used up a store's emergency space. Copies can go around that store.
+	stripePatience = 40 * time.Second
+)
+
+var (
+	errStarved = errors.New("the stores' emergency space is used up")
+	errStuck   = errors.New("some of the slab cannot be moved")
+)
+
+func effortAfter(starvedFor time.Duration) Effort {
+	if starvedFor >= stripePatience {
+		return FreeingAsCopies
+	}
+	return Freeing
+}
+
+// leadsFreeing reports whether a repacker is the one that empties slabs.
+func (r *Repacker) leadsFreeing(name string) bool { return rank(r.meta.Roster(), name, 0) == 0 }
+
+// wastefulSlab is a shard's hold on a slab that is worth emptying.
+type wastefulSlab struct {
+	*catalog.Hold
+	shard uint32
+}
+
+// emptySlabs works until no slab is worth emptying, or the cluster has had room for a while.
+func (r *Repacker) emptySlabs(ctx context.Context, name string) {
+	stuck := map[uint64]bool{}
+	for left := slabsAtATime; ctx.Err() == nil; {
+		began := r.rt.Elapsed()
+		slabs := r.survey(ctx, stuck)
+		if len(slabs) == 0 {
+			task.Sleep(ctx, r.rt, idlePause+4*(r.rt.Elapsed()-began)) // A survey reads all holds.
+			return
+		}
+		for _, slab := range slabs {
+			if left--; placement.Full(r.meta.Roster()) {
+				left = slabsAtATime
+			}
+			if left <= 0 || !r.leadsFreeing(name) {
+				return
+			}
+			if err := r.emptySlab(ctx, slab); errors.Is(err, errStuck) {
+				stuck[slab.Slab] = true
+			} else if err != nil {
+				r.pauseAfter(ctx, slab.shard, idlePause, err)
+				break // Going on to the next would leave two slabs half emptied.
+			}
+		}
+	}
+}
+
+// survey returns the wasteful slabs in which least lives, from all shards that answer.
+func (r *Repacker) survey(ctx context.Context, passedOver map[uint64]bool) []wastefulSlab {
+	smallest := func(slabs []wastefulSlab) []wastefulSlab {
+		slices.SortStableFunc(slabs, func(a, b wastefulSlab) int {
+			return cmp.Compare(a.LiveBytes-a.SavedBytes, b.LiveBytes-b.SavedBytes)
+		})
+		return slabs[:min(len(slabs), slabsAtATime)]
+	}
+	striping, found := r.coldCode(Freeing).Striped(), make([][]wastefulSlab, r.meta.Shards())
+	task.Each(r.rt, len(found), looksAtOnce, func(i int) {
+		shard := uint32(i + 1)
+		for after, more := uint64(0), !r.meta.IsDown(shard); more; {
+			answer, err := r.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Wasteful{Wasteful: &catalog.Page{After: after}}})
+			if err != nil {
+				return
+			}
+			for _, hold := range answer.Holds {
+				// Copies take twice the room of stripes.
+				if gains := striping || !hold.Code.Striped() || 2*hold.DeadBytes() > hold.WrittenBytes; gains && !passedOver[hold.Slab] {
+					found[i] = append(found[i], wastefulSlab{hold, shard})
+				}
+			}
+			found[i], after, more = smallest(found[i]), answer.LastId, answer.More
+		}
+	})
+	return smallest(slices.Concat(found...))
+}
+
+// emptySlab moves all that lives in a slab. It waits for the room that earlier slabs will free.
+func (r *Repacker) emptySlab(ctx context.Context, slab wastefulSlab) error {
+	var starvedFor time.Duration
+	for passes := 0; passes <= mostPasses; {
+		var unread *chunks.ReadError
+		switch empty, err := r.passOver(ctx, slab, effortAfter(starvedFor)); {
+		case empty:
+			return nil
+		case errors.Is(err, errStarved) && starvedFor < 2*stripePatience && task.Sleep(ctx, r.rt, starvedPause):
+			starvedFor += starvedPause
+		case errors.As(err, &unread):
+			return errStuck
+		case err != nil:
+			return err
+		default:
+			passes++
+		}
+	}
+	return errStuck
+}
+
+// passOver tries once to move each of a slab's extents, unless it finds the slab empty.
+func (r *Repacker) passOver(ctx context.Context, slab wastefulSlab, effort Effort) (empty bool, _ error) {
+	if err := r.session.Ensure(ctx, slab.shard); err != nil {
+		return false, err
+	}
+	for after, more := uint64(0), true; more; {
+		query := &catalog.Query{Kind: &catalog.Query_Residents{Residents: &catalog.Residents{Slab: slab.Slab, After: after}}}
+		answer, err := r.meta.Ask(ctx, slab.shard, query)
+		if err != nil {
+			return false, err
+		}
+		if !slices.ContainsFunc(answer.Holds, func(h *catalog.Hold) bool { return h.GetLiveBytes() > 0 }) {
+			return true, nil
+		}
+		var ranges []*catalog.FileQuery
+		for _, resident := range answer.Residents {
+			ranges = append(ranges, &catalog.FileQuery{Target: byID(resident.File), From: resident.FileOffset, To: resident.FileOffset + resident.Length})
+		}
+		for len(ranges) > 0 {
+			if ranges, err = r.moveOut(ctx, slab, ranges, effort); err != nil {
+				return false, err
+			}
+		}
+		after, more = answer.LastId, answer.More
+	}
+	return false, nil
+}
+
+// moveOut moves what the first of some ranges have in a slab, and returns the ranges that are left.
+func (r *Repacker) moveOut(ctx context.Context, slab wastefulSlab, ranges []*catalog.FileQuery, effort Effort) (left []*catalog.FileQuery, err error) {
+	cover := r.session.BeginRead(slab.shard)
+	defer cover.End()
+	count := min(len(ranges), looksAtOnce)
+	answers, err := r.look(ctx, slab.shard, cover, ranges[:count])
+	if err != nil {
+		return nil, err
+	}
+	j, left := &job{}, ranges[count:]
+	for _, answer := range answers {
+		for _, x := range answer.Extents {
+			if x.Chunk.Slab == slab.Slab {
+				j.swaps = append(j.swaps, r.newMove(answer, x, effort))
+			}
+		}
+		if answer.More {
+			left = append(left, &catalog.FileQuery{Target: byID(answer.Entry.Id), From: Range(answer.Extents).To(), To: answer.To})
+		}
+	}
+	if err = r.carryOut(ctx, slab.shard, []*job{j}); j.starved() {
+		return nil, errStarved
+	}
+	return left, err
+}
+
+// newMove returns a swap after which an extent takes no more room than before. So what is striped stays
+// so even if its file has turned hot. Such a file is in the queue, and gets its copies once there is room.
+func (r *Repacker) newMove(answer *catalog.Answer, x *entry.Extent, effort Effort) *swap {
+	s := r.newSwap(answer, Range{x}, entry.Code_CODE_COPIES, effort)
+	if x.Chunk.Code.Striped() || s.tier == entry.Tier_TIER_COLD {
+		s.code = r.coldCode(effort)
+	}
+	if x.Chunk.Cold {
+		s.tier = entry.Tier_TIER_COLD // It compresses harder.
+	}
+	return s
+}
