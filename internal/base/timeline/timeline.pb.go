@@ -172,7 +172,9 @@ type Points struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Points []*Point               `protobuf:"bytes,1,rep,name=points,proto3" json:"points,omitempty"`
 	// The store once lost its record, so it may have seen any point of a group that is missing here.
-	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	// In a store's answer to updates: its disk is full, so it has these points only in memory.
+	Unsaved       bool `protobuf:"varint,40,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *Points) GetPoints() []*Point {
 func (x *Points) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *Points) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
 	}
 	return false
 }
@@ -468,10 +477,11 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"recoveries\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"R\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"l\n" +
 	"\x06Points\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\bR\apartial\"\x94\x01\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\x12\x18\n" +
+	"\aunsaved\x18( \x01(\bR\aunsaved\"\x94\x01\n" +
 	"\aHistory\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x06R\bfounding\x12\x1e\n" +
 	"\n" +

@@ -48,6 +48,7 @@ func (m *Points) CloneVT() *Points {
 	}
 	r := new(Points)
 	r.Partial = m.Partial
+	r.Unsaved = m.Unsaved
 	if rhs := m.Points; rhs != nil {
 		tmpContainer := make([]*Point, len(rhs))
 		for k, v := range rhs {
@@ -210,6 +211,9 @@ func (this *Points) EqualVT(that *Points) bool {
 		}
 	}
 	if this.Partial != that.Partial {
+		return false
+	}
+	if this.Unsaved != that.Unsaved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -438,6 +442,18 @@ func (m *Points) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unsaved {
+		i--
+		if m.Unsaved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Partial {
 		i--
@@ -719,6 +735,9 @@ func (m *Points) SizeVT() (n int) {
 	}
 	if m.Partial {
 		n += 2
+	}
+	if m.Unsaved {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1032,6 +1051,26 @@ func (m *Points) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1725,6 +1764,26 @@ func (m *Points) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

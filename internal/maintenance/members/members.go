@@ -14,7 +14,6 @@ import (
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // The errors of an Operator that mean that nothing has changed.
@@ -47,26 +46,6 @@ func (o Operator) Drain(ctx context.Context, name string) error {
 		return err
 	}
 	return cmp.Or(refusal, current.CheckDrain(name), errOvertaken)
-}
-
-// checkRoom refuses a roster in which the draining stores' bytes do not fit elsewhere.
-func (o Operator) checkRoom(ctx context.Context, planned *roster.Roster) error {
-	var needed, free int64
-	if away := func(store string) bool { return !planned.Node(store).Serving() }; !placement.LastingCode(planned, away).Striped() {
-		needed = o.Status(ctx).Cold.SavedBytes // The stripes will be rewritten as copies.
-	}
-	stores := slices.DeleteFunc(planned.WithRole(config.Store), func(n *roster.Node) bool { return !n.Serving() })
-	for i, report := range o.Reports(ctx, stores) {
-		if stores[i].Draining() {
-			needed += report.GetStoredBytes()
-		} else if stores[i].TakesCopies() {
-			free += report.GetFreeBytes()
-		}
-	}
-	if needed > free {
-		return fmt.Errorf("%w: %d bytes would have to move, and the other stores have room for %d: add a store first", ErrRefused, needed, free)
-	}
-	return nil
 }
 
 // Undrain takes a draining node back into service.

@@ -9,14 +9,13 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/maintenance/members"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // The stores have room for the stripes, but not for copies of twice their size.
 func TestARacksOutageDuringADrainDoesNotFillTheCluster(t *testing.T) {
-	knownbug.Open(t, "rack-outage-overfills-a-drain")
-	for name, rack := range map[string][]string{"control": nil, "a rack is down": {"store-2", "store-5"}} {
+	rack := []string{"store-2", "store-5"}
+	for name, outage := range map[string]time.Duration{"for five minutes": 5 * time.Minute, "for a quarter of an hour": 15 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Stores: 7, Racks: 3}, func(c *rig.Cluster) {
 				ctx, check := context.Background(), fill(c, 24)
@@ -32,7 +31,7 @@ func TestARacksOutageDuringADrainDoesNotFillTheCluster(t *testing.T) {
 				for _, store := range rack {
 					c.CutPower(store)
 				}
-				c.Sleep(5 * time.Minute)
+				c.Sleep(outage)
 				for _, store := range rack {
 					c.Start(store)
 				}

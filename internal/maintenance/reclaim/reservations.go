@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// restorePause is too short for writers to use up the emergency space.
-	restorePause = 10 * time.Second
-	restorePage  = 256
+	firstRestorePause, longestRestorePause = 10 * time.Millisecond, 10 * time.Second
+	// restoreMargin is more than writers can use while the restorer pauses and then searches.
+	restoreMargin = 64 << 30
+	restorePage   = 256
 )
 
 // ReservationRestorer runs after a restart of a store. It reserves the room for repacking the
@@ -28,44 +29,43 @@ type ReservationRestorer struct {
 	Inventory store.Inventory
 }
 
-// Run asks nothing while the disk has room to repack all that it started with, and
+// Run asks nothing while the disk has ample room to repack all that it started with, and
 // ends once every home has answered.
 func (r ReservationRestorer) Run(ctx context.Context) {
 	unbooked, mostBytes := map[uint32][]slab.ID{}, r.Inventory.Usage().StoredBytes
 	for id := range r.Inventory.Copies() {
 		unbooked[entry.ShardOf(id.Slab)] = append(unbooked[entry.ShardOf(id.Slab)], id)
 	}
-	for pause := time.Second; len(unbooked) > 0 && task.Sleep(ctx, r.Runtime, pause); pause = min(2*pause, restorePause) {
-		if r.Inventory.Usage().RoomBytes > mostBytes || !r.Meta.InTouch() {
+	for pause := firstRestorePause; len(unbooked) > 0 && task.Sleep(ctx, r.Runtime, pause); pause = min(pause+pause/4, longestRestorePause) {
+		if r.Inventory.Usage().RoomBytes > mostBytes+restoreMargin || !r.Meta.InTouch() {
 			continue
 		}
 		homes := slices.Sorted(maps.Keys(unbooked))
-		errs := make([]error, len(homes))
-		task.Each(r.Runtime, len(homes), len(homes), func(i int) { errs[i] = r.restore(ctx, unbooked[homes[i]]) })
+		left := make([][]slab.ID, len(homes))
+		task.Each(r.Runtime, len(homes), len(homes), func(i int) { left[i] = r.restore(ctx, unbooked[homes[i]]) })
 		for i, home := range homes {
-			if errs[i] == nil {
+			if unbooked[home] = left[i]; len(left[i]) == 0 {
 				delete(unbooked, home)
 			}
 		}
 	}
 }
 
-// restore goes back from a home's newest copy, until a whole page has nothing staged.
-// Staging slabs are young, and a store has a million others.
-func (r ReservationRestorer) restore(ctx context.Context, copies []slab.ID) error {
-	for end, found := len(copies), true; end > 0 && found; end -= restorePage {
-		page := copies[max(end-restorePage, 0):end]
-		records, err := r.Meta.Slabs(ctx, slabsOf(page))
+// restore goes back from a home's newest copy, as most staging slabs are young. It returns
+// the copies that are left for another try because the home did not answer.
+func (r ReservationRestorer) restore(ctx context.Context, copies []slab.ID) []slab.ID {
+	for len(copies) > 0 {
+		start := max(len(copies)-restorePage, 0)
+		records, err := r.Meta.Slabs(ctx, slabsOf(copies[start:]))
 		if err != nil {
-			return err
+			break
 		}
-		found = false
-		for _, held := range page {
+		for _, held := range copies[start:] {
 			if record := records.Found[held.Slab]; record != nil && record.Kind == catalog.SlabKind_SLAB_KIND_STAGING {
 				r.Inventory.RestoreReservation(held)
-				found = true
 			}
 		}
+		copies = copies[:start]
 	}
-	return nil
+	return copies
 }

@@ -36,7 +36,7 @@ func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64)
 	if err != nil {
 		return nil, err
 	}
-	s := &scan{Repairer: r, shard: shard, examined: map[string]*entry.BinSet{}, plan: plan, restripes: r.planRestripes(plan.roster, comparisons)}
+	s := &scan{Repairer: r, shard: shard, examined: map[string]*entry.BinSet{}, plan: plan, restripes: r.planRestripes(ctx, plan.roster, comparisons)}
 	for i, node := range stores {
 		if err := s.examineBins(ctx, node.Name, comparisons[i].DifferingBins); err != nil {
 			return nil, err

@@ -162,7 +162,9 @@ func (s *Server) informWitnesses(ctx context.Context) {
 		}
 		latest := s.host.LatestPoints()
 		chosen := s.chooseWitnesses(all, latest)
-		task.Each(s.rt, len(chosen), len(chosen), func(i int) { chosen[i].failed = s.inform(ctx, chosen[i], latest) != nil })
+		task.Each(s.rt, len(chosen), len(chosen), func(i int) {
+			chosen[i].failed = s.inform(ctx, chosen[i], latest) != nil || chosen[i].seen.GetUnsaved()
+		})
 	}
 }
 
@@ -182,6 +184,8 @@ func (s *Server) chooseWitnesses(all []*witness, latest []*timeline.Point) (chos
 	for _, w := range all {
 		switch {
 		case w.failed && !w.store.Serving():
+		case w.seen.GetUnsaved(): // Each update has it try again.
+			chosen = append(chosen, w)
 		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return !precedes(w.seen.Of(p.Group), p) }):
 			chosen = append(chosen, w)
 		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return w.seen.Of(p.Group).Index < s.changedAt[p.Group].Load() }):

@@ -29,8 +29,11 @@ func (e *Engine) roomBytes(class SpaceClass, space disk.Space) int64 {
 	if class == SpaceEmergency {
 		return space.FreeBytes - min(space.TotalBytes/50, 1<<30)
 	}
-	return space.FreeBytes - e.index.reserved() - min(space.TotalBytes/8, 4<<30)
+	return space.FreeBytes - e.index.reserved() - KeptBytes(space.TotalBytes)
 }
+
+// KeptBytes is how much of a disk no user's write gets.
+func KeptBytes(diskBytes int64) int64 { return min(diskBytes/8, 4<<30) }
 
 // hasRoom checks that the disk takes new bytes.
 func (e *Engine) hasRoom(class SpaceClass) error {

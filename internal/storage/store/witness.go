@@ -86,7 +86,11 @@ func (w *witness) record(ctx context.Context, request *timeline.Updates) (*timel
 	}
 	seen := w.seen.CloneVT()
 	w.mu.Unlock()
-	return seen, w.save(ctx)
+	err := w.save(ctx)
+	if seen.Unsaved = errors.Is(err, slab.ErrFull); seen.Unsaved {
+		return seen, nil // Without the answer no leader could bring it into a new timeline, and it would never delete again.
+	}
+	return seen, err
 }
 
 // update moves forward within a timeline on any leader's word. To change timelines, the
