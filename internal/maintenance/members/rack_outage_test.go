@@ -15,7 +15,7 @@ import (
 // The stores have room for the stripes, but not for copies of twice their size.
 func TestARacksOutageDuringADrainDoesNotFillTheCluster(t *testing.T) {
 	rack := []string{"store-2", "store-5"}
-	for name, outage := range map[string]time.Duration{"for five minutes": 5 * time.Minute, "for a quarter of an hour": 15 * time.Minute} {
+	for name, outage := range map[string]time.Duration{"control": 0, "for five minutes": 5 * time.Minute, "for a quarter of an hour": 15 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Stores: 7, Racks: 3}, func(c *rig.Cluster) {
 				ctx, check := context.Background(), fill(c, 24)
@@ -28,6 +28,10 @@ func TestARacksOutageDuringADrainDoesNotFillTheCluster(t *testing.T) {
 					c.Disks[fmt.Sprint("store-", i+1)].CapacityBytes = 20 << 20
 				}
 				c.Must(c.Operator().Drain(ctx, "store-1"))
+				rack := rack
+				if outage == 0 {
+					rack = nil
+				}
 				for _, store := range rack {
 					c.CutPower(store)
 				}

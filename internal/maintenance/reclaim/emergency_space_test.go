@@ -66,6 +66,10 @@ func TestAFullClusterOfSmallDisksEmptiesALongSlab(t *testing.T) {
 
 // Another program takes the last byte of one of six stores, all of which a stripe needs.
 func TestAFullClusterMakesRoomWithoutOneStoresEmergencySpace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills a cluster and watches it for 20 minutes, which is slow under the race detector")
+	}
+	t.Parallel()
 	for name, taken := range map[string]bool{"control": false, "the space is taken": true} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Shards: 2, Stores: 6}, func(c *rig.Cluster) {

@@ -1,0 +1,16 @@
+# A drain was accepted although the only store that could take its copies lacked the room
+
+**How it showed.** One of four stores was small. The drain of another filled it, never ended, and left too few stores for
+any write.
+
+**Cause.** The check added up all free space, though a store may hold only one copy of a slab, and a rack only a few.
+
+**Fix.** The check now plays the drain through, slab by slab, under the rules for stores and racks (`placement.Forecast`).
+It also refuses a drain after which too few stores would have room for a write.
+
+**Tests.** `TestADrainIsRefusedIfTheOnlyStoreThatMayTakeItsCopiesLacksTheRoom` in `maintenance/members`.
+
+**Cost.** A drain reads the records of the store's slabs first, for up to 5 s. Those that it has read by then stand for the
+rest.
+
+**What remains.** The check cannot foresee what users write during the drain.

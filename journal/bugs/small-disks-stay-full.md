@@ -1,0 +1,15 @@
+# A full cluster of small disks could not empty a long slab
+
+**How it showed.** On disks under 2 GB, the live part of a slab could exceed the emergency space. Deletions then made no
+room.
+
+**Cause.** Slabs grew to 128 MiB whatever the size of the disks.
+
+**Fix.** A store with a disk under 2 GiB tells the roster a limit of at most a sixteenth of it. Writers leave a slab before
+it passes the limit of one of its stores.
+
+**Tests.** `TestAFullClusterOfSmallDisksEmptiesALongSlab` in `maintenance/reclaim`.
+
+**Cost.** More slabs on small disks. Protocol: the field `Node.slab_limit_bytes`.
+
+**What remains.** A chunk of 8 MiB is never split, so on a disk under about 80 MiB one chunk can exceed the emergency space.

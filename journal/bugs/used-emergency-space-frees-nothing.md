@@ -1,0 +1,13 @@
+# A full cluster freed nothing once another program had used one store's emergency space
+
+**How it showed.** With six stores and stripes of 4+2, one disk lost its last free byte. Deleting a third of the files made
+no room.
+
+**Cause.** Every new stripe needed that store.
+
+**Fix.** If stripes find no room for 40 s, the rest of the slab is written as copies, which can go around the store.
+Deleting the slab frees its fragment there, and after some slabs stripes fit again. Staged bytes of cold files do the same.
+
+**Tests.** `TestAFullClusterMakesRoomWithoutOneStoresEmergencySpace` in `maintenance/reclaim`.
+
+**Cost.** Each such slab waits 40 s, and its files take twice the room until they are striped again.
