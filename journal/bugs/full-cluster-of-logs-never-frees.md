@@ -9,9 +9,7 @@ each, and emptied none.
 **Fix.** In a full cluster the queues move only staged bytes, for which room is reserved. One repacker empties the wasteful
 slabs one at a time (`repack/full.go`). It finds a slab's files by its back-references, and moves nothing else. It begins
 with the slab in which least lives, so a half emptied one can be finished after a restart. It waits when the room runs out,
-and passes over a slab that it cannot read or whose files keep changing. The changed timing also had
-`TestNonsenseEndsNoNode` find that a message for a shard that does not exist ended a meta node. Such a message is now
-dropped.
+and passes over a slab that it cannot read or whose files keep changing.
 
 **Tests.** `TestDeletingSomeLogsMakesRoomInAFullCluster` in `maintenance/reclaim`.
 `TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts` in `test/lifecycle` has real processes and slabs of the real size.

@@ -183,11 +183,7 @@ func (s *shardGC) deliver(ctx context.Context, messages []*catalog.OutboxMessage
 			commands = append(commands, message.Command)
 			delivered = append(delivered, &catalog.Command{Kind: &catalog.Command_ForgetOutboxMessage{ForgetOutboxMessage: message.Id}})
 		}
-		// A faulty writer may have named a slab of a shard that does not exist.
-		if shards[i] >= 1 && int(shards[i]) <= s.Meta.Shards() {
-			_, errs[i] = s.Meta.DoAll(ctx, shards[i], commands)
-		}
-		if errs[i] == nil {
+		if _, errs[i] = s.Meta.DoAll(ctx, shards[i], commands); errs[i] == nil {
 			_, errs[i] = s.Meta.DoAll(ctx, s.shard, delivered)
 		}
 	})

@@ -183,7 +183,8 @@ func (s *Server) chooseWitnesses(all []*witness, latest []*timeline.Point) (chos
 	var lagging []*witness
 	for _, w := range all {
 		switch {
-		case w.failed && !w.store.Serving():
+		// A store that objects does not serve either, but every leader must hear it.
+		case w.failed && !w.store.Serving() && (w.store.Down || w.store.Disk != roster.Disk_DISK_FOREIGN):
 		case w.seen.GetUnsaved(): // Each update has it try again.
 			chosen = append(chosen, w)
 		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return !precedes(w.seen.Of(p.Group), p) }):
