@@ -52,6 +52,9 @@ func TestAnUnnoticedRollbackSpoilsNoLaterWrite(t *testing.T) {
 			name := fmt.Sprint("default/later-", i)
 			c.Check(string(c.Read(name)) == name, "%s is damaged", name)
 		}
+		// The gateway remembers where the lost slab is, and so could read what no other could.
+		found, err := c.Inspector.Fsck(context.Background())
+		c.Check(err == nil && found.MissingChunks == 0, "fsck finds %+v: %v", found, err)
 		// The newest folders may yet be put back, and need that slab.
 		c.Check(len(slabs) > 0 && slices.Contains(c.Copies("store-1"), slabs[0]), "the store had %v, and has %v", slabs, c.Copies("store-1"))
 	})
