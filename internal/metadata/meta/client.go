@@ -168,6 +168,9 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		} else if believed != first.node && believed != 0 && first.response.Status != Status_STATUS_ANSWERED {
 			believed = first.node // Another request has moved on from that node, and may have found the leader.
 		}
+		if proposal, ok := request.(*ProposeRequest); ok {
+			proposal.Late = 0 // A repeat would count the same commits again, perhaps against another node.
+		}
 		node, sent, err := first.node, first.sent, first.err
 		response = first.response
 		if extended := c.rt.Elapsed() - sent - timeout; extended > 0 {
