@@ -462,3 +462,9 @@ It now requires that the body cannot be read and that nothing behind it is serve
 
 The test of rotation in `keyring` required that a new version's namespace of idempotency keys be the empty one, which is the cause of
 [cluster-keys-share-idempotency-keys](bugs/cluster-keys-share-idempotency-keys.md). It now requires that it be the old version's.
+
+## `TestEmptiedMetaNodeCatchesUpUnderSteadyLoad`, deleted with its bug's fix: not accepted, and brought back
+
+The test was not at fault, only heavy, and its simulated twin is not as strict. Only this one has the real bounds, and a real store that takes seconds to install a snapshot.
+It is back with the same workload, limits and checks. It writes 600,000 files and then 20,000 appends a second, which would starve the tests beside it, so it
+runs only with `QUARRY_HEAVY_TESTS=1`. CI never required it to pass: it had only been there as an expected failure. CI runs the twin.

@@ -11,8 +11,10 @@ silent for 20 s. All groups of a node share 2 GiB for this. If that is not enoug
 A transfer also ends as soon as the follower no longer needs it.
 
 **Tests.** `TestFollowerCatchesUpFromASnapshotUnderLoad` and `TestALeaderNamesAFollowerForWhichItCannotKeepEnoughLog` in `metadata/raftgroup`.
-The case on real processes, with 600,000 files and the real bounds, was run by hand. It is not kept, as its outcome depends on the machine's speed.
+`TestEmptiedMetaNodeCatchesUpUnderSteadyLoad` in `test/lifecycle` has real processes, 600,000 files and the real bounds. It runs only with `QUARRY_HEAVY_TESTS=1`.
 
 **Cost.** Up to 2 GiB more of live memory on a leader while another node is rebuilt. One more field in a node's report.
 
 **What remains.** A change of leader in the middle starts the snapshot over.
+
+**Review.** The test on real processes had been deleted, and [is back](../replaced-tests.md). Reading the change found nothing else.
