@@ -18,4 +18,9 @@ whose monotonic clock jumps moves nothing while a third node is there to deny it
 
 **What remains.** A node cannot know that it stood still before it has heard from a peer. A write that it takes between waking and the first such envelope gets the
 old time, if the node stays the leader because another is down (`TestAWriteThatMeetsALeaderAsItWakesGetsTheRightTime`, expected to fail). To close that, every write would need a round trip before it is stamped.
-With one node down, a jump of both clocks of the other follower cannot be told from a suspension of the leader, and is taken for one.
+With one node down, the suspension also goes unnoticed if the other follower was itself paused for most of it, as that looks like a jump of the follower's clocks.
+And a follower whose monotonic clock runs steadily too fast, by over 100 ms from one round trip to the next, is then taken for right.
+
+**Review.** The fix caused a new loss. With one node down, a jump of both clocks of the other follower passed for a suspension of the leader, and moved the time ahead by any amount.
+Envelopes now say how far the sender's monotonic clock has leapt between ticks, and a node believes only a suspension through which some peer has ticked.
+`TestAFollowerWhoseClocksLeapDoesNotMoveTheTimeWhileANodeIsDown` fails without that. The same jump on a leader is [an older bug](leaping-leader-expires-files-early.md).

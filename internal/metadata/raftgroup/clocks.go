@@ -35,6 +35,8 @@ type clocks struct {
 	stoodStill time.Duration
 	// doubtSince is what that clock showed when a peer found it behind, or zero once that is settled.
 	doubtSince time.Duration
+	// leapt is how far that clock had leapt when it showed tickedAt, at the last tick.
+	leapt, tickedAt time.Duration
 	// jumpedAt is when some clock was last seen to jump ahead.
 	jumpedAt       time.Duration
 	ownOffsetNanos int64
@@ -87,6 +89,7 @@ func (c *clocks) sign(e *Envelope, to uint64) {
 	e.ElapsedNanos, e.Boot = int64(c.rt.Elapsed()), c.boot
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	e.LeaptNanos = int64(c.leaptBy(time.Duration(e.ElapsedNanos)))
 	elapsed := time.Duration(e.ElapsedNanos) + c.stoodStill
 	if elapsed < c.passOnUntil && c.doubtSince == 0 {
 		e.AgreedUnixNanos = int64(elapsed) + c.agreed.offsetNanos

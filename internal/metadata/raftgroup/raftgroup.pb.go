@@ -39,6 +39,8 @@ type Envelope struct {
 	// The sequence of the sender's marks, and the highest that it has heard from the receiver.
 	Sequence      uint64 `protobuf:"varint,30,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	HeardSequence uint64 `protobuf:"varint,31,opt,name=heard_sequence,json=heardSequence,proto3" json:"heard_sequence,omitempty"`
+	// How much of elapsed_nanos went by in leaps, without the ticks in between.
+	LeaptNanos    int64 `protobuf:"varint,10,opt,name=leapt_nanos,json=leaptNanos,proto3" json:"leapt_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,13 @@ func (x *Envelope) GetSequence() uint64 {
 func (x *Envelope) GetHeardSequence() uint64 {
 	if x != nil {
 		return x.HeardSequence
+	}
+	return 0
+}
+
+func (x *Envelope) GetLeaptNanos() int64 {
+	if x != nil {
+		return x.LeaptNanos
 	}
 	return 0
 }
@@ -1073,7 +1082,7 @@ var File_internal_metadata_raftgroup_raftgroup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\x9c\x03\n" +
+	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\xbd\x03\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
@@ -1085,7 +1094,10 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\techo_boot\x18\b \x01(\x06R\bechoBoot\x12(\n" +
 	"\x10echo_heard_nanos\x18\t \x01(\x03R\x0eechoHeardNanos\x12\x1a\n" +
 	"\bsequence\x18\x1e \x01(\x04R\bsequence\x12%\n" +
-	"\x0eheard_sequence\x18\x1f \x01(\x04R\rheardSequence\"\x92\x04\n" +
+	"\x0eheard_sequence\x18\x1f \x01(\x04R\rheardSequence\x12\x1f\n" +
+	"\vleapt_nanos\x18\n" +
+	" \x01(\x03R\n" +
+	"leaptNanos\"\x92\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +

@@ -35,6 +35,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.EchoHeardNanos = m.EchoHeardNanos
 	r.Sequence = m.Sequence
 	r.HeardSequence = m.HeardSequence
+	r.LeaptNanos = m.LeaptNanos
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -397,6 +398,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.EchoHeardNanos != that.EchoHeardNanos {
+		return false
+	}
+	if this.LeaptNanos != that.LeaptNanos {
 		return false
 	}
 	if this.Sequence != that.Sequence {
@@ -903,6 +907,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.LeaptNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaptNanos))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.EchoHeardNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoHeardNanos))
@@ -1826,6 +1835,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.EchoHeardNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoHeardNanos))
 	}
+	if m.LeaptNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaptNanos))
+	}
 	if m.Sequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
@@ -2334,6 +2346,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoHeardNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaptNanos", wireType)
+			}
+			m.LeaptNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaptNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4575,6 +4606,25 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoHeardNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaptNanos", wireType)
+			}
+			m.LeaptNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaptNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,6 +40,7 @@ const (
 func (h *Host) runTicker(ctx context.Context) {
 	for task.Sleep(ctx, h.rt, task.ToGrain(h.rt, tickInterval)) {
 		h.ticks.Add(1)
+		h.clocks.tick()
 		slow := false
 		for _, g := range h.allGroups() {
 			g.doUnsent(func() {
