@@ -61,6 +61,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	})
 	admission := httpserver.NewAdmission(n.Runtime, httpConnections(c.Role))
 	if c.Role == config.Gateway {
+		admission.Scratch = path
 		n.limits = append(n.limits, func(visit func(string, *flow.Limit)) { visit("requests", admission.Requests()) })
 		n.watchLimits(registry)
 	}

@@ -6,14 +6,12 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"time"
 
-	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/testcluster"
 )
 
 // Two whole PUTs are sent on one connection. The first is refused before its body is read. A short body is the control.
 func TestAWriteBehindARefusedOneIsCarriedOut(t *testing.T) {
-	knownbug.Open(t, "pipelined-writes-dropped-behind-a-refusal")
 	for _, length := range []int{kib, 300 * kib} {
 		t.Run(fmt.Sprint(length/kib, " KiB"), func(t *testing.T) {
 			file, _ := begin(t)
@@ -31,12 +29,32 @@ func TestAWriteBehindARefusedOneIsCarriedOut(t *testing.T) {
 			}
 			defer conn.Close()
 			if _, err := conn.Write(wire.Bytes()); err != nil {
-				t.Skip(err)
+				t.Fatal(err)
 			}
-			time.Sleep(5 * time.Second)
-			if got := file.Do("GET", "", nil); got.Status != 200 {
-				t.Errorf("the second PUT was dropped: %v", got)
-			}
+			awaitContent(file, []byte("sound"))
 		})
+	}
+}
+
+func TestEveryKindOfRefusalLeavesThePipelineWhole(t *testing.T) {
+	const size = 8 * mib
+	for framing, length := range map[string]int{"length": size, "chunks": -1} {
+		for status, header := range map[int]string{400: "Quarry-TTL: soon", 401: "X: y", 412: `If-Match: "none"`} {
+			t.Run(fmt.Sprint(framing, status), func(t *testing.T) {
+				file, _ := begin(t)
+				refused := file.Beside("-refused")
+				if status == 401 {
+					refused.Gateway.Token = "wrong"
+				}
+				requests := wire(refused, "PUT", "", make([]byte, size), length, header)
+				answers := testcluster.SendAndHalfClose(t, addressOf(file), append(requests, wire(file, "PUT", "", tenBytes, len(tenBytes))...))
+				if len(answers) != 2 {
+					t.Fatalf("got %d answers to two requests", len(answers))
+				}
+				answers[0].Want(t, status)
+				answers[1].Want(t, 200)
+				file.WantContent(tenBytes)
+			})
+		}
 	}
 }

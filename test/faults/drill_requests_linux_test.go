@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/test/faults/history"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -116,7 +115,6 @@ func TestPromisesHoldOverHTTPS(t *testing.T) {
 }
 
 func TestPutsOverHTTPSOutliveTheirSenders(t *testing.T) {
-	knownbug.Open(t, "https-drops-writes-of-clients-that-leave")
 	d := newDrill(t, testcluster.Options{})
 	d.useHTTPS()
 	d.run(func() {

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -61,7 +60,6 @@ func slowLink(t *testing.T, target string) string {
 
 // Early in the stream, the gateway stands still for a second.
 func TestAPersistentUploadOverHTTPSOutlastsAHiccup(t *testing.T) {
-	knownbug.Open(t, "https-stream-loses-last-segment")
 	dir, source := t.TempDir(), filepath.Join(t.TempDir(), "v.mp4")
 	run(t, "", "-f lavfi -i testsrc2=size=640x360:rate=25:duration=40 -c:v libx264 -preset ultrafast -g 25 -b:v 4M", source)
 	arguments := "-i " + source + " -c copy -f hls -hls_list_size 0 -hls_time 2"
@@ -73,6 +71,7 @@ func TestAPersistentUploadOverHTTPSOutlastsAHiccup(t *testing.T) {
 	// A gateway gets HTTPS unless "quarry init" knows its address for a loopback one.
 	for scheme, bind := range map[string]string{"http": "127.0.0.1", "https": "LOCALHOST"} {
 		t.Run(scheme, func(t *testing.T) {
+			t.Parallel()
 			cluster := testcluster.Deploy(t, "{host: 127.0.0.1, bind: "+bind+", roles: [meta, meta, meta, store, store, store, gateway]}")
 			link, gateway := slowLink(t, strings.TrimPrefix(cluster.Gateways[0], scheme+"://")), cluster.Node("gateway-1").PID()
 			for stream := range 2 {

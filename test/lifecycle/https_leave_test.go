@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -19,7 +18,6 @@ func (r exactReader) Read(into []byte) (int, error) { return r.Conn.Read(into[:m
 
 // The client sends one whole PUT and closes, without reading.
 func TestAWriteIsStoredThoughItsClientLeavesOverHTTPS(t *testing.T) {
-	knownbug.Open(t, "https-drops-writes-of-clients-that-leave")
 	t.Parallel()
 	// A gateway gets HTTPS unless "quarry init" knows its address for a loopback one.
 	for scheme, bind := range map[string]string{"http": "127.0.0.1", "https": "LOCALHOST"} {

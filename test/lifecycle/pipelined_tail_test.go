@@ -9,14 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // Like ffmpeg with -http_persistent 1, the client pipelines PUTs in chunks, never pauses, and closes
 // without waiting for an answer. Both uploads have 90 MB; the one with fewer files is the control.
 func TestALongPipelinedUploadKeepsItsTail(t *testing.T) {
-	knownbug.Open(t, "pipelined-upload-loses-its-tail")
 	for _, files := range []int{1000, 6000} {
 		t.Run(fmt.Sprint(files), func(t *testing.T) {
 			cluster := start(t, testcluster.Options{Gateways: 1})
@@ -31,12 +29,13 @@ func TestALongPipelinedUploadKeepsItsTail(t *testing.T) {
 				wire = append(wire, testcluster.Wire(t, request)...)
 			}
 			testcluster.SendAndClose(t, strings.TrimPrefix(cluster.Gateways[0], "http://"), wire)
-			stored := int64(-1)
-			for now := int64(0); now != stored && now < int64(files); now = cluster.Status(t).Files {
-				stored = now
-				time.Sleep(10 * time.Second)
+			stored := int64(0)
+			for grown := time.Now(); stored < int64(files) && time.Since(grown) < 20*time.Second; time.Sleep(200 * time.Millisecond) {
+				if now := cluster.Status(t).Files; now != stored {
+					stored, grown = now, time.Now()
+				}
 			}
-			if stored = cluster.Status(t).Files; stored != int64(files) {
+			if stored != int64(files) {
 				t.Errorf("%d of %d files are stored", stored, files)
 			}
 		})

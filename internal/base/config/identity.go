@@ -93,9 +93,10 @@ func (i *Identity) PeerTLS() *tls.Config {
 }
 
 // PublicTLSConfig is for a gateway's public port, where users show tokens
-// instead of certificates.
+// instead of certificates. It sends no session ticket: that would lie unread in the socket of a client
+// that only writes, whose kernel would then reset the connection at its close and drop the unsent bytes.
 func (i *Identity) PublicTLSConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{i.certificate}}
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{i.certificate}, SessionTicketsDisabled: true}
 }
 
 // Founding reports whether, when it was loaded, this was a founding meta node

@@ -66,6 +66,7 @@ type exchange struct {
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	began, x := time.Now(), &exchange{handler: h, fields: fields(r.Header), ctx: r.Context(), w: w, r: r}
+	httpserver.KeepPipeline(r)
 	operation, err := x.serve()
 	status := http.StatusOK
 	if err != nil {

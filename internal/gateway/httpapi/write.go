@@ -68,7 +68,9 @@ func (x *exchange) put() error {
 	if _, partial := x.header("Content-Range"); partial {
 		return invalid("PUT replaces a whole file; PATCH ?offset=N overwrites a range")
 	}
-	httpserver.AwaitTurn(x.r)
+	if err := httpserver.AwaitTurn(x.r); err != nil {
+		return err
+	}
 	return x.create(x.withBody(catalog.Verb_VERB_PUT))
 }
 

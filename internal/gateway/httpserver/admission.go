@@ -34,6 +34,9 @@ const (
 // access key and cost a hundred times as much as short ones, so a flood of them would otherwise
 // keep the server from accepting anyone.
 type Admission struct {
+	// Scratch is the folder for temporary files, or empty for the system's. It is set before Listen.
+	Scratch string
+
 	connLimit *flow.ConnLimit
 	requests  *flow.Limit
 	longHeads *flow.Limit
@@ -75,6 +78,7 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 		return flow.ErrOverloaded
 	}
 	c.setCaller(caller)
+	c.holding.admitted.Store(true)
 	return nil
 }
 

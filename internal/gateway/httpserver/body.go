@@ -6,7 +6,8 @@ import (
 	"net/http"
 )
 
-// mostDiscardedBytes bounds what is read and dropped of an unread body, so that its connection can be kept.
+// mostDiscardedBytes bounds what is read and dropped of an unread body before its answer is sent. If more
+// is left, the connection ends, unless KeepPipeline was called.
 const mostDiscardedBytes = 256 << 10
 
 var errBodyLeft = errors.New("the rest of the body was given up")
@@ -23,6 +24,17 @@ type body struct {
 	err error
 	// discarded is set once bytes were skipped, so that the handler cannot take what it has read for all.
 	discarded bool
+	// skippable is set if the connection is kept however much is left.
+	skippable bool
+}
+
+// KeepPipeline has whatever a handler leaves of a write's body read and dropped, however long it is. The
+// writes behind it on the connection are then still carried out. It lets a stranger do nothing new, since
+// the connection may be closed meanwhile to make room.
+func KeepPipeline(r *http.Request) {
+	if s := sessionOf(r); s != nil {
+		s.body.skippable = s.conn.answerOptional.Load()
+	}
 }
 
 // begin takes the place of a request's body.
@@ -35,10 +47,17 @@ func (b *body) begin(s *session, r *http.Request) {
 	r.Body = b
 }
 
-func (b *body) Read(buffer []byte) (count int, _ error) {
+func (b *body) Read(buffer []byte) (int, error) {
 	if b.discarded {
 		return 0, errBodyLeft
 	}
+	return (*leftover)(b).Read(buffer)
+}
+
+// leftover is a body as the session reads it, which goes on when the handler may not.
+type leftover body
+
+func (b *leftover) Read(buffer []byte) (count int, _ error) {
 	if b.err != nil {
 		return 0, b.err
 	}
@@ -56,14 +75,23 @@ func (*body) Close() error { return nil }
 
 func (b *body) ended() bool { return b.err == io.EOF } //nolint:errorlint // Only that very error is an end.
 
-// discard reads what is left, unless that is much, and reports whether the body has ended.
+// discard reads what is left, unless that is much. It reports whether the body has ended, or skip can end it.
 func (b *body) discard() bool {
-	if b.err == nil && b.unread < mostDiscardedBytes {
-		count, _ := io.CopyN(io.Discard, b, mostDiscardedBytes+1) // An error stays in b.
+	if b.err == nil && !b.discarded && b.unread < mostDiscardedBytes {
+		count, _ := io.CopyN(io.Discard, (*leftover)(b), mostDiscardedBytes+1) // An error stays in b.
 		b.discarded = count > 0
 	}
-	if b.err == nil {
+	if b.err == nil && b.skippable {
+		b.discarded = true
+	} else if b.err == nil {
 		b.err = errBodyLeft
 	}
-	return b.ended()
+	return b.err == nil || b.ended()
+}
+
+// skip reads all that discard has left.
+func (b *body) skip() {
+	if b.err == nil {
+		_, _ = io.Copy(io.Discard, (*leftover)(b)) // An error stays in b.
+	}
 }

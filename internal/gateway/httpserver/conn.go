@@ -59,7 +59,7 @@ func (l listener) Accept() (net.Conn, error) {
 	address := flow.AddressKey(accepted.RemoteAddr().String())
 	open, markClosed := context.WithCancel(context.Background())
 	slot := l.admission.connLimit.Enter(address, connBytes, eviction{accepted, markClosed})
-	holding := &holdingSocket{socket: accepted}
+	holding := &holdingSocket{socket: accepted, overflow: overflow{dir: l.admission.Scratch}}
 	return &conn{
 		socket: holding, holding: holding, age: dated, check: l.check, writerStall: l.writerStall,
 		admission: l.admission, address: address, slot: slot, weight: connBytes, open: open, markClosed: markClosed,

@@ -5,7 +5,13 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
 )
+
+// hangUpCheck is how often the kernel is asked about a connection whose end cannot be read.
+const hangUpCheck = time.Second
 
 // A request's own context never ends. A client may close its side of the connection and still
 // wait for the answer, or, like ffmpeg, send a file and leave. Handlers are bounded all the same:
@@ -13,7 +19,7 @@ import (
 // each call to another node has a timeout of its own.
 
 // Connection returns a context that ends when the client of a request hangs up, when the server
-// stops, and at the latest when the handler returns. A hang-up is noticed only if the body had been read.
+// stops, and at the latest when the handler returns.
 func Connection(r *http.Request) context.Context {
 	s := sessionOf(r)
 	if s == nil {
@@ -49,7 +55,17 @@ func (w *hangUpWatch) begin(s *session) {
 	if s.answer.failed {
 		w.cancel()
 	}
+	ctx, cancel := w.ctx, w.cancel
+	// The end of a connection lies behind its unread bytes, so then only the kernel knows of it.
+	poll := func() {
+		for ctx.Err() == nil {
+			if task.Sleep(ctx, task.System(), hangUpCheck); s.conn.age.Left() {
+				cancel()
+			}
+		}
+	}
 	if !s.body.ended() {
+		go poll()
 		return
 	}
 	w.conn, w.done = s.conn, make(chan struct{})
@@ -58,8 +74,9 @@ func (w *hangUpWatch) begin(s *session) {
 		defer close(w.done)
 		// A byte that comes instead is the next request's, and stays in the buffer.
 		if _, err := s.in.Peek(s.in.Buffered() + 1); err != nil && !errors.Is(err, bufio.ErrBufferFull) {
-			w.cancel()
+			cancel()
 		}
+		poll()
 	}()
 }
 

@@ -2,6 +2,8 @@ package httpserver
 
 import (
 	"container/list"
+	"crypto/sha256"
+	"errors"
 	"net/http"
 	"sync"
 	"time"
@@ -12,14 +14,20 @@ import (
 // ffmpeg sends each version of a playlist on a connection of its own, and waits for no
 // answer. If those uploads raced, an old version could be the one that stays. Only the
 // order in which the connections were accepted tells which is the newest. So uploads of
-// that kind, from one address to one path, are served in that order.
+// that kind, from one address to one path, are served in that order. One that turns up only
+// after a later one has given up waiting for it is refused.
 
 const (
 	// headWait is how long after its start a connection may still turn out to be such an upload.
 	headWait = 2 * time.Second
 	// turnWait is how long an upload waits for earlier ones. Then it goes on, as any other would.
 	turnWait = time.Minute
+	// writtenKept outlasts a connection's handshake, its silence, its head and its wait for a turn.
+	writtenKept = 3*headTime + 2*turnWait
 )
+
+// ErrOvertaken refuses a one-off upload that would undo a later one.
+var ErrOvertaken = errors.New("an upload on a later connection has already replaced this one")
 
 // isOneOff reports whether a request is an upload in chunks that ends its connection.
 func isOneOff(r *http.Request) bool {
@@ -31,6 +39,15 @@ func isOneOff(r *http.Request) bool {
 type arrivals struct {
 	mu        sync.Mutex
 	byAddress map[flow.Key]*list.List
+	count     uint64
+	// written has the number of the latest connection that wrote a target while an earlier one might still do so.
+	written map[target]uint64
+}
+
+// target is a path as one address writes it. A digest is short, however long the path is.
+type target struct {
+	address flow.Key
+	path    [sha256.Size]byte
 }
 
 // arrival is one connection. Its fields are guarded by the mutex of all.
@@ -38,10 +55,14 @@ type arrival struct {
 	all      *arrivals
 	address  flow.Key
 	accepted time.Time
+	// number tells the order of the connections.
+	number uint64
 	// place is nil once it has left the list. Only the connection's goroutine changes it.
 	place *list.Element
 	// path is that of its upload, once that is known.
 	path string
+	// started is set once it has had its turn.
+	started bool
 	// changed is closed, and replaced, when its path becomes known or it leaves.
 	changed chan struct{}
 }
@@ -53,7 +74,8 @@ func (all *arrivals) add(address flow.Key) *arrival {
 	if all.byAddress[address] == nil {
 		all.byAddress[address] = list.New()
 	}
-	a.place = all.byAddress[address].PushBack(a)
+	all.count++
+	a.place, a.number = all.byAddress[address].PushBack(a), all.count
 	return a
 }
 
@@ -69,12 +91,48 @@ func (a *arrival) begin(r *http.Request) {
 	a.path, a.changed = r.URL.Path, make(chan struct{})
 }
 
+func (a *arrival) target() target { return target{a.address, sha256.Sum256([]byte(a.path))} }
+
+// end follows a request, and is told the status of its answer. 4xx means that nothing changed.
+func (a *arrival) end(status int) {
+	if a.started && status/100 == 4 {
+		a.all.mu.Lock()
+		a.started = false
+		a.all.mu.Unlock()
+	}
+	a.leave()
+}
+
+// noteWritten keeps the connections that this one has passed from undoing its upload.
+func (a *arrival) noteWritten() {
+	passed := false
+	for place := a.place.Prev(); place != nil && !passed; place = place.Prev() {
+		earlier := place.Value.(*arrival)
+		passed = earlier.path == "" || earlier.path == a.path
+	}
+	if !passed {
+		return
+	}
+	all, written, number := a.all, a.target(), a.number
+	all.written[written] = max(all.written[written], number)
+	time.AfterFunc(writtenKept, func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if all.written[written] == number {
+			delete(all.written, written)
+		}
+	})
+}
+
 func (a *arrival) leave() {
 	if a.place == nil {
 		return
 	}
 	a.all.mu.Lock()
 	defer a.all.mu.Unlock()
+	if a.started {
+		a.noteWritten()
+	}
 	others := a.all.byAddress[a.address]
 	if others.Remove(a.place); others.Len() == 0 {
 		delete(a.all.byAddress, a.address)
@@ -83,11 +141,29 @@ func (a *arrival) leave() {
 	close(a.changed)
 }
 
+// start takes an upload's turn, or refuses it, or says what to wait for and until when.
+func (a *arrival) start(asked time.Time) (changed <-chan struct{}, until time.Time, err error) {
+	a.all.mu.Lock()
+	defer a.all.mu.Unlock()
+	if a.all.written[a.target()] > a.number {
+		return nil, time.Time{}, ErrOvertaken
+	}
+	for place := a.place.Next(); place != nil; place = place.Next() {
+		if next := place.Value.(*arrival); next.started && next.path == a.path {
+			if time.Since(asked) >= turnWait {
+				return nil, time.Time{}, ErrOvertaken
+			}
+			return next.changed, asked.Add(turnWait), nil // It may yet fail.
+		}
+	}
+	changed, until = a.obstacle()
+	a.started = changed == nil
+	return changed, until, nil
+}
+
 // obstacle finds the latest connection that is, or may be, an earlier upload to the same
 // path. It returns nil if there is none, and otherwise until when to wait for it to change.
 func (a *arrival) obstacle() (changed <-chan struct{}, until time.Time) {
-	a.all.mu.Lock()
-	defer a.all.mu.Unlock()
 	for place, now := a.place.Prev(), time.Now(); place != nil && now.Sub(a.accepted) < turnWait; place = place.Prev() {
 		switch earlier := place.Value.(*arrival); {
 		case earlier.path == a.path:
@@ -99,14 +175,18 @@ func (a *arrival) obstacle() (changed <-chan struct{}, until time.Time) {
 	return nil, time.Time{}
 }
 
-// AwaitTurn returns once the one-off uploads that must precede a request have ended. For
-// any other kind of request that is at once.
-func AwaitTurn(r *http.Request) {
+// AwaitTurn returns once the one-off uploads that must precede a request have ended. For any
+// other kind of request that is at once. It fails if the request would undo one that must follow it.
+func AwaitTurn(r *http.Request) error {
 	s := sessionOf(r)
 	if s == nil || s.arrival.place == nil {
-		return
+		return nil
 	}
-	for changed, until := s.arrival.obstacle(); changed != nil; changed, until = s.arrival.obstacle() {
+	for asked := time.Now(); ; {
+		changed, until, err := s.arrival.start(asked)
+		if changed == nil {
+			return err
+		}
 		select {
 		case <-changed:
 		case <-time.After(time.Until(until)):

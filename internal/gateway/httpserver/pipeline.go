@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,18 +17,87 @@ import (
 // written the last. Megabytes may then still be in its kernel, which drops them when an
 // answer reaches the closed socket. So once uploads in chunks have been seen to queue up on a
 // connection, their answers are held back until the client pauses or has sent all.
+//
+// ffmpeg itself gets none at all from then on. After each upload it makes one read, which under TLS takes
+// one answer. So it never catches up, and an answer that is unread at the close does the same harm.
 
 const (
 	// pause is how long a client must send nothing to get the answers that were held back.
 	pause = 250 * time.Millisecond
-	// maxHeldBytes has room for about 2,500 answers. Beyond that they are sent.
+	// maxHeldBytes has room for about 2,500 answers. Any more go to a file.
 	maxHeldBytes = 1 << 20
 	// allHeldBytes is what the connections of one port can hold together.
 	allHeldBytes = 32 << 20
+	// trialUploads is how many of ffmpeg's first answers are held in any case, to see whether it waits for them.
+	trialUploads = 4
+	// refusalWait is how long an answer that is ready before its request has ended is held at most.
+	refusalWait = time.Second
 )
 
 func mayBePipelined(r *http.Request) bool {
 	return r.Method == http.MethodPut && !r.Close && r.ContentLength < 0
+}
+
+// isFromFFmpeg reports whether a request is one of ffmpeg's persistent uploads. The second header is
+// still there if it was given another User-Agent. With Expect it reads its answers.
+func isFromFFmpeg(r *http.Request) bool {
+	return mayBePipelined(r) && !expectsContinue(r) && (strings.HasPrefix(r.UserAgent(), "Lavf") || r.Header["Icy-Metadata"] != nil)
+}
+
+// noteFFmpeg ends the answers for good once ffmpeg has begun an upload without its last answer. Until
+// then it may be a client that waits, such as a proxy that passes its headers on.
+func (s *session) noteFFmpeg(r *http.Request) {
+	if !isFromFFmpeg(r) {
+		return
+	}
+	if s.ffmpegUploads++; s.ffmpegUploads > 1 {
+		s.conn.holding.muteIfHolding()
+	}
+}
+
+// finish sends the rest of an answer and skips the rest of its request. It reports whether another may follow.
+func (s *session) finish(r *http.Request) bool {
+	holding, ffmpeg := s.conn.holding, isFromFFmpeg(r)
+	queued := ffmpeg || holding.holds()
+	// An answer in the middle of a body would cost a client that leaves the writes that it sends next.
+	early := s.body.err == nil && s.body.skippable && !r.Close && !expectsContinue(r)
+	if early || ffmpeg && (s.hasInput() || s.ffmpegUploads <= trialUploads) {
+		holding.insisted.Store(true)
+	}
+	if ffmpeg && s.body.ended() && s.in.Buffered() > 0 {
+		holding.muted.Store(true) // The next upload has begun already.
+	}
+	reusable := s.answer.finish()
+	holding.insisted.Store(false)
+	switch {
+	case !reusable:
+	case queued || !early:
+		s.body.skip()
+	default: // A client that does read is soon told to stop sending.
+		overdue := time.AfterFunc(refusalWait, holding.send)
+		if s.body.skip(); overdue.Stop() && !s.hasInput() {
+			holding.send()
+		}
+	}
+	// A client that is owed an answer must not wait on a connection that gives none.
+	return reusable && (ffmpeg || !holding.muted.Load())
+}
+
+// hasInput reports whether bytes have come behind a request that has been read. It does not wait.
+func (s *session) hasInput() bool {
+	if s.in.Buffered() == 0 && s.security != nil && s.body.ended() {
+		s.conn.allowForRead(0)
+		_, _ = s.in.Peek(1) // TLS has a buffer of its own.
+	}
+	return s.in.Buffered() > 0 || s.conn.holding.hasInput()
+}
+
+// sendHeld gives a client that has sent all as much time for the held answers as it has for any other.
+func (s *session) sendHeld() {
+	if holding := s.conn.holding; holding.holds() && !holding.hasInput() {
+		holding.wanted.Store(false)
+		_, _ = s.conn.Write(nil) // The connection ends either way.
+	}
 }
 
 // holdingSocket is a socket whose writes can be held back while its peer is sending.
@@ -35,6 +105,10 @@ type holdingSocket struct {
 	socket
 	// wanted is set while a request that mayBePipelined is answered.
 	wanted atomic.Bool
+	// insisted is set while writes are to be held even if no input waits, and muted once they are dropped.
+	insisted, muted atomic.Bool
+	// admitted is set once a request has come with a valid key. Strangers get no file.
+	admitted atomic.Bool
 	// heard is set by each read, and cleared by each call of lookForPause.
 	heard     atomic.Bool
 	heldBytes atomic.Int64
@@ -43,30 +117,37 @@ type holdingSocket struct {
 	held []byte
 	// memory is claimed for what is held.
 	memory flow.Claim
+	// overflow has the bytes that follow those in held.
+	overflow overflow
 	// looking is set while a call of lookForPause is due.
 	looking bool
 }
 
 func (s *holdingSocket) Read(buffer []byte) (int, error) {
 	count, err := s.socket.Read(buffer)
-	if count > 0 && s.heldBytes.Load() > 0 {
+	if count > 0 && s.holds() {
 		s.heard.Store(true)
 	}
 	return count, err
 }
 
+func (s *holdingSocket) holds() bool { return s.heldBytes.Load() > 0 }
+
 func (s *holdingSocket) Write(data []byte) (int, error) {
-	if !s.wanted.Load() && s.heldBytes.Load() == 0 {
+	if s.muted.Load() {
+		return len(data), nil
+	}
+	wanted, insisted := s.wanted.Load(), s.insisted.Load()
+	if !wanted && !insisted && !s.holds() {
 		return s.socket.Write(data)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.wanted.Load() && len(s.held)+len(data) <= maxHeldBytes && (len(s.held) > 0 || s.hasInput()) && s.memory.TryGrow(int64(len(data))) {
+	if (insisted || wanted && (s.holds() || s.hasInput())) && s.keep(data) {
 		if !s.looking {
 			s.looking = true
 			time.AfterFunc(pause, s.lookForPause)
 		}
-		s.hold(append(s.held, data...))
 		return len(data), nil
 	}
 	if err := s.flush(); err != nil {
@@ -75,12 +156,40 @@ func (s *holdingSocket) Write(data []byte) (int, error) {
 	return s.socket.Write(data)
 }
 
-// hold sets what is held, which must have been claimed.
+// keep adds to what is held, if there is room.
+func (s *holdingSocket) keep(data []byte) bool {
+	switch {
+	case s.overflow.length() == 0 && len(s.held)+len(data) <= maxHeldBytes && s.memory.TryGrow(int64(len(data))):
+		s.hold(append(s.held, data...))
+	case s.admitted.Load() && s.overflow.add(data):
+		s.hold(s.held)
+	default:
+		return false
+	}
+	return true
+}
+
+// hold sets what is held in memory, which must have been claimed unless it is a block of the overflow.
 func (s *holdingSocket) hold(answers []byte) {
 	if s.held = answers; answers == nil {
 		s.memory.Release()
 	}
-	s.heldBytes.Store(int64(len(answers)))
+	s.heldBytes.Store(int64(len(answers)) + s.overflow.length())
+}
+
+func (s *holdingSocket) drop() {
+	s.overflow.clear()
+	s.hold(nil)
+}
+
+// muteIfHolding looks under the mutex, since an answer that is being flushed may have arrived already.
+func (s *holdingSocket) muteIfHolding() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.holds() {
+		s.muted.Store(true)
+		s.drop()
+	}
 }
 
 // hasInput reports whether bytes have arrived that have not been read.
@@ -96,23 +205,42 @@ func (s *holdingSocket) hasInput() (has bool) {
 
 // flush keeps what it could not send only if another try can succeed.
 func (s *holdingSocket) flush() error {
-	if len(s.held) == 0 {
-		return nil
+	for s.holds() {
+		if len(s.held) == 0 {
+			block, err := s.overflow.take()
+			if err != nil {
+				s.drop()
+				return s.socket.CloseWrite() // A later answer would pass for one of those that are lost.
+			}
+			s.hold(block)
+		}
+		count, err := s.socket.Write(s.held)
+		switch {
+		case err == nil:
+			s.hold(nil)
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			s.hold(s.held[count:])
+			return err
+		default:
+			s.drop()
+			return err
+		}
 	}
-	count, err := s.socket.Write(s.held)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		s.hold(s.held[count:])
-	} else {
-		s.hold(nil)
-	}
-	return err
+	return nil
 }
 
 // flushBriefly is for callers that must not wait long for a client.
 func (s *holdingSocket) flushBriefly() {
-	if len(s.held) > 0 && s.SetWriteDeadline(time.Now().Add(pause)) == nil {
+	if s.holds() && s.SetWriteDeadline(time.Now().Add(pause)) == nil {
 		_ = s.flush() // If the connection is broken, its next read says so.
 	}
+}
+
+// send does not wait for a pause.
+func (s *holdingSocket) send() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.flushBriefly()
 }
 
 func (s *holdingSocket) lookForPause() {
@@ -121,20 +249,20 @@ func (s *holdingSocket) lookForPause() {
 	if !s.heard.Swap(false) && !s.hasInput() {
 		s.flushBriefly()
 	}
-	if s.looking = len(s.held) > 0; s.looking {
+	if s.looking = s.holds(); s.looking {
 		time.AfterFunc(pause, s.lookForPause)
 	}
 }
 
 // finish sends what is held, or drops it.
 func (s *holdingSocket) finish() {
-	if s.heldBytes.Load() == 0 {
+	if !s.holds() {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.flushBriefly()
-	s.hold(nil)
+	s.drop()
 }
 
 func (s *holdingSocket) CloseWrite() error {

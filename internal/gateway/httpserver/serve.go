@@ -28,8 +28,9 @@ func Stopping(ctx context.Context) bool { return errors.Is(context.Cause(ctx), e
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	s := &server{
 		handler: handler, logger: logger, sessions: map[*session]struct{}{},
-		arrivals:    arrivals{byAddress: map[flow.Key]*list.List{}},
+		arrivals:    arrivals{byAddress: map[flow.Key]*list.List{}, written: map[target]uint64{}},
 		heldAnswers: flow.NewLimit(task.System(), flow.Config{Capacity: allHeldBytes}),
+		overflows:   flow.NewLimit(task.System(), flow.Config{Capacity: allOverflowBytes}),
 	}
 	s.running, s.endRequests = context.WithCancelCause(context.Background())
 	defer s.stop()
@@ -56,8 +57,9 @@ type server struct {
 	logger      *slog.Logger
 	arrivals    arrivals
 	heldAnswers *flow.Limit
+	overflows   *flow.Limit
 
-	// stopping is set once no further request is begun, and running ends when those in progress are to give up.
+	// stopping is set once only pipelined requests are still begun, and running ends when those in progress are to give up.
 	stopping    atomic.Bool
 	running     context.Context
 	endRequests context.CancelCauseFunc
@@ -83,7 +85,11 @@ func (s *server) start(stream net.Conn) {
 
 func (s *server) stop() {
 	s.stopping.Store(true)
-	s.closeSessions(func(each *session) bool { return !each.busy.Load() })
+	s.forEachSession(func(each *session) {
+		if !each.busy.Load() {
+			go each.conn.Close() // It may wait for its client to take the answers that were held back.
+		}
+	})
 	finished := make(chan struct{})
 	go func() {
 		s.unfinished.Wait()
@@ -92,15 +98,16 @@ func (s *server) stop() {
 	task.System().Wait(context.Background(), finished, stopGrace/2)
 	s.endRequests(errStopping)
 	task.System().Wait(context.Background(), finished, stopGrace/2)
-	s.closeSessions(func(*session) bool { return true })
+	s.forEachSession(func(each *session) {
+		// The bare socket goes first, so that nothing waits for a client any longer.
+		_, _ = each.conn.holding.socket.Close(), each.conn.Close()
+	})
 }
 
-func (s *server) closeSessions(chosen func(*session) bool) {
+func (s *server) forEachSession(visit func(*session)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for each := range s.sessions {
-		if chosen(each) {
-			_ = each.conn.Close() // It is gone either way.
-		}
+		visit(each)
 	}
 }

@@ -32,6 +32,8 @@ type session struct {
 	limit     io.LimitedReader
 	framing   framing
 	afterPost bool
+	// ffmpegUploads counts the requests for which isFromFFmpeg held.
+	ffmpegUploads int
 
 	// These are given to each request. The context never ends, and leads back to the session.
 	ctx           context.Context
@@ -39,7 +41,7 @@ type session struct {
 	security      *tls.ConnectionState
 	arrival       *arrival
 
-	// busy is set from the end of a head to the end of its answer.
+	// busy is set from the end of a head to the end of its answer, and on if another request has come.
 	busy   atomic.Bool
 	body   body
 	answer answer
@@ -65,6 +67,7 @@ func newSession(server *server, stream net.Conn) *session {
 	s.conn.age.secured = below != stream
 	s.arrival = server.arrivals.add(s.conn.address)
 	s.conn.holding.memory = server.heldAnswers.Claim(s.conn.address)
+	s.conn.holding.overflow.space = server.overflows.Claim(s.conn.address)
 	return s
 }
 
@@ -84,13 +87,14 @@ func (s *session) run() {
 	for idleTime := headTime; s.serveNext(idleTime); idleTime = readerStall {
 		s.conn.becomeIdle()
 	}
+	s.sendHeld()
 }
 
 // serveNext serves one request, and reports whether another may follow.
 func (s *session) serveNext(idleTime time.Duration) bool {
 	r, err := s.readHead(idleTime)
 	// Either this sees that the server stops, or the server sees that this is busy.
-	if s.busy.Store(true); s.server.stopping.Load() {
+	if wasBusy := s.busy.Swap(true); !wasBusy && s.server.stopping.Load() {
 		return false
 	}
 	if err != nil {
@@ -99,15 +103,28 @@ func (s *session) serveNext(idleTime time.Duration) bool {
 	}
 	s.body.begin(s, r)
 	s.answer = answer{session: s, request: r}
+	s.noteFFmpeg(r)
 	s.handle(r)
-	reusable := s.answer.finish()
-	if !s.body.discard() {
+	s.arrival.end(s.answer.status)
+	reusable := s.finish(r)
+	if s.body.discard(); !s.body.ended() {
 		s.linger()
 		return false
 	}
+	// Only a pipeline is worth a look at the socket.
+	goesOn := s.in.Buffered() > 0 || (s.server.stopping.Load() || s.conn.holding.holds() || s.conn.holding.muted.Load()) && s.hasInput()
 	s.body, s.answer = body{}, answer{} // An idle connection is not charged for its last request.
-	s.busy.Store(false)
-	return reusable && !s.server.stopping.Load()
+	s.busy.Store(goesOn)
+	return reusable && (!s.server.stopping.Load() || goesOn && s.server.running.Err() == nil)
+}
+
+// mustStop reports whether a server that stops will begin no further request on this connection.
+// It goes on with a pipeline while its grace lasts, since that client may never learn what was left undone.
+func (s *session) mustStop() bool {
+	if !s.server.stopping.Load() {
+		return false
+	}
+	return s.server.running.Err() != nil || s.watch.ctx != nil || !s.hasInput()
 }
 
 func (s *session) handle(r *http.Request) {
@@ -116,7 +133,6 @@ func (s *session) handle(r *http.Request) {
 	if s.arrival.begin(r); s.arrival.place != nil {
 		s.conn.age.keepOrder(s.arrival.accepted)
 	}
-	defer s.arrival.leave()
 	defer s.watch.end()
 	if r.Method != http.MethodOptions || r.RequestURI != "*" { // That one asks for nothing but a 200.
 		s.server.handler.ServeHTTP(&s.answer, r)

@@ -10,15 +10,14 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // Clients pipeline PUTs and read none of the answers. These are long here, so that few requests fill a socket.
 func TestClientsThatReadNoAnswersDoNotDelayAStop(t *testing.T) {
-	knownbug.Open(t, "strangers-delay-shutdown")
 	const clients, within = 80, 4 * stopGrace
 	for name, framing := range map[string]string{"control with a length": "Content-Length: 0\r\n\r\n", "in chunks": "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n"} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			listener, err := NewAdmission(task.System(), 1024).Listen("127.0.0.1:0")
 			if err != nil {
 				t.Fatal(err)

@@ -73,6 +73,7 @@ type exchange struct {
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	began, x := time.Now(), &exchange{handler: h, ctx: r.Context(), w: w, r: r}
+	httpserver.KeepPipeline(r)
 	if r.ContentLength == 0 && strings.EqualFold(x.header("Expect"), "100-continue") {
 		// net/http would leave this out, and botocore then misreads the connection's next answer.
 		w.WriteHeader(http.StatusContinue)

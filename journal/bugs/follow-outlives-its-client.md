@@ -1,0 +1,11 @@
+# A follow did not notice that its client had left
+
+**How it showed.** A follow whose request had a body, or was followed by a byte, kept its place after its client had closed the connection.
+
+**Cause.** The watch for a hang-up only read ahead. It did not start before the body had been read, and ended at the first byte.
+
+**Fix.** Where it cannot read on, it asks the kernel for the connection's state once a second. That covers `?repack` and `/v1/fsck` too.
+
+**Tests.** `TestFollowEndsWhenItsClientHangsUpWhateverElseItSent`.
+
+**Cost.** One system call a second for each such request.

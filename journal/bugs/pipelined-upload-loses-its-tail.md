@@ -1,0 +1,16 @@
+# A long pipelined upload lost its last files
+
+**How it showed.** Of 6,000 PUTs that were pipelined by a client that closed without reading, 5,737 were stored.
+
+**Cause.** Answers were held back only up to 1 MiB. Once they were sent, the client's close reset the connection, and its kernel dropped the unsent bytes.
+
+**Fix.** Answers that find no room in memory go to a temporary file in the gateway's folder, with checksums (`httpserver/overflow.go`), if the connection has
+shown a valid key. A client that has closed its half gets as long to take them as any other answer. ffmpeg's own answers
+[are dropped](https-stream-loses-last-segment.md), so its streams have no bound.
+
+**Tests.** `TestALongPipelinedUploadKeepsItsTail`, `TestHeldAnswersThatOutgrowMemoryComeWholeAndInOrder`, `TestADamagedOverflowGivesNoBytes`.
+
+**Cost.** Up to 4 GiB of disk and 64 descriptors for each port.
+
+**What remains.** Beyond that space, or on a full disk, answers are sent as before. Answers to requests with a `Content-Length` are not held, since
+clients that pipeline those and read would stall at each pause. Such a client loses its unsent bytes if it closes without reading.
