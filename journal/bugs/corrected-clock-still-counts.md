@@ -14,3 +14,5 @@ has been heard, or has left two seconds of messages unanswered, and so is down.
 `TestAClockThatJumpsAsAnotherIsCorrectedDoesNotMoveTheTime`, in `metadata/raftgroup`.
 
 **Cost.** When a majority of the clocks is set ahead, the group follows up to a heartbeat later than before.
+
+**Review.** The change was read and the reproduction rerun. Jumps of the monotonic clock were tried too, and [showed two bugs](suspended-leader-expires-files-early.md).

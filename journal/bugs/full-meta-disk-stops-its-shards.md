@@ -19,3 +19,5 @@ failed waits only five seconds for its calls to the store.
 moment later, and must be restarted.
 
 **What remains.** A follower whose store hangs keeps its growing log in memory until it is stopped. The status names it meanwhile.
+
+**Review.** Pebble's sources of background errors were read. All are failures of the disk or its files; a cancelled compaction is not among them, so a sound node is not ended. The handovers were [tried on starved nodes](slow-voter-elections-never-end.md).

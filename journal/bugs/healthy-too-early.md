@@ -11,3 +11,5 @@ unconfirmed replica, but an emptied node has no replica to report until a leader
 **Tests.** `TestHealthyMeansThatAnotherMetaNodeMayGo` in `metadata/meta`, and "an empty disk" in `TestEachTroubleIsNamedOnce`.
 
 **Cost.** None.
+
+**Review.** The change was read and the reproduction rerun, and nothing was found. No other version of it was tried.

@@ -12,3 +12,5 @@ group, so an empty folder beside it cannot cause the refusal either. Folders tha
 **Tests.** `TestRecoverGoesOnAfterTheLossOfAMajority` in `metadata/meta`, and `TestAFoundedReplicaSpeaksForItsGroup` in `maintenance/inspect`.
 
 **Cost.** None.
+
+**Review.** The change was read and the reproduction rerun, and nothing was found. No other version of it was tried.

@@ -13,3 +13,5 @@ back. `quarry recover` does not suffer from that, because a revived node has no 
 **Tests.** `TestMetaNodesRevivedAtOtherAddressesEndTheWait` in `test/lifecycle`. It has four meta nodes, and loses one or two of them.
 
 **Cost.** None.
+
+**Review.** The change was read and the reproduction rerun, and nothing was found. No other version of it was tried.

@@ -24,3 +24,7 @@ together, and at most 96 s. One fsync of over two seconds moves a node's shards 
 
 **What remains.** A group that needs the slow replica for its quorum goes at that disk's speed. After a power cut, writes returned within
 17 s with fsyncs of 1.3 s, and within 46 s with 3 s.
+
+**Review.** In the simulation, all three nodes were starved with pauses of up to 2 s and fsyncs of up to 4 s, with and without power cuts. Over six seeds, the longest
+waits were like those of 0742b95, and with occasional slow fsyncs about 5 % fewer appends got through. One-way cuts beside a slow voter ended in an election wherever the documents promise one.
+One more cost was found. A slow leader hands over even if its successor needs its vote: with fsyncs of 2 s and a cut between the other two, that stopped a shard once for 34 s, where an append had taken 6 s.
