@@ -468,3 +468,8 @@ The test of rotation in `keyring` required that a new version's namespace of ide
 The test was not at fault, only heavy, and its simulated twin is not as strict. Only this one has the real bounds, and a real store that takes seconds to install a snapshot.
 It is back with the same workload, limits and checks. It writes 600,000 files and then 20,000 appends a second, which would starve the tests beside it, so it
 runs only with `QUARRY_HEAVY_TESTS=1`. CI never required it to pass: it had only been there as an expected failure. CI runs the twin.
+## Sealing a damaged copy after a restart
+
+`TestRestartKeepsTheFramesBehindDamage` in `storage/store` required that a restarted store seal a copy with a damaged frame without
+complaint, which is the cause of [torn-snapshot-passes-for-whole](bugs/torn-snapshot-passes-for-whole.md). It now requires that the
+seal be refused as damaged, before and after another power cut. Its checks that the frames behind the damage are kept are unchanged.

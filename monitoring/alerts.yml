@@ -49,7 +49,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Some slabs cannot be read. Bring back the stores that are down, with their disks.
+          summary: Some slabs cannot be read. Bring back the stores that are down, with their disks. If none is, run quarry fsck.
 
       - alert: QuarryRepairStuck
         expr: sum(quarry_repair_endangered_slabs) > 0 and sum(rate(quarry_repair_mended_slabs_total[5m])) == 0

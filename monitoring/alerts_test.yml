@@ -92,7 +92,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
-              summary: Some slabs cannot be read. Bring back the stores that are down, with their disks.
+              summary: Some slabs cannot be read. Bring back the stores that are down, with their disks. If none is, run quarry fsck.
 
   - interval: 1m
     input_series:

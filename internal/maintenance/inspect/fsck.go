@@ -35,11 +35,13 @@ type check struct {
 	result Fsck
 	// extents counts the live extents in each slab whose record has not been met yet.
 	extents map[uint64]int64
+	// damaged holds the suspects that were read, and found to have a damaged copy.
+	damaged map[uint64]damage
 }
 
 // Fsck walks all extents, all slab records and all stores, while the cluster runs.
 func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
-	c := &check{Inspector: in, extents: map[uint64]int64{}}
+	c := &check{Inspector: in, extents: map[uint64]int64{}, damaged: map[uint64]damage{}}
 	if _, err := in.Meta.RefreshRoster(ctx); err != nil {
 		return Fsck{}, err
 	}
@@ -47,6 +49,9 @@ func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
 		return Fsck{}, err
 	}
 	if err := in.Meta.EachShard(func(shard uint32) error {
+		if err := in.EachPageOfSuspects(ctx, shard, func(slabs []*catalog.Slab) error { return c.survey(ctx, slabs) }); err != nil {
+			return err
+		}
 		return in.EachPage(ctx, shard, func(slabs []*catalog.Slab) error { return c.compare(ctx, slabs) })
 	}); err != nil {
 		return Fsck{}, err
@@ -125,8 +130,12 @@ func (c *check) countComplete(ctx context.Context, slabs []*catalog.Slab, lackin
 		present := slices.DeleteFunc(copies[i], func(info *store.CopyInfo) bool {
 			return !info.GetPresent() || held.LiveBytes > 0 && info.SizeBytes < held.End
 		})
-		if held.LiveBytes > 0 && len(present) < len(slab.Copies) {
-			lacking(slab, len(present))
+		usable := len(present)
+		if found, damaged := c.damaged[slab.Id]; damaged && slices.EqualFunc(found.copies, slab.Copies, (*catalog.Copy).EqualVT) {
+			usable = found.usable
+		}
+		if held.LiveBytes > 0 && usable < len(slab.Copies) {
+			lacking(slab, usable)
 			continue
 		}
 		delete(c.extents, slab.Id)

@@ -146,8 +146,9 @@ func (o observation) slabProblems() (problems []Problem) {
 			advice += " These started on empty folders, so check that their disks are mounted: " + strings.Join(emptied, ", ") +
 				". Keep those folders until the cluster is healthy, as they hold what was written meanwhile."
 		}
+		advice += ` If none is, the copies are damaged: "quarry fsck" counts the loss. Replace or delete the files that cannot be read.`
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs have no copy within reach, or too few fragments.", unreadable),
-			"Reads that need them fail.", advice})
+			"Reads that need them fail. What can still be read of a damaged slab is moved out of it, unless repacking is paused.", advice})
 	}
 	if underReplicated > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", underReplicated),

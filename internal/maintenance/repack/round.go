@@ -79,7 +79,7 @@ func (r *Repacker) read(ctx context.Context, swaps []*swap) ([]*swap, error) {
 		return swaps, nil
 	}
 	for i, part := range parts {
-		if slices.Contains(unread.Slabs, part.Chunk.Slab) {
+		if unread.Missed(part.Chunk) {
 			owners[i].data = nil
 		}
 	}

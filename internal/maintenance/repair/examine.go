@@ -17,6 +17,8 @@ type checkedSlab struct {
 	good int
 	// rescuable says that too few of the listed copies are good, but that others have been found.
 	rescuable bool
+	// partial says that a bad copy is there, and may have some of the frames.
+	partial bool
 }
 
 // failuresTolerated is how many more copies the slab can lose.
@@ -69,16 +71,21 @@ func (r *Repairer) diagnose(ctx context.Context, slab *catalog.Slab, length int6
 		switch {
 		case info == nil && !r.lost(held.Store):
 			r.noteSilence(held.Store)
-		case info.GetSizeBytes() < length:
-			p.bad = append(p.bad, held)
+		case info.GetSizeBytes() < length || lacksFrames(r.sealAgain(ctx, slab, held, info)):
+			p.bad, p.partial = append(p.bad, held), p.partial || info.GetSizeBytes() > 0 || info.GetGrowing()
 		default:
 			p.good++
-			if slab.State == catalog.SlabState_SLAB_STATE_SEALED && (info.SizeBytes > length || info.Growing) {
-				_ = r.seal(ctx, slab, held) // An old disk undid the seal. The next scan tries again.
-			}
 		}
 	}
 	return p
+}
+
+// sealAgain seals a copy whose seal an old disk has undone. If that fails, the next scan tries again.
+func (r *Repairer) sealAgain(ctx context.Context, slab *catalog.Slab, held *catalog.Copy, info *store.CopyInfo) error {
+	if slab.State != catalog.SlabState_SLAB_STATE_SEALED || info.SizeBytes <= slab.Length && !info.Growing {
+		return nil
+	}
+	return r.seal(ctx, slab, held)
 }
 
 func (r *Repairer) seal(ctx context.Context, slab *catalog.Slab, held *catalog.Copy) error {

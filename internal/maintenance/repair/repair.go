@@ -32,7 +32,7 @@ const (
 type Health struct {
 	// Epoch is the roster's StoresEpoch when the scan began.
 	Epoch uint64
-	// UnderReplicated slabs lack a good copy, and unreadable ones have none within reach.
+	// UnderReplicated slabs lack a good copy, and unreadable ones have no sound one within reach.
 	UnderReplicated, Unreadable int64
 	Remainders                  []Remainder
 	// RebalancedRound is the last round of rebalancing of which the shard has done its part.

@@ -88,6 +88,9 @@ func (s *scan) visit(ctx context.Context, slabs []*catalog.Slab) {
 		}
 		if p.failuresTolerated() < 0 {
 			s.unreadable++
+			if p.partial && p.slab.Final() {
+				s.suspect(ctx, p.slab)
+			}
 		}
 		// Those that have nowhere to go must not fill the list.
 		if p.repairable() && slices.ContainsFunc(p.bad, func(bad *catalog.Copy) bool { return s.target(p.slab, bad) != "" }) {

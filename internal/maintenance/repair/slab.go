@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -33,35 +34,43 @@ func (r *Repairer) repairAll(ctx context.Context, ids []uint64) int64 {
 	checked = slices.DeleteFunc(checked, func(p checkedSlab) bool { return !p.repairable() })
 	var repaired atomic.Int64
 	task.Each(r.Runtime, len(checked), r.atOnce(), func(i int) {
-		if r.repair(ctx, checked[i]) {
+		if err := r.repair(ctx, checked[i]); err == nil {
 			repaired.Add(1)
 			r.repaired.Add(1)
+		} else if lacksFrames(err) {
+			r.suspect(ctx, checked[i].slab)
 		}
 	})
 	return repaired.Load()
 }
 
-func (r *Repairer) repair(ctx context.Context, p checkedSlab) bool {
+var (
+	errNotLeading = errors.New("another node leads the slab's shard")
+	errNoTarget   = errors.New("no store can take the copy")
+)
+
+// repair replaces all of a slab's bad copies, or says why it could not.
+func (r *Repairer) repair(ctx context.Context, p checkedSlab) (incomplete error) {
 	if _, leading := r.local.Leading(entry.ShardOf(p.slab.Id)); !leading {
-		return false
+		return errNotLeading
 	}
-	slab, whole := p.slab, true
+	slab := p.slab
 	for _, bad := range p.bad {
 		target := r.target(slab, bad)
 		if target == "" {
-			whole = false // Another may yet be replaced where it is.
+			incomplete = errNoTarget // Another may yet be replaced where it is.
 			continue
 		}
 		var err error
 		if slab, err = r.replace(ctx, slab, bad, target); err != nil {
 			r.logger.Warn("a copy could not be replaced", "slab", p.slab.Id, "store", bad.Store, "cause", err)
-			return false
+			return err
 		} else if slab == nil {
 			break // It has been condemned meanwhile.
 		}
 		r.logger.Info("replaced a copy", "slab", slab.Id, "store", bad.Store)
 	}
-	return whole
+	return incomplete
 }
 
 // replace makes a new copy under a new id, puts it in the old one's place once it

@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -17,11 +19,20 @@ type suspectQueue struct {
 	after uint64
 	// left counts those that stay suspects in this round, and leftBefore in the last.
 	left, leftBefore int64
+	// lost and lostBefore count those of them that have too few sound copies.
+	lost, lostBefore int64
 	// pausedUntil keeps those from being read again faster than the scrub reads a store.
 	pausedUntil time.Duration
 }
 
 func (q *suspectQueue) unrepaired() int64 { return max(q.left, q.leftBefore) }
+
+func (q *suspectQueue) unreadable() int64 { return max(q.lost, q.lostBefore) }
+
+// suspect has a slab's copies verified. If this is lost, the next scan asks again.
+func (r *Repairer) suspect(ctx context.Context, slab *catalog.Slab) {
+	_, _ = r.Meta.Do(ctx, entry.ShardOf(slab.Id), &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: slab.Id}})
+}
 
 func suspectsQuery(after uint64) *catalog.Query {
 	return &catalog.Query{Kind: &catalog.Query_Suspects{Suspects: &catalog.Page{After: after}}}
@@ -39,30 +50,51 @@ func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *sus
 	if err != nil {
 		return false
 	}
-	before, end, page := queue.unrepaired(), r.Runtime.Elapsed()+suspectsTurn, answer.Slabs
+	before, end, page := *queue, r.Runtime.Elapsed()+suspectsTurn, answer.Slabs
 	var pause time.Duration
 	for ; len(page) > 0 && pause < troubledScanPause && r.Runtime.Elapsed() < end; page = page[1:] {
-		if queue.after = page[0].Id; !r.clear(ctx, shard, page[0]) {
+		queue.after = page[0].Id
+		cleared, lost := r.clear(ctx, shard, page[0])
+		if !cleared {
 			queue.left++
 			pause += flow.Cost(page[0].Length, scrubBytesPerSecond)
 		}
+		if lost {
+			queue.lost++
+		}
 	}
 	if len(page) == 0 && !answer.More {
-		*queue = suspectQueue{leftBefore: queue.left}
+		*queue = suspectQueue{leftBefore: queue.left, lostBefore: queue.lost}
 	}
 	queue.pausedUntil = r.Runtime.Elapsed() + pause
-	return queue.unrepaired() != before
+	return queue.unrepaired() != before.unrepaired() || queue.unreadable() != before.unreadable()
 }
 
 // clear reports whether all copies of a suspect were found sound, or have been replaced.
-func (r *Repairer) clear(ctx context.Context, shard uint32, slab *catalog.Slab) bool {
+// It is lost if too few are sound, and no new one can be made.
+func (r *Repairer) clear(ctx context.Context, shard uint32, slab *catalog.Slab) (cleared, lost bool) {
 	if !slab.Final() {
-		return false
+		return false, false
 	}
-	if p := r.verify(ctx, slab); !r.repair(ctx, p) || p.good+len(p.bad) < len(slab.Copies) {
-		return false
+	p := r.verify(ctx, slab)
+	err := r.repair(ctx, p)
+	if lost = err != nil && len(p.bad) > 0 && p.failuresTolerated() < 0; lost && lacksFrames(err) {
+		r.salvage(ctx, slab)
+	}
+	if err != nil || p.good+len(p.bad) < len(slab.Copies) {
+		return false, lost
 	}
 	// If this is lost, the slab is examined again.
 	_, _ = r.Meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_ClearSuspect{ClearSuspect: slab.Id}})
-	return true
+	return true, false
+}
+
+// salvage has the repacker move what can still be read out of a slab that cannot be copied.
+// The slab stays for as long as a file needs its lost frames, as a disk that has them may yet turn up.
+func (r *Repairer) salvage(ctx context.Context, slab *catalog.Slab) {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	task.Each(r.Runtime, len(slab.Holders), len(slab.Holders), func(i int) {
+		_, _ = r.Meta.Do(ctx, slab.Holders[i], restripe(slab)) // It stays a suspect, so the next round tries again.
+	})
 }

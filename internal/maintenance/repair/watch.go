@@ -96,7 +96,7 @@ func (w *watch) scanAnew(ctx context.Context, now topology) error {
 		return err
 	}
 	w.setHealth(w.shard, Health{
-		Epoch: now.epoch, UnderReplicated: max(found.underReplicated, w.suspects.unrepaired()), Unreadable: found.unreadable,
+		Epoch: now.epoch, UnderReplicated: max(found.underReplicated, w.suspects.unrepaired()), Unreadable: max(found.unreadable, w.suspects.unreadable()),
 		Remainders: found.plan.remainders, RebalancedRound: w.Health(w.shard).RebalancedRound,
 	})
 	now.round = found.plan.roster.Rebalance.GetRound()

@@ -124,7 +124,7 @@ var shardQueries = kindsOf(&catalog.Query{}, map[string]rule{
 	"slabs_on":         by(gateways | metas),
 	"audit":            by(gateways),
 	"pending_gc":       by(metas),
-	"suspects":         by(metas),
+	"suspects":         by(gateways | metas),
 	"unscrubbed":       by(metas),
 	"wasteful":         by(repackers),
 	"residents":        by(repackers),

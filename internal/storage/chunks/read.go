@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/storage/slab"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 const (
@@ -37,21 +38,52 @@ func (p Part) matchesCommit() bool {
 	return p.Length != p.Chunk.Length || slab.Checksum(0, p.Into) == p.Chunk.Checksum
 }
 
-// ReadError is the only error of Read. The parts in all other slabs were filled.
+// ReadError is the only error of Read. The parts of all chunks that it has not missed were filled.
 type ReadError struct {
 	Slabs []uint64
 	Cause error
+	// chunks holds those of which some part was not filled. hopeless holds the slabs that
+	// failed for another reason than damage, which would keep a further read waiting in vain.
+	chunks   map[chunkPlace]bool
+	hopeless map[uint64]bool
+}
+
+type chunkPlace struct {
+	slab   uint64
+	offset int64
 }
 
 func (e *ReadError) Error() string { return e.Cause.Error() }
 func (e *ReadError) Unwrap() error { return e.Cause }
 
-func (e *ReadError) has(slab uint64) bool { return slices.Contains(e.Slabs, slab) }
+// Missed reports whether some part of a chunk was not filled.
+func (e *ReadError) Missed(chunk *entry.Chunk) bool {
+	return e.chunks[chunkPlace{chunk.Slab, chunk.Offset}]
+}
 
-func (e *ReadError) add(slab uint64, cause error) {
-	if !e.has(slab) {
-		e.Slabs, e.Cause = append(e.Slabs, slab), cmp.Or(e.Cause, cause)
+func (e *ReadError) add(chunk *entry.Chunk, cause error) {
+	if e.Cause == nil {
+		e.Cause, e.chunks, e.hopeless = cause, map[chunkPlace]bool{}, map[uint64]bool{}
 	}
+	if !slices.Contains(e.Slabs, chunk.Slab) {
+		e.Slabs = append(e.Slabs, chunk.Slab)
+	}
+	e.chunks[chunkPlace{chunk.Slab, chunk.Offset}] = true
+	e.hopeless[chunk.Slab] = e.hopeless[chunk.Slab] || !errors.Is(cause, store.ErrDamaged)
+}
+
+func (e *ReadError) addAll(parts []Part, cause error) {
+	for _, part := range parts {
+		e.add(part.Chunk, cause)
+	}
+}
+
+// givesUp reports whether a block is not worth fetching any more.
+func (e *ReadError) givesUp(b *block) bool {
+	if e.hopeless[b.chunk.Slab] {
+		e.add(b.chunk, e.Cause)
+	}
+	return e.Missed(b.chunk)
 }
 
 // Read fills the parts with verified bytes, and uses the slice up. Of a compressed
@@ -69,17 +101,17 @@ func (c *Client) Read(ctx context.Context, parts []Part) error {
 		c.readStored(ctx, append(plain, storedParts(batch, *buffer)...), &failure)
 		errs := make([]error, count)
 		task.Each(c.rt, count, decodesAtOnce, func(i int) {
-			if !failure.has(batch[i].chunk.Slab) {
+			if !failure.Missed(batch[i].chunk) {
 				errs[i] = batch[i].decode()
 			}
 		})
 		for i, err := range errs {
 			if err != nil {
-				failure.add(batch[i].chunk.Slab, err)
+				failure.add(batch[i].chunk, err)
 			}
 		}
 		c.buffers.Put(buffer)
-		plain, blocks = nil, slices.DeleteFunc(blocks[count:], func(b *block) bool { return failure.has(b.chunk.Slab) })
+		plain, blocks = nil, slices.DeleteFunc(blocks[count:], failure.givesUp)
 	}
 	if failure.Cause == nil {
 		return nil
@@ -93,27 +125,59 @@ func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadErro
 	ctx, cancel := c.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	backoff := task.Backoff{First: 20 * time.Millisecond, Longest: time.Second}
-	for requests := requestsFor(parts); len(requests) > 0; {
+	var cut []Part
+	for requests, tries := requestsFor(parts), 1; len(requests) > 0; tries++ {
 		errs := make([]error, len(requests))
 		task.Each(c.rt, len(requests), requestsAtOnce, func(i int) { requests[i], errs[i] = c.readSlab(ctx, requests[i]) })
 		hopeful := func(err error) bool { return err != nil && !errors.Is(err, ErrGone) }
 		again := slices.ContainsFunc(errs, hopeful) && backoff.Sleep(ctx, c.rt)
-		var repeated [][]Part
+		var repeated, singly [][]Part
 		for i, err := range errs {
 			if err == nil {
 				continue
 			}
 			switch id := requests[i][0].Chunk.Slab; {
 			case !hopeful(err):
-				failure.add(id, err)
-			case again:
-				repeated = append(repeated, requests[i])
+				failure.addAll(requests[i], err)
+			case !again:
+				failure.addAll(requests[i], fmt.Errorf("%w with slab %x: %w", ErrUnavailable, id, err))
+			// A copy that is missing at the first try has most likely been moved.
+			case errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing) && tries > 1:
+				singly, cut = appendFrames(singly, requests[i]), append(cut, requests[i]...)
 			default:
-				failure.add(id, fmt.Errorf("%w with slab %x: %w", ErrUnavailable, id, err))
+				repeated = append(repeated, requests[i])
 			}
 		}
-		requests = repeated
+		requests = append(repeated, singly...)
 	}
+	for _, part := range cut {
+		if !failure.Missed(part.Chunk) && !part.matchesCommit() {
+			failure.add(part.Chunk, fmt.Errorf("%w with slab %x: %w", ErrUnavailable, part.Chunk.Slab, store.ErrDamaged))
+		}
+	}
+}
+
+// appendFrames appends one request for each frame that the parts touch. A request fails
+// on a store as a whole, so in a larger one damage in different places would add up.
+func appendFrames(requests [][]Part, parts []Part) [][]Part {
+	for _, part := range parts {
+		share := part.Chunk.Code.Share(part.Chunk.Length)
+		for done := int64(0); done < part.Length; {
+			within := (part.Skip + done) % share
+			length := min(part.Length-done, share-within, slab.FramePayloadBytes-within%slab.FramePayloadBytes)
+			frame := Part{&entry.Extent{Chunk: part.Chunk, Skip: part.Skip + done, Length: length}, part.Into[done : done+length]}
+			requests, done = append(requests, []Part{frame}), done+length
+		}
+	}
+	return requests
+}
+
+// telling chooses between two stores' failures. That of a store which has answered says more than another's silence.
+func telling(earlier, later error) error {
+	if errors.Is(earlier, store.ErrDamaged) || errors.Is(earlier, store.ErrMissing) && !errors.Is(later, store.ErrDamaged) {
+		return earlier
+	}
+	return later
 }
 
 // requestsFor sorts the parts, and cuts them into runs that lie in one slab.

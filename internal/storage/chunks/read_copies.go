@@ -47,8 +47,9 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 		if r.Release(); complete {
 			return nil, nil
 		}
-		if err = cmp.Or(r.err, store.ErrDamaged); ctx.Err() == nil {
-			c.reportFailure(id, r.from, err)
+		failure := cmp.Or(r.err, store.ErrDamaged)
+		if err = telling(err, failure); ctx.Err() == nil {
+			c.reportFailure(id, r.from, failure)
 		}
 	}
 	var missing []Part

@@ -112,9 +112,10 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		if answer.err == nil && r.fill() {
 			return nil
 		}
-		err, count = cmp.Or(answer.err, store.ErrDamaged), asked+max(r.needed-r.answers()-len(waiting), 1)
+		failure := cmp.Or(answer.err, store.ErrDamaged)
+		err, count = telling(err, failure), asked+max(r.needed-r.answers()-len(waiting), 1)
 		if ctx.Err() == nil && (answer.err != nil || !r.sound(from)) {
-			c.reportFailure(r.slabID, answer.from, err)
+			c.reportFailure(r.slabID, answer.from, failure)
 		}
 	}
 	return fmt.Errorf("fewer than %d of its %d fragments are sound and within reach: %w", r.needed, len(r.copies), cmp.Or(err, ctx.Err()))

@@ -34,7 +34,7 @@ func (e *Engine) Assemble(ctx context.Context, id ID, shape Shape, supply Supply
 }
 
 func (e *Engine) fill(file disk.File, id ID, shape Shape, supply Supply) error {
-	err := shape.walk(id.Slab, func(block Span) (int, error) {
+	err := shape.Walk(id.Slab, func(block Span) (int, error) {
 		if err := e.hasRoom(SpaceNormal); err != nil {
 			return 0, err
 		}

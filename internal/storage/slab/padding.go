@@ -28,7 +28,8 @@ const (
 	mostZeroBytes          = 256 << 10
 	leastAppendsPerPadding = 8
 
-	// mostDamageBytes is how far behind the last sound frame another is looked for.
+	// mostDamageBytes is how far behind the last sound frame another is looked for at the start.
+	// Frames that lie further on can still be read.
 	mostDamageBytes = 1 << 20
 )
 

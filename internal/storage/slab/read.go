@@ -7,10 +7,11 @@ import (
 	"io"
 
 	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/entry"
 )
 
 // Read fills dst, which is as long as the spans together, with their bytes.
-// It verifies nothing, and does not wait for an append in progress.
+// Its caller verifies them. It does not wait for an append in progress.
 func (e *Engine) Read(ctx context.Context, id ID, spans []Span, dst []byte) error {
 	return e.withFile(ctx, id, func(file disk.File) error {
 		held, _ := e.index.find(id)
@@ -19,11 +20,16 @@ func (e *Engine) Read(ctx context.Context, id ID, spans []Span, dst []byte) erro
 			for spans = spans[1:]; len(spans) > 0 && spans[0].Offset == run.End(); spans = spans[1:] {
 				run.Length += spans[0].Length
 			}
-			if run.Length > 0 && held.framesEnd(run.End()) < run.End() {
+			beyond := run.Length > 0 && held.framesEnd(run.End()) < run.End()
+			if beyond && held.length != entry.Interrupted {
 				return ErrMissing
 			}
 			if err := readFully(file, dst[:run.Length], run.Offset); err != nil {
 				return err
+			}
+			// After a restart, what was taken for padding may be frames behind long damage.
+			if beyond && run.Offset+int64(len(SoundPrefix(id.Salt(), run.Offset, dst[:run.Length]))) <= max(run.Offset, held.storedBytes) {
+				return ErrMissing
 			}
 			dst = dst[run.Length:]
 		}
@@ -38,7 +44,7 @@ func (e *Engine) Verify(ctx context.Context, id ID, shape Shape, pace func(bytes
 		return err
 	}
 	var buffer []byte
-	return shape.walk(id.Slab, func(block Span) (int, error) {
+	return shape.Walk(id.Slab, func(block Span) (int, error) {
 		if err := pace(block.Length); err != nil {
 			return 0, err
 		}

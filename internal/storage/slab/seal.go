@@ -4,15 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/entry"
 )
 
 // Seal ends a copy's appends, cuts it to its shape, frees its gaps and syncs
-// it. A copy that lacks frames is ErrMissing, and takes no more appends either.
+// it. A copy that lacks frames is ErrMissing or ErrDamaged, and takes no more appends either.
 // Sealing again, with the same gaps or more, is harmless.
 func (e *Engine) Seal(ctx context.Context, id ID, shape Shape) error {
 	return e.handles.inTurn(ctx, id, func(h *handle) error {
 		e.index.close(id)
 		if err := e.covers(id, shape); err != nil {
+			return err
+		}
+		if err := e.checkInterrupted(h, shape); err != nil {
 			return err
 		}
 		if err := e.unpad(h); err != nil {
@@ -46,4 +52,23 @@ func (e *Engine) covers(id ID, shape Shape) error {
 		return ErrMissing
 	}
 	return err
+}
+
+// checkInterrupted verifies a copy that was open when its store stopped. Its length proves
+// nothing: a snapshot from the middle of an append may have a frame without the one before it.
+func (e *Engine) checkInterrupted(h *handle, shape Shape) error {
+	if held, _ := e.index.find(h.id); held.length != entry.Interrupted {
+		return nil
+	}
+	if err := h.open(e.dir.Open); err != nil {
+		return err
+	}
+	var buffer []byte
+	return shape.Walk(h.id.Slab, func(block Span) (int, error) {
+		buffer = slices.Grow(buffer[:0], int(block.Length))[:block.Length]
+		if err := readFully(h.file, buffer, block.Offset); err != nil {
+			return 0, err
+		}
+		return len(SoundPrefix(h.id.Salt(), block.Offset, buffer)), nil
+	})
 }

@@ -62,9 +62,9 @@ func (s Shape) neededBytes() int64 {
 	return s.frames[len(s.frames)-1].End()
 }
 
-// walk offers step the next block of frames, which may end inside one, until
+// Walk offers step the next block of frames, which may end inside one, until
 // none is left. Step returns how many bytes of whole frames it has dealt with.
-func (s Shape) walk(slabID uint64, step func(block Span) (int, error)) error {
+func (s Shape) Walk(slabID uint64, step func(block Span) (int, error)) error {
 	const blockBytes = 32 * fullFrameBytes
 	for _, span := range s.frames {
 		for offset := span.Offset; offset < span.End(); {

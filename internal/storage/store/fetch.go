@@ -28,14 +28,14 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 	from := sources{slabID: id.Slab, all: request.Sources, current: int(s.rt.Random() % uint64(len(request.Sources)))}
 	gather := from.gather
 	if request.Code.Striped() {
-		rebuilder, err := s.newRebuilder(id, request)
+		rebuilder, err := newRebuilder(s.rt, s.coder, id, request)
 		if err != nil {
 			return err
 		}
 		gather = rebuilder.gather
 	}
 	return s.engine.Assemble(ctx, id, shape, func(block slab.Span) ([]byte, error) {
-		frames, err := s.supply(ctx, id.Slab, block, gather)
+		frames, err := frameReader{s.rt, s.peers}.supply(ctx, id.Slab, block, gather)
 		if err != nil {
 			return nil, err
 		}

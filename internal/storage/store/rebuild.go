@@ -13,7 +13,8 @@ import (
 // rebuilder makes one copy of a striped slab out of the others, frame by frame,
 // so that copies which are damaged in different places still cover for each other.
 type rebuilder struct {
-	server   *Server
+	rt       task.Runtime
+	coder    *slab.ErasureCoder
 	id       slab.ID
 	code     entry.Code
 	fragment int
@@ -21,8 +22,8 @@ type rebuilder struct {
 	sources []*Source
 }
 
-func (s *Server) newRebuilder(id slab.ID, request *FetchRequest) (*rebuilder, error) {
-	r := &rebuilder{server: s, id: id, code: request.Code, fragment: entry.FragmentOf(id.Copy)}
+func newRebuilder(rt task.Runtime, coder *slab.ErasureCoder, id slab.ID, request *FetchRequest) (*rebuilder, error) {
+	r := &rebuilder{rt: rt, coder: coder, id: id, code: request.Code, fragment: entry.FragmentOf(id.Copy)}
 	belongs := func(fragment int) bool { return r.code.Known() && fragment >= 0 && fragment < r.code.Width() }
 	if !belongs(r.fragment) {
 		return nil, fmt.Errorf("copy %x is no fragment of %v", id.Copy, r.code)
@@ -43,7 +44,7 @@ func (s *Server) newRebuilder(id slab.ID, request *FetchRequest) (*rebuilder, er
 // gather reads from as few sources as yield a frame. It calls the frames damaged
 // only if every source has answered.
 func (r *rebuilder) gather(ctx context.Context, block slab.Span, read readFrom) ([]byte, error) {
-	stripe, blocks := r.server.coder.Stripe(r.code, r.id.Slab), make([][]byte, r.code.Width())
+	stripe, blocks := r.coder.Stripe(r.code, r.id.Slab), make([][]byte, r.code.Width())
 	var useful, useless []*Source
 	unread, verdict := r.sources, ErrDamaged
 	defer func() { r.sources = append(append(useful, unread...), useless...) }()
@@ -53,7 +54,7 @@ func (r *rebuilder) gather(ctx context.Context, block slab.Span, read readFrom) 
 			count = 1
 		}
 		answers, errs := make([][]byte, count), make([]error, count)
-		task.Each(r.server.rt, count, count, func(i int) { answers[i], errs[i] = read(unread[i]) })
+		task.Each(r.rt, count, count, func(i int) { answers[i], errs[i] = read(unread[i]) })
 		for i, source := range unread[:count] {
 			if fragment := entry.FragmentOf(source.Copy); stripe.Payload(fragment, block.Offset, answers[i]) != nil {
 				blocks[fragment], useful = answers[i], append(useful, source)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/storage/slab"
 )
 
@@ -17,15 +18,21 @@ type readFrom func(*Source) ([]byte, error)
 // gatherer turns what the sources have into the new copy's sound frames, at least one.
 type gatherer func(ctx context.Context, block slab.Span, read readFrom) ([]byte, error)
 
+// frameReader gets sound frames out of other stores' copies.
+type frameReader struct {
+	rt    task.Runtime
+	peers Client
+}
+
 // supply returns the frames with which a block of a new copy begins.
-func (s *Server) supply(ctx context.Context, slabID uint64, block slab.Span, gather gatherer) ([]byte, error) {
-	frames, err := gather(ctx, block, func(source *Source) ([]byte, error) { return s.readSource(ctx, slabID, source, block) })
+func (r frameReader) supply(ctx context.Context, slabID uint64, block slab.Span, gather gatherer) ([]byte, error) {
+	frames, err := gather(ctx, block, func(source *Source) ([]byte, error) { return r.readSource(ctx, slabID, source, block) })
 	if err == nil || ctx.Err() != nil {
 		return frames, err
 	}
 	// A source that is too short for the block, or cannot read all of it, may
 	// still have the one frame that the others lack.
-	return gather(ctx, block, func(source *Source) ([]byte, error) { return s.readFirstFrame(ctx, slabID, source, block) })
+	return gather(ctx, block, func(source *Source) ([]byte, error) { return r.readFirstFrame(ctx, slabID, source, block) })
 }
 
 // unanswered does not wrap its cause: a source's failed disk must not pass for this store's.
@@ -33,18 +40,18 @@ func unanswered(cause error) error {
 	return errors.New("no source at hand has a frame: " + cause.Error())
 }
 
-func (s *Server) readFirstFrame(ctx context.Context, slabID uint64, source *Source, block slab.Span) ([]byte, error) {
-	header, err := s.readSource(ctx, slabID, source, slab.Span{Offset: block.Offset, Length: slab.FrameHeaderBytes})
+func (r frameReader) readFirstFrame(ctx context.Context, slabID uint64, source *Source, block slab.Span) ([]byte, error) {
+	header, err := r.readSource(ctx, slabID, source, slab.Span{Offset: block.Offset, Length: slab.FrameHeaderBytes})
 	if err != nil {
 		return nil, err
 	}
-	return s.readSource(ctx, slabID, source, slab.Span{Offset: block.Offset, Length: min(slab.FrameLength(header), block.Length)})
+	return r.readSource(ctx, slabID, source, slab.Span{Offset: block.Offset, Length: min(slab.FrameLength(header), block.Length)})
 }
 
-func (s *Server) readSource(ctx context.Context, slabID uint64, source *Source, span slab.Span) ([]byte, error) {
-	ctx, cancel := s.rt.WithTimeout(ctx, sourceTimeout)
+func (r frameReader) readSource(ctx context.Context, slabID uint64, source *Source, span slab.Span) ([]byte, error) {
+	ctx, cancel := r.rt.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
-	return s.peers.Read(ctx, source.GetAddress(), &ReadRequest{
+	return r.peers.Read(ctx, source.GetAddress(), &ReadRequest{
 		Id:      &CopyID{Slab: slabID, Copy: source.GetCopy()},
 		Offsets: []int64{span.Offset}, Lengths: []int64{span.Length},
 	})

@@ -1,0 +1,15 @@
+# Damage in different places added up within one read
+
+**How it showed.** Three stores each had one damaged place in an extent, each in another frame. A read failed, and in a
+full cluster, where repair cannot run, it failed for good.
+
+**Cause.** A request needed one copy that was sound for a whole part, and one unreadable sector failed a request at
+every offset.
+
+**Fix.** A request that has met damage is repeated frame by frame. So is one that finds copies missing or short twice. A
+store's answer now counts for more than another's silence in that decision. A whole chunk that was read in pieces is
+still checked against its committed checksum.
+
+**Tests.** `TestDamageInDifferentPlacesDoesNotAddUp` in `maintenance/repair`.
+
+**Cost.** A read that is bound to fail makes more, and smaller, requests during its 20 seconds.

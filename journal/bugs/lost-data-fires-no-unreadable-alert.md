@@ -1,0 +1,18 @@
+# QuarrySlabsUnreadable stayed silent when every copy of a slab was damaged
+
+**How it showed.** All three copies were damaged at one offset and reads failed, but `quarry_repair_unreadable_slabs`
+stayed 0.
+
+**Cause.** The number came from the scan alone, which compares sizes.
+
+**Fix.** A suspect counts as unreadable, in the metric and the status, if too few of its copies verify and it could not
+be repaired.
+
+**Tests.** `TestASlabThatNobodyCanReadCountsAsUnreadable` in `test/monitoring`;
+`TestALostFrameOfOneFileKeepsNoOtherInItsSlab` in `maintenance/repair`.
+
+**Cost.** In a full cluster, a slab whose copies are all damaged counts even if they cover for each other, because only
+a repair would find that out. fsck tells the two apart.
+
+**What remains.** Slabs whose records are gone, which takes metadata that has forgotten writes, are named by the status
+and fsck, but by no metric.
