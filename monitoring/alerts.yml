@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: Slabs lack a good copy, and none is being mended. Add stores, or free space on them.
 
+      - alert: QuarrySlabsBoundToARack
+        expr: sum(quarry_repair_rack_bound_slabs) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Some slabs would be lost with one rack. If their number does not fall, add stores or free space in the smaller racks.
+
       - alert: QuarryDiskFailed
         expr: quarry_store_failed == 1
         labels: {severity: critical}

@@ -109,6 +109,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'quarry_repair_rack_bound_slabs{shard="1"}', values: 0x9 1x70}
+    alert_rule_test:
+      - {alertname: QuarrySlabsBoundToARack, eval_time: 60m}
+      - alertname: QuarrySlabsBoundToARack
+        eval_time: 71m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Some slabs would be lost with one rack. If their number does not fall, add stores or free space in the smaller racks.
+
+  - interval: 1m
+    input_series:
       - {series: 'quarry_store_failed{instance="a"}', values: 0x9 1x20}
     alert_rule_test:
       - {alertname: QuarryDiskFailed, eval_time: 9m}

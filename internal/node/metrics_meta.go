@@ -86,6 +86,7 @@ func (m metaMetrics) shards() prometheus.Collector {
 		metrics.Number("quarry_repack_written_bytes_total", "Bytes that those swaps rewrote.", ledShard.GetRepackedBytes),
 		metrics.Number("quarry_repair_endangered_slabs", "Slabs that lack a good copy, as of the last survey.", func(s ledShard) int64 { return s.UnderReplicated }),
 		metrics.Number("quarry_repair_unreadable_slabs", "Slabs that cannot be read, as of the last survey.", func(s ledShard) int64 { return s.Unreadable }),
+		metrics.Number("quarry_repair_rack_bound_slabs", "Slabs that would be lost with one rack, though there are three or more.", func(s ledShard) int64 { return s.RackBound }),
 	}}
 }
 

@@ -347,9 +347,11 @@ type GroupReport struct {
 	// The replica has been waiting for its disk for several seconds.
 	Stalled bool `protobuf:"varint,45,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Set by the leader: the members for which the log grows too quickly to catch up from a snapshot.
-	Outrun        []uint64 `protobuf:"varint,46,rep,packed,name=outrun,proto3" json:"outrun,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outrun []uint64 `protobuf:"varint,46,rep,packed,name=outrun,proto3" json:"outrun,omitempty"`
+	// Set by the leader: the slabs that would be lost with one rack, though there are three or more.
+	RackBoundSlabs int64 `protobuf:"varint,60,opt,name=rack_bound_slabs,json=rackBoundSlabs,proto3" json:"rack_bound_slabs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -522,6 +524,13 @@ func (x *GroupReport) GetOutrun() []uint64 {
 	return nil
 }
 
+func (x *GroupReport) GetRackBoundSlabs() int64 {
+	if x != nil {
+		return x.RackBoundSlabs
+	}
+	return 0
+}
+
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -613,7 +622,7 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xc2\x05\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xec\x05\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -637,7 +646,8 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\afounded\x18\" \x01(\bR\afounded\x12 \n" +
 	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12\x18\n" +
 	"\astalled\x18- \x01(\bR\astalled\x12\x16\n" +
-	"\x06outrun\x18. \x03(\x04R\x06outrun\"X\n" +
+	"\x06outrun\x18. \x03(\x04R\x06outrun\x12(\n" +
+	"\x10rack_bound_slabs\x18< \x01(\x03R\x0erackBoundSlabs\"X\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

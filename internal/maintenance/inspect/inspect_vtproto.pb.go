@@ -153,6 +153,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.Founded = m.Founded
 	r.Unconfirmed = m.Unconfirmed
 	r.Stalled = m.Stalled
+	r.RackBoundSlabs = m.RackBoundSlabs
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -469,6 +470,9 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RackBoundSlabs != that.RackBoundSlabs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -835,6 +839,13 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RackBoundSlabs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RackBoundSlabs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Outrun) > 0 {
 		var pksize2 int
@@ -1288,6 +1299,9 @@ func (m *GroupReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.RackBoundSlabs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RackBoundSlabs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2722,6 +2736,25 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Outrun", wireType)
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RackBoundSlabs", wireType)
+			}
+			m.RackBoundSlabs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RackBoundSlabs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -4291,6 +4324,25 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Outrun", wireType)
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RackBoundSlabs", wireType)
+			}
+			m.RackBoundSlabs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RackBoundSlabs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

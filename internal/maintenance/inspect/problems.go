@@ -116,7 +116,7 @@ func (o observation) clockProblems() []Problem {
 }
 
 func (o observation) slabProblems() (problems []Problem) {
-	var underReplicated, unreadable, unsurveyed int64
+	var underReplicated, unreadable, rackBound, unsurveyed int64
 	epoch, current := o.roster.StoresEpoch(), map[uint32]*GroupReport{}
 	for _, report := range o.reports {
 		for _, group := range report.GetGroups() {
@@ -131,6 +131,7 @@ func (o observation) slabProblems() (problems []Problem) {
 			scan = current[group] // The last leader's.
 		}
 		underReplicated, unreadable = underReplicated+scan.UnderReplicatedSlabs, unreadable+scan.UnreadableSlabs
+		rackBound += scan.RackBoundSlabs
 		if group != roster.RootGroup && scan.ScannedEpoch != epoch {
 			unsurveyed++
 		}
@@ -153,6 +154,11 @@ func (o observation) slabProblems() (problems []Problem) {
 	if underReplicated > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", underReplicated),
 			"They are being copied, the most endangered first; those of a store that is down, after a minute.", "Keep at least three stores up, with free space; for stripes, as many as they are wide."})
+	}
+	if rackBound > 0 {
+		problems = append(problems, Problem{fmt.Sprintf("%d slabs would be lost with one rack, as they date from a time of fewer racks.", rackBound),
+			"Their copies are being moved apart. Stripes that are too wide for the racks are repacked, unless a store is low on disk.",
+			"If this lasts, resume repacking, or add stores or free space, above all in the smaller racks."})
 	}
 	if unsurveyed > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d shards have not checked their slabs since a store or a leader changed.", unsurveyed),

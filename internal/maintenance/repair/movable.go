@@ -51,6 +51,9 @@ func (s *scan) rackScan(ctx context.Context, after uint64) error {
 	pages := 0
 	return s.EachPageAfter(ctx, s.shard, after, func(slabs []*catalog.Slab) error {
 		s.considerWhole(slabs)
+		bound := rackBound(s.plan.roster, slabs)
+		s.rackBound += int64(len(bound))
+		_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byRacks(bound)) // The next round tries again.
 		if pages++; pages < rackScanPages || len(slabs) == 0 {
 			return nil
 		}

@@ -29,6 +29,8 @@ type movePlan struct {
 	round  placement.Round
 	racks  int
 
+	badTargets *badTargets
+
 	moves  []move
 	moving map[uint64]bool
 	// No store gives more than a share of the moves, or the first would fill the plan alone.
@@ -58,6 +60,7 @@ func (r *Repairer) beginPlan(ctx context.Context, shard uint32) (*movePlan, erro
 		round = placement.NewRound(current.Rebalance)
 	}
 	p := newMovePlan(current, r.picker, round)
+	p.badTargets = r.badTargets
 	if !slices.ContainsFunc(current.WithRole(config.Store), (*roster.Node).Draining) {
 		return p, nil
 	}
@@ -142,8 +145,10 @@ func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
 
 // target returns a willing store whose rack has at most so many of the other copies, or "".
 func (p *movePlan) target(slab *catalog.Slab, held *catalog.Copy, willing func(string) bool, mostBeside int) string {
-	return p.picker.PickWilling(slab.Code, keptBeside(slab, held), func(store string) bool {
-		return store != held.Store && willing(store) && p.inRackOf(store, slab, held) <= mostBeside
+	return p.badTargets.choose(slab.Length, func(hopeful func(string) bool) string {
+		return p.picker.PickWilling(slab.Code, keptBeside(slab, held), func(store string) bool {
+			return store != held.Store && willing(store) && p.inRackOf(store, slab, held) <= mostBeside && hopeful(store)
+		})
 	})
 }
 

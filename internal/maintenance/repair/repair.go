@@ -34,7 +34,9 @@ type Health struct {
 	Epoch uint64
 	// UnderReplicated slabs lack a good copy, and unreadable ones have no sound one within reach.
 	UnderReplicated, Unreadable int64
-	Remainders                  []Remainder
+	// RackBound slabs would be lost with one rack, though there are three or more.
+	RackBound  int64
+	Remainders []Remainder
 	// RebalancedRound is the last round of rebalancing of which the shard has done its part.
 	RebalancedRound uint64
 }
@@ -42,10 +44,11 @@ type Health struct {
 // Repairer looks after the slabs of the shards that a meta node leads.
 type Repairer struct {
 	inventory.Checker
-	logger   *slog.Logger
-	local    meta.Local
-	picker   *placement.Picker
-	repaired atomic.Int64
+	logger     *slog.Logger
+	local      meta.Local
+	picker     *placement.Picker
+	badTargets *badTargets
+	repaired   atomic.Int64
 
 	mu       sync.Mutex
 	health   map[uint32]Health
@@ -58,7 +61,7 @@ type Repairer struct {
 // New returns a Repairer.
 func New(checker inventory.Checker, local meta.Local, logger *slog.Logger) *Repairer {
 	return &Repairer{
-		Checker: checker, logger: logger, local: local,
+		Checker: checker, logger: logger, local: local, badTargets: &badTargets{rt: checker.Runtime, byStore: map[string]failures{}},
 		picker: placement.NewPicker(checker.Runtime, checker.Meta.Roster), health: map[uint32]Health{}, silent: map[string]silence{},
 	}
 }

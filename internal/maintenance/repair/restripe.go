@@ -93,6 +93,17 @@ func (r *restripePlan) byLoss(slabs []checkedSlab) (commands []*catalog.Command)
 	return commands
 }
 
+// byRacks takes slabs that would be lost with one rack. A stripe from the time when there was
+// only one may be too wide for the other racks, and then no move of fragments can save it.
+func (r *restripePlan) byRacks(slabs []*catalog.Slab) (commands []*catalog.Command) {
+	for _, slab := range slabs {
+		if r.shortLeft > 0 && slab.Code > r.afterLosses {
+			commands, r.shortLeft = append(commands, restripe(slab)), r.shortLeft-1
+		}
+	}
+	return commands
+}
+
 func restripe(slab *catalog.Slab) *catalog.Command {
 	return &catalog.Command{Kind: &catalog.Command_EvacuateSlab{EvacuateSlab: slab.Id}}
 }

@@ -22,6 +22,7 @@ type scan struct {
 	shardSilent bool
 
 	underReplicated, unreadable int64
+	rackBound                   int64
 	waiting                     waitingList
 	plan                        *movePlan
 }

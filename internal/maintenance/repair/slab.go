@@ -81,7 +81,10 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 	if slab == nil {
 		return nil, err
 	}
-	if err := r.fetch(ctx, slab); err != nil {
+	if err = r.fetch(ctx, slab); !lacksFrames(err) {
+		r.badTargets.note(target, slab.Length, err)
+	}
+	if err != nil {
 		if !lacksFrames(err) {
 			r.picker.Avoid(target)
 		}
@@ -99,10 +102,13 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 
 // target prefers the old copy's own store, which keeps the copy set as it was.
 func (r *Repairer) target(slab *catalog.Slab, old *catalog.Copy) string {
-	if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).TakesCopies() && r.inStanding(old.Store) {
-		return old.Store
-	}
-	return r.picker.PickWilling(slab.Code, keptBeside(slab, old), r.inStanding)
+	return r.badTargets.choose(slab.Length, func(hopeful func(string) bool) string {
+		willing := func(store string) bool { return r.inStanding(store) && hopeful(store) }
+		if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).TakesCopies() && willing(old.Store) {
+			return old.Store
+		}
+		return r.picker.PickWilling(slab.Code, keptBeside(slab, old), willing)
+	})
 }
 
 // change returns a slab's record after a command, or nil if the slab is gone.

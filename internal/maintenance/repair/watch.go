@@ -33,12 +33,13 @@ type watch struct {
 	waiting     waitingList
 	repairedAny bool
 	moves       mover
+	rackCounts  rackCounts
 }
 
 func (r *Repairer) watchShards(ctx context.Context) {
 	watches := make([]watch, r.Meta.Shards())
 	for i := range watches {
-		watches[i] = watch{Repairer: r, shard: uint32(i + 1)}
+		watches[i] = watch{Repairer: r, shard: uint32(i + 1), rackCounts: rackCounts{}}
 	}
 	task.Poll(ctx, r.Runtime, checkPause, len(watches), func(i int) func() {
 		if !watches[i].due() {
@@ -55,6 +56,7 @@ func (w *watch) due() bool {
 		w.nextScan, w.waiting, w.moves.plan, w.suspects = 0, nil, nil, suspectQueue{}
 		if now-w.lastLed > handover {
 			w.setHealth(w.shard, Health{})
+			clear(w.rackCounts)
 		}
 		return false
 	}
@@ -97,6 +99,7 @@ func (w *watch) scanAnew(ctx context.Context, now topology) error {
 	}
 	w.setHealth(w.shard, Health{
 		Epoch: now.epoch, UnderReplicated: max(found.underReplicated, w.suspects.unrepaired()), Unreadable: max(found.unreadable, w.suspects.unreadable()),
+		RackBound:  w.rackCounts.record(w.moves.rackScannedTo, found.plan.rackScannedTo, found.rackBound),
 		Remainders: found.plan.remainders, RebalancedRound: w.Health(w.shard).RebalancedRound,
 	})
 	now.round = found.plan.roster.Rebalance.GetRound()
