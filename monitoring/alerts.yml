@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: Some slabs cannot be read. Bring back the stores that are down, with their disks. If none is, run quarry fsck.
 
+      - alert: QuarrySlabsLost
+        expr: max(quarry_node_lost_slabs) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Some slabs are gone, though files need them. Run quarry fsck.
+
       - alert: QuarryRepairStuck
         expr: sum(quarry_repair_endangered_slabs) > 0 and sum(rate(quarry_repair_mended_slabs_total[5m])) == 0
         for: 10m

@@ -96,6 +96,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'quarry_node_lost_slabs{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: QuarrySlabsLost, eval_time: 10m}
+      - alertname: QuarrySlabsLost
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Some slabs are gone, though files need them. Run quarry fsck.
+
+  - interval: 1m
+    input_series:
       - {series: 'quarry_repair_endangered_slabs{shard="1"}', values: 40x50}
       - {series: 'quarry_repair_mended_slabs_total', values: 0+1x20 20x30}
     alert_rule_test:

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 )
 
@@ -20,6 +23,21 @@ func (n *Node) measureProcess(registry prometheus.Registerer) {
 	registry.MustRegister(counts("quarry_node_info", "Who this node is.", []string{"node", "role", "rack"},
 		func(yield func(int64, ...string)) { yield(1, n.Config.Name, string(n.Config.Role), n.Config.Rack) }))
 	n.reporters = append(n.reporters, reportProcess)
+	if n.gone != nil {
+		registry.MustRegister(n.measureLostSlabs())
+	}
+}
+
+// measureLostSlabs counts in the background, because a scrape needs no token and must not cost the shards anything.
+func (n *Node) measureLostSlabs() prometheus.Collector {
+	const pause = 15 * time.Second
+	var lost atomic.Int64
+	inspector := inspect.Inspector{Checker: n.checker(), Unused: &inspect.UnusedSlabs{}}
+	n.always(func(ctx context.Context) {
+		task.Every(ctx, n.Runtime, pause, func() { lost.Store(int64(inspector.CountLost(ctx, n.gone()))) })
+	})
+	return counts("quarry_node_lost_slabs", "Slabs that this node has found deleted, though files need them.", nil,
+		func(yield func(int64, ...string)) { yield(lost.Load()) })
 }
 
 // counts is a table of one column.

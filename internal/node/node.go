@@ -55,6 +55,8 @@ type Node struct {
 	timeline func(shard uint32) uint64
 	// collectors are a role's metrics, which only a real process registers.
 	collectors []prometheus.Collector
+	// gone returns the last few slabs that a gateway or a repacker wanted, and found deleted.
+	gone func() []uint64
 	// limits visit, by name, the limits that a real process shows.
 	limits []func(visit func(name string, limit *flow.Limit))
 }

@@ -19,6 +19,7 @@ func newWriter(w World) (*Node, *lease.Session, *chunks.Client) {
 	session := lease.NewSession(w.Runtime, n.Meta, w.Config.ID)
 	n.always(session.Run)
 	data := chunks.NewClient(w.Runtime, n.Meta, session, n.stores(), w.Logger)
+	n.gone = data.Gone
 	n.reporters = append(n.reporters, func(report *inspect.Report) { report.GoneSlabs = data.Gone() })
 	return n, session, data
 }

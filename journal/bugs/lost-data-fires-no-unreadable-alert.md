@@ -8,11 +8,11 @@ stayed 0.
 **Fix.** A suspect counts as unreadable, in the metric and the status, if too few of its copies verify and it could not
 be repaired.
 
+Slabs whose records are gone, which the status names, had no metric at all. They now have `quarry_node_lost_slabs`, and
+the alert `QuarrySlabsLost`.
+
 **Tests.** `TestASlabThatNobodyCanReadCountsAsUnreadable` in `test/monitoring`;
 `TestALostFrameOfOneFileKeepsNoOtherInItsSlab` in `maintenance/repair`.
 
 **Cost.** In a full cluster, a slab whose copies are all damaged counts even if they cover for each other, because only
 a repair would find that out. fsck tells the two apart.
-
-**What remains.** Slabs whose records are gone, which takes metadata that has forgotten writes, are named by the status
-and fsck, but by no metric.

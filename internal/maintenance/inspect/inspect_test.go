@@ -109,6 +109,7 @@ func TestStatusTellsOfALostSlabOnceAnyoneHasMissedIt(t *testing.T) {
 				c.Until("the deletion", time.Minute, func() bool { return status(c).StoredBytes < fileBytes })
 				miss(c)
 				c.Check(says(status(c), "1 slabs are gone"), "%+v", status(c))
+				c.Check(c.Inspector.CountLost(context.Background(), []uint64{release.Slab, release.Slab + 1}) == 1, "the metric would not count it")
 
 				_, err = c.Files.Change(context.Background(), &files.Request{Verb: catalog.Verb_VERB_DELETE, Name: name})
 				c.Must(err)

@@ -66,6 +66,14 @@ func (in Inspector) countLost(ctx context.Context, reports []*Report) int {
 	}))
 }
 
+// CountLost counts the lost slabs among those that one node has found gone.
+func (in Inspector) CountLost(ctx context.Context, gone []uint64) int {
+	if len(gone) == 0 {
+		return 0
+	}
+	return in.countLost(ctx, []*Report{{GoneSlabs: gone}})
+}
+
 // stillNeeded returns the slabs in which some shard has live bytes. With an error it
 // returns those of the shards that answered.
 func (in Inspector) stillNeeded(ctx context.Context, ids []uint64) ([]uint64, error) {
