@@ -10,6 +10,7 @@ type Arrival struct {
 	// At is when they had reached this machine, and Waited how long they then lay unread.
 	At     time.Time
 	Waited time.Duration
+	Bytes  int
 	// After is when the socket was last found empty, or zero.
 	After time.Time
 	// PeerLeft says that the peer had closed its side while they waited.
@@ -35,12 +36,20 @@ func (c *Conn) NoteArrivals(note func(Arrival)) {
 			return false
 		}
 		if c.read.count > 0 {
-			next.Waited = time.Since(next.At)
+			next.Waited, next.Bytes = time.Since(next.At), c.read.count
 			last = next
 			note(next)
 		}
 		return true
 	}
+}
+
+// Connected returns when an accepted connection was made, at the earliest. It must precede all writes.
+func (c *Conn) Connected() time.Time {
+	now := time.Now()
+	var waited time.Duration
+	_ = c.raw.Control(func(descriptor uintptr) { waited = sinceSent(descriptor) }) // Nothing is read of a closed one.
+	return now.Add(-waited - ArrivalError)
 }
 
 // PeerLeft reports whether the peer has closed its side, or the connection is broken.

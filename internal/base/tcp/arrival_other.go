@@ -11,6 +11,8 @@ import (
 // unread cannot tell on this system, so bytes count as arriving when they are read.
 func unread(uintptr) (waited time.Duration, left bool) { return 0, false }
 
+func sinceSent(uintptr) time.Duration { return 0 }
+
 func peerLeft(descriptor uintptr) bool {
 	count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
 	return count <= 0 && !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR)

@@ -38,6 +38,8 @@ type Request struct {
 	Verify func() (*entry.Attributes, error)
 	// Attributes are those of a request without a body.
 	Attributes *entry.Attributes
+	// Prepare, if set, finds them instead. It may take as long as a body.
+	Prepare func() (*entry.Attributes, error)
 	// Fields are for a put, or an append that creates a file, if it comes without attributes.
 	Fields []*entry.Field
 	// Decoded says that the Body comes from Decode, and so cannot go into an encoded file.
@@ -67,7 +69,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 	w.key, w.term = s.hashKey(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
 	defer w.body.release()
 	var receipt *catalog.Receipt
-	if request.Body != nil {
+	if request.Body != nil || request.Prepare != nil {
 		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
 			return nil, err
 		}
@@ -94,13 +96,17 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 	return info, w.explain(err)
 }
 
-// receiveInTime takes in a write's body, and returns the receipt of an earlier attempt if it has met one.
-func (s *Service) receiveInTime(ctx context.Context, w *write) (receipt *catalog.Receipt, _ error) {
+// receiveInTime takes in a write's body or prepares it, and returns the receipt of an earlier attempt if it has met one.
+func (s *Service) receiveInTime(ctx context.Context, w *write) (receipt *catalog.Receipt, err error) {
 	renewing := s.beginRenewal(w)
 	defer func() {
 		w.term, receipt = renewing.end()
 		w.term.BodyEnded()
 	}()
+	if w.request.Prepare != nil {
+		w.attributes, err = w.request.Prepare()
+		return nil, err
+	}
 	if r := w.request; r.Encoding != "" {
 		decoded, err := s.Decode(ctx, r.Encoding, r.Body)
 		if err != nil {

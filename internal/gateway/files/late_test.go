@@ -293,3 +293,24 @@ func TestABusyFileHoldsOffNoWaitingWriter(t *testing.T) {
 		})
 	})
 }
+
+// S3's copy of an object onto itself may have to read all of it, for a new checksum.
+func TestALongPreparationIsNotTooLate(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		putText(c, "default/name", "first")
+		set := func(takes time.Duration) *catalog.Info {
+			info, err := c.Files.Change(c.Awaited(), &files.Request{
+				Verb: catalog.Verb_VERB_SET_ATTRIBUTES, Name: "default/name", IdempotencyKey: "k",
+				Prepare: func() (*entry.Attributes, error) {
+					c.Sleep(takes)
+					return &entry.Attributes{Sums: []*entry.Field{{Name: "CRC32", Value: "sum"}}}, nil
+				},
+			})
+			c.Must(err)
+			return info
+		}
+		first, repeat := set(3*time.Minute), set(pastAllReceipts)
+		stored := c.Stat("default/name")
+		c.Check(repeat.Version == first.Version && stored.Version == first.Version && len(stored.Attributes.GetSums()) == 1, "%v, then %v", first, stored)
+	})
+}

@@ -15,6 +15,9 @@ const (
 	longWait = 250 * time.Millisecond
 	// staleAge is how long a request may have lain unread before its connection is ended after it.
 	staleAge = 10 * time.Minute
+	// heldBytes is more than the sockets on a request's way can hold. What comes that far
+	// behind a wait had not been sent by then.
+	heldBytes = 64 << 20
 )
 
 // age dates the current request of a connection. It is that request's sender.Sender.
@@ -22,6 +25,8 @@ type age struct {
 	socket *tcp.Conn
 	// secured is set under TLS.
 	secured bool
+	// connected is when the connection was made, at the earliest.
+	connected time.Time
 
 	mu sync.Mutex
 	// latest is the connection's last read.
@@ -31,6 +36,9 @@ type age struct {
 	began, floor time.Time
 	// heldUp is how long the gateway has kept the request's later bytes from being sent, by not reading.
 	heldUp time.Duration
+	// lapsing is the part of heldUp that is forgotten when count next reaches heldBytes.
+	lapsing time.Duration
+	count   int
 }
 
 func (a *age) note(read tcp.Arrival) {
@@ -38,6 +46,10 @@ func (a *age) note(read tcp.Arrival) {
 	defer a.mu.Unlock()
 	if a.latest.Waited >= longWait {
 		a.heldUp += min(a.latest.Waited, max(read.At.Sub(a.latest.At), 0))
+	}
+	if a.count += read.Bytes; a.count >= heldBytes {
+		a.heldUp -= a.lapsing
+		a.lapsing, a.count = a.heldUp, 0
 	}
 	a.latest = read
 }
@@ -50,18 +62,18 @@ func (a *age) hidden() bool { return a.secured && a.latest.PeerLeft }
 func (a *age) begin() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.began, a.heldUp = a.latest.At.Add(-tcp.ArrivalError), 0
+	a.began, a.heldUp, a.lapsing = a.latest.At.Add(-tcp.ArrivalError), 0, 0
 	if a.hidden() {
 		a.began = earlier(a.began, a.latest.After)
 	}
 	a.floor = later(a.floor, a.began)
 }
 
-// keepOrder dates a one-off upload so early that it supersedes none that must wait for it (order.go).
-func (a *age) keepOrder(accepted time.Time) {
+// keepOrder dates a one-off upload by its connection, so that it supersedes none that must wait for it (order.go).
+func (a *age) keepOrder() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.began = earlier(a.began, accepted).Add(-headWait)
+	a.began = earlier(a.began, a.connected).Add(-tcp.ArrivalError)
 }
 
 func (a *age) Ages() (first, last time.Duration) {

@@ -43,3 +43,18 @@ func TestARequestIsDatedByWhenItWasSent(t *testing.T) {
 		}
 	}
 }
+
+// The stores are slower than the sender for hours. Summed up, the waits would date the last byte before all
+// tombstones, and the upload would be dropped if its sender does not wait for the answer.
+func TestOnlyTheLatestWaitsDateTheEndOfALongBody(t *testing.T) {
+	const reads, readBytes = 10000, 8 << 20
+	now, a := time.Now(), &age{}
+	for i := range reads {
+		if a.note(tcp.Arrival{At: now.Add(time.Duration(i+1-reads) * time.Second), Waited: time.Second, Bytes: readBytes}); i == 0 {
+			a.begin()
+		}
+	}
+	if _, last := a.Ages(); last < 4*time.Second || last > time.Since(now)+time.Minute || a.stale() {
+		t.Errorf("its last byte is %v old, and stale is %v", last, a.stale())
+	}
+}

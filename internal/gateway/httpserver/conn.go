@@ -52,7 +52,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	dated := &age{socket: accepted}
+	dated := &age{socket: accepted, connected: accepted.Connected()}
 	accepted.NoteArrivals(dated.note)
 	// Should this fail, so does the first read.
 	_ = accepted.SetDeadline(time.Now().Add(l.check))

@@ -131,7 +131,7 @@ func (s *session) handle(r *http.Request) {
 	s.conn.beginRequest(r)
 	defer s.conn.endRequest()
 	if s.arrival.begin(r); s.arrival.place != nil {
-		s.conn.age.keepOrder(s.arrival.accepted)
+		s.conn.age.keepOrder()
 	}
 	defer s.watch.end()
 	if r.Method != http.MethodOptions || r.RequestURI != "*" { // That one asks for nothing but a 200.

@@ -43,15 +43,16 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ti
 		request.Conditions.Match = []string{from.info.ETag()}
 	}
 	summed := from.info.Attributes
-	if a != "" {
-		b := newBody(from, from.length, a)
-		if _, err := io.Copy(io.Discard, b); err != nil {
-			return err
+	if request.Attributes = attributes; a != "" {
+		request.Prepare = func() (*entry.Attributes, error) {
+			b := newBody(from, from.length, a)
+			if _, err := io.Copy(io.Discard, b); err != nil {
+				return nil, err
+			}
+			summed = b.attributes(nil)
+			return &entry.Attributes{Fields: cmp.Or(attributes, from.info.Attributes).GetFields(), Sums: summed.Sums}, nil
 		}
-		summed = b.attributes(nil)
-		attributes = &entry.Attributes{Fields: cmp.Or(attributes, from.info.Attributes).GetFields(), Sums: summed.Sums}
 	}
-	request.Attributes = attributes
 	info, err := x.Files.Change(x.ctx, request)
 	if errors.Is(err, files.ErrConditionFailed) {
 		return errChangedDuringCopy

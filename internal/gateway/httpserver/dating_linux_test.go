@@ -1,0 +1,32 @@
+package httpserver
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/tcp"
+)
+
+// Dated earlier, it would not supersede the version that ffmpeg has just left in a paused gateway. Dated
+// later, it would supersede the uploads of the connections behind it, which may have sent theirs sooner.
+func TestAOneOffUploadIsDatedByItsConnection(t *testing.T) {
+	before := time.Now()
+	l, client := listen(t)
+	after := time.Now()
+	time.Sleep(10 * tcp.ArrivalError) // In the backlog.
+	if _, err := io.WriteString(client, "PUT / HTTP/1.1\r\nHost: h\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"); err != nil {
+		t.Fatal(err)
+	}
+	dated := make(chan [2]time.Time, 1)
+	serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		asked := time.Now()
+		first, _ := sender.From(r.Context()).Ages()
+		dated <- [2]time.Time{asked.Add(-first), time.Now().Add(-first)}
+	}))
+	if began := <-dated; began[0].After(after) || began[1].Before(before.Add(-headWait*3/4)) {
+		t.Errorf("it is dated %v after its connection was made", began[0].Sub(after))
+	}
+}
