@@ -42,7 +42,7 @@ func (c *Client) AppendAll(ctx context.Context, appends []Append) []AppendResult
 	}
 	var gaveUp error
 	for next := 0; next < len(entries); {
-		count := fitting(entries[next:])
+		count := fitting(entries[next:], maxBatchBytes)
 		switch a, e := appends[next], entries[next]; {
 		case gaveUp != nil:
 			e.Err, count = fmt.Errorf("not sent, as the cluster is %w: %s", ErrUnavailable, gaveUp.Error()), 1
@@ -98,10 +98,10 @@ func (a Append) encode() []byte {
 }
 
 // fitting returns how many of the first entries can share a request.
-func fitting(entries []*batchEntry) int {
+func fitting(entries []*batchEntry, mostBytes int) int {
 	bytes := 0
 	for i, e := range entries {
-		if bytes += len(e.encoded); e.encoded == nil || i == maxBatchAppends || bytes > maxBatchBytes {
+		if bytes += len(e.encoded); e.encoded == nil || i == maxBatchAppends || bytes > mostBytes {
 			return i
 		}
 	}

@@ -11,6 +11,10 @@ import (
 	"time"
 )
 
+// A cluster refuses the appends of a batch that takes two minutes to arrive, as it could not tell them from
+// repeats. So over a slow link, requests are cut to what takes about slowBatch, but not below leastBatchBytes.
+const slowBatch, leastBatchBytes = 30 * time.Second, 32 << 10
+
 // sendBatch gives each entry its result. It repeats those that are undecided,
 // together and in order, and returns the error that it gave up on them with.
 func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp error) {
@@ -19,7 +23,8 @@ func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp e
 	for {
 		var undecided []*batchEntry
 		var failure error
-		for i, attempt := range c.attemptBatch(ctx, entries) {
+		count := max(fitting(entries, int(c.batchBytes.Load())), 1)
+		for i, attempt := range c.attemptBatch(ctx, entries[:count]) {
 			e := entries[i]
 			if attempt.err == nil && e.doubt.olderThan(keyLifetime, c.now()) {
 				attempt.err = errKeyTooOld // The program stood still, perhaps before this repeat had left.
@@ -31,15 +36,30 @@ func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp e
 			}
 			e.fail(attempt.err)
 		}
-		if entries = undecided; len(entries) == 0 {
+		if entries = append(undecided, entries[count:]...); len(entries) == 0 {
 			return gaveUp
 		}
-		if err := backoff.wait(ctx, failure); err != nil {
+		err := gaveUp
+		if failure != nil {
+			err = backoff.wait(ctx, failure)
+		} else {
+			backoff.firstFailure = time.Time{}
+		}
+		if err != nil {
 			for _, e := range entries {
 				e.fail(err)
 			}
 			return err
 		}
+	}
+}
+
+// paceBatches takes in how long a request of so many bytes took.
+func (c *Client) paceBatches(bytes int64, took time.Duration) {
+	if limit := c.batchBytes.Load(); took > slowBatch {
+		c.batchBytes.Store(max(bytes*int64(slowBatch)/int64(took), leastBatchBytes))
+	} else if took < slowBatch/2 && limit < maxBatchBytes {
+		c.batchBytes.Store(min(max(limit, 2*bytes), maxBatchBytes))
 	}
 }
 
@@ -63,12 +83,14 @@ func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outc
 		}
 	}
 	gateway, began := c.balancer.Pick(), time.Now()
+	body, sending := slices.Concat(encoded...), c.now()
 	whole := c.attempt(ctx, gateway, &request{
-		method: http.MethodPost, path: batchPath, token: c.cluster.Token, header: http.Header{}, body: bytesPayload(slices.Concat(encoded...)),
+		method: http.MethodPost, path: batchPath, token: c.cluster.Token, header: http.Header{}, body: bytesPayload(body),
 		doubt: oldest,
 	})
 	var results []batchResult
 	if whole.err == nil {
+		c.paceBatches(int64(len(body)), c.now().Sub(sending))
 		if results, whole.err = readResults(whole.response, len(entries)); whole.err != nil {
 			whole.transient, whole.inDoubt, whole.signal = true, true, silence
 		}

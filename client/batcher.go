@@ -80,7 +80,7 @@ func (b *Batcher) send() {
 func (b *Batcher) take() []*batchEntry {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	batch := slices.Clone(b.queue[:fitting(b.queue)])
+	batch := slices.Clone(b.queue[:fitting(b.queue, maxBatchBytes)])
 	if b.queue = slices.Delete(b.queue, 0, len(batch)); len(batch) == 0 {
 		b.senders--
 	}

@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/client/balance"
@@ -63,6 +64,8 @@ type Client struct {
 	retrySlots chan struct{}
 	// now tells how old an idempotency key is.
 	now func() time.Time
+	// batchBytes is how much of a batch goes into one request.
+	batchBytes atomic.Int64
 }
 
 // New returns a client. It does not contact the cluster.
@@ -86,6 +89,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 		}
 	}
 	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries), now: time.Now}
+	c.batchBytes.Store(maxBatchBytes)
 	for _, gateway := range cluster.Gateways {
 		parsed, err := url.Parse(gateway)
 		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
