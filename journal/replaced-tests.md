@@ -449,6 +449,9 @@ with a length, and every conversation with a length in one request and chunks in
 One row of `TestABodyWhoseEndIsInDoubtIsRefused` required 411 for every `POST` in HTTP/1.0 without a length, which [turned sound requests away](bugs/http10-chunked-put-empties-file.md).
 It now requires that the body cannot be read and that nothing behind it is served. `TestAPostInOldHTTPNeedsALengthOnlyForABody` requires the 411 of appends and batches.
 
+**That row is accepted** by someone who did not replace it. The test was at fault: a rename or a truncation has no body to lose. What the row guarded against, a body taken
+for an empty one and then served as a request, is still checked for a handler that reads and for one that does not. A `POST` in chunks still needs its 411.
+
 ## Tests that the marks in the identities changed
 
 - `TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt`, `TestHalfOfTheStoresCannotVouchForOldMetadata` and `TestStoppingAStoreWithAWrongFolderLetsTheClusterGoOn`
@@ -462,6 +465,9 @@ It now requires that the body cannot be read and that nothing behind it is serve
 
 The test of rotation in `keyring` required that a new version's namespace of idempotency keys be the empty one, which is the cause of
 [cluster-keys-share-idempotency-keys](bugs/cluster-keys-share-idempotency-keys.md). It now requires that it be the old version's.
+
+**Accepted** by someone who did not replace it. The empty namespace was the bug. What it stood for, that a request can be repeated across a rotation, is now checked
+directly, and `TestTheKeysOfClusterJSONHaveIdempotencyKeysOfTheirOwn` checks that two keys differ.
 
 ## `TestEmptiedMetaNodeCatchesUpUnderSteadyLoad`, deleted with its bug's fix: not accepted, and brought back
 

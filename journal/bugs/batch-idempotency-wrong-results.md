@@ -9,3 +9,5 @@
 **Tests.** `test/api/batch_repeat_test.go`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. Reading the change found nothing.

@@ -9,3 +9,5 @@
 **Tests.** `test/api/cluster_keys_repeat_test.go`. One older test was [replaced](../replaced-tests.md).
 
 **Cost.** A request must be repeated with the same key of cluster.json.
+
+**Review.** The reproduction passes, and the root group's receipts do use the same namespace. Nothing was found.

@@ -25,3 +25,9 @@ connection that was idle needs up to two more system calls. The protocol and the
 **What remains.** A request that a proxy or the network holds back whole for over ten minutes is a new request to every server: it has no date but the
 client's, and a client's clock may be wrong by any amount. The same goes for bytes that the kernel dates late: it knows only when a socket's last
 bytes came. On other systems than Linux it does not tell at all, so there only a pause after the first read is covered.
+
+**Review.** The reproduction passes. So did trials after 40 idle minutes, after a freeze of nine, with any one clock of three five hours wrong, and with a gateway
+whose clocks stood still for 16 minutes (`TestARequestIsLateThoughItsGatewaysClocksStoodStill`). After such a pause of over 115 s, new writes get 503 until the gateway has heard the shard again.
+
+The fix had caused one bug. S3's copy of an object onto itself reads all of it for a new checksum, and if that took 115 s, it always got 503. The term is now renewed
+meanwhile, as for a body (`TestALongPreparationIsNotTooLate`).

@@ -20,3 +20,6 @@ The gateway woke, and all three were in force again.
 
 **What remains.** The root group's commands are dated by the shards' clocks. A gateway that has heard no shard since it started checks their age and their sender
 itself, so that a key can still be revoked. For the same reason a root group that cannot tell the time checks only the order, and not the age.
+
+**Review.** The reproduction passes. An abandoned change of a bucket's rules, and an abandoned deletion, are dropped also after a later call that succeeded
+without changing anything. Nothing was found.

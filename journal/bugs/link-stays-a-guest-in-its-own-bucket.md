@@ -9,3 +9,5 @@
 **Tests.** `TestAllNamesInAFilesNewBucketAreItsOwn`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. Reading the other ways in which a file changes its bucket found nothing: they leave it one name.

@@ -9,3 +9,5 @@
 **Tests.** `TestARefusedRepackOfALongFileLeavesItUntouched`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. A put, a truncation and an overwrite after the first swaps each end in 200 and the right content. A deletion at that point ends in 503, not 409.

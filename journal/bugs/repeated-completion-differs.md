@@ -9,3 +9,5 @@
 **Tests.** `TestARepeatedCompletionGetsItsFirstAnswerFromAnyClient`.
 
 **Cost.** A few bytes in a completion's receipt.
+
+**Review.** The reproduction passes. Reading the change found nothing.

@@ -30,3 +30,14 @@ commit. A client that closes its own half of the connection and waits counts as 
 
 The order of two arrivals is known only to some tens of milliseconds, and under TLS to a quarter of a second if the sender has left a paused
 gateway. The kernel dates only a socket's last bytes, which are then those that end the TLS connection. Within that span the abandoned request loses.
+
+**Review.** The reproduction passes. On real processes, over HTTP and HTTPS, puts of up to 3 MiB and deletes that were given up undid nothing, and of a pipeline
+whose sender had left, the last version stayed. Two faults were found and mended:
+
+- An upload such as ffmpeg's was dated two seconds early, to keep its order. So it did not supersede the version that a paused gateway had got just before.
+  It is now dated by when the kernel made its connection, for one more system call a connection (`TestAOneOffUploadIsDatedByItsConnection`).
+- The times for which a gateway did not read added up without a bound. With slow stores, a long upload's end was dated before all tombstones, and it was
+  dropped if its sender did not wait. Only the waits within its last 64 to 128 MiB count now (`TestOnlyTheLatestWaitsDateTheEndOfALongBody`).
+
+Two more limits were found. A request that is pipelined behind more than a paused gateway's socket takes arrives only when that wakes, just as if it had been sent then.
+And if most of a shard's clocks are set back, its time stands still until they have caught up, so that all requests count as simultaneous. The guarantees assume that most clocks are right.

@@ -12,3 +12,9 @@ request's [term](frozen-gateway-replays-old-writes.md). So a first attempt that 
 
 **Cost.** One small commit every 30 s for each slow write with a key, and a new command in the protocol. A batch shows its keys only when it is whole, too late to look
 for them. So its appends that have a key get 503 if it takes over 115 s, which for the longest batch means a link slower than 36 KB/s.
+
+**Review.** The reproduction passes. The fix had caused one bug: over a slow link the Go client sent the same batch again and again, and got 503 each time. A `Batcher` has
+several in flight, so that took no very slow link. The client now cuts its requests to what takes about 30 s (`TestBatchesShrinkToWhatASlowLinkCarriesInTime`).
+It cannot cut one append, which has up to 1 MiB.
+
+One more cost: a slow write with a key gets 503 if its shard is out from before its first renewal until its 115 s are over.

@@ -314,3 +314,18 @@ func TestALongPreparationIsNotTooLate(t *testing.T) {
 		c.Check(repeat.Version == first.Version && stored.Version == first.Version && len(stored.Attributes.GetSums()) == 1, "%v, then %v", first, stored)
 	})
 }
+
+// No clock of a paused virtual machine shows the pause, so only the shard's can.
+func TestARequestIsLateThoughItsGatewaysClocksStoodStill(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const name = "default/name"
+		unread := c.Awaited()
+		c.Must(changeIn(context.Background(), c, textRequest(catalog.Verb_VERB_PUT, name, "old", "k")))
+		putText(c, name, "new")
+		c.Processes["repacker-1"].AfterFunc(pastAllReceipts, c.Processes["gateway-1"].Suspend())
+		c.Sleep(20 * time.Second)
+		err := changeIn(unread, c, textRequest(catalog.Verb_VERB_PUT, name, "old", "k"))
+		c.Check(errors.Is(err, meta.ErrTooLate) && textOf(c, name) == "new", "it got %v", err)
+		putText(c, name, "next")
+	})
+}
