@@ -65,7 +65,7 @@ type Client struct {
 	// now tells how old an idempotency key is.
 	now func() time.Time
 	// batchBytes is how much of a batch goes into one request.
-	batchBytes atomic.Int64
+	batchBytes *atomic.Int64
 }
 
 // New returns a client. It does not contact the cluster.
@@ -89,6 +89,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 		}
 	}
 	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries), now: time.Now}
+	c.batchBytes = new(atomic.Int64)
 	c.batchBytes.Store(maxBatchBytes)
 	for _, gateway := range cluster.Gateways {
 		parsed, err := url.Parse(gateway)
