@@ -479,3 +479,10 @@ runs only with `QUARRY_HEAVY_TESTS=1`. CI never required it to pass: it had only
 `TestRestartKeepsTheFramesBehindDamage` in `storage/store` required that a restarted store seal a copy with a damaged frame without
 complaint, which is the cause of [torn-snapshot-passes-for-whole](bugs/torn-snapshot-passes-for-whole.md). It now requires that the
 seal be refused as damaged, before and after another power cut. Its checks that the frames behind the damage are kept are unchanged.
+
+## The reproductions of lost copies
+
+The project's versions of five reproductions (a dead disk, a copy that cannot be opened, an unreachable store, a slow store, a long upload) wait less than the first ones did.
+Checked by someone who did not write them, and **accepted:** each still fails on 0742b95, and a shorter wait for a repair is the stricter test. The slow store's has fewer slabs and one meta node,
+but asks for three quarters of the possible copies instead of one. Its control, a quicker store, only showed that the old code could pass. The dead disk's control, a failed fsync, guards
+a rule that the probe touches, and **is restored.**

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -41,9 +40,9 @@ type Node struct {
 	Mux  rpc.Mux
 	Meta *meta.Client
 
-	guard        *policy.Guard
-	incarnation  uint64
-	emptiedUntil time.Duration
+	guard       *policy.Guard
+	incarnation uint64
+	emptied     func() bool
 	// jobs run for the node's life. One that returns an error ends the node.
 	jobs []func(context.Context) error
 	// disk, slabLimit, slow and reporters add what a role has to say about itself.
@@ -99,7 +98,7 @@ func (n *Node) describe() *roster.Node {
 	c := n.Config
 	return &roster.Node{
 		Id: c.ID, Name: c.Name, Serial: c.Serial, RevivedAt: c.RevivedAt, Role: string(c.Role), Rack: c.Rack, Address: c.Address,
-		HttpListen: c.HTTPListen, Incarnation: n.incarnation, Disk: n.disk(), Slow: n.slow(), Emptied: n.Runtime.Elapsed() < n.emptiedUntil,
+		HttpListen: c.HTTPListen, Incarnation: n.incarnation, Disk: n.disk(), Slow: n.slow(), Emptied: n.emptied != nil && n.emptied(),
 		SlabLimitBytes: n.slabLimit(),
 	}
 }

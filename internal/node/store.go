@@ -14,11 +14,11 @@ import (
 // NewStore assembles a store.
 func NewStore(w World, slabs disk.Dir) (*Node, error) {
 	n := newNode(w)
-	n.noteEmptied(slabs)
 	server, err := store.Open(w.Runtime, slabs, n.Network, w.Logger)
 	if err != nil {
 		return nil, err
 	}
+	n.noteEmptied(server, slabs)
 	server.SaveWitness(context.Background())
 	server.Register(n.Mux)
 	n.guard.Granted = server.Granted

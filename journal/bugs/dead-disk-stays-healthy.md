@@ -19,3 +19,6 @@ A write that lacks stores because of their disks now gets 503, and 507 only if s
 
 **Cost.** One small fsync for each store every five seconds, so a disk no longer idles. Two new values of `roster.Disk`,
 and of a node's `disk` in the status.
+
+**Review.** An independent review starved a store with fsyncs of 20 s, with 2 s for every call, and with pauses of up to 40 s, and paused all nodes for 70 s at a time. No copy was replaced, and
+the status became healthy by itself (`TestAStarvedStoreKeepsItsCopies`). A read-only disk with the last copy is a source (`TestAReadOnlyDiskWithTheLastCopyIsASource`). Neither was tried on a real mount.

@@ -18,3 +18,7 @@ tenth of a second is not checked. Refusing at once was the simpler fix, but one 
 answer waits for the rewriting. With only three stores, one that is down at the body's end fails it, as it does any write.
 
 **What remains.** Nothing is rewritten before the body's end, so an upload that outlasts all three disks of a chunk is refused.
+
+**Review.** An independent review paused one store and all stores at the body's end, and made the rewriting of a body with a key last nearly three minutes. All got 200.
+But a sound store whose answers took four seconds had the body rewritten three times, and then refused. The time that a serving store gets now doubles with each
+check, up to 24 s. `TestALongUploadsEndOutlastsSlowStores` shows it.

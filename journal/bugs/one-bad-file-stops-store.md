@@ -13,3 +13,5 @@ folder, or lacks descriptors or memory.
 **Tests.** `TestOneUnreadableFileDoesNotKeepAStoreFromStarting` in `storage/store`.
 
 **Cost.** None.
+
+**Review.** An independent review read the change and ran the reproduction again. It found nothing.

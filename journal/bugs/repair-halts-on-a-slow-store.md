@@ -15,3 +15,11 @@ has done anything, so that another store can be tried. Drains, rebalancing and r
 
 **Cost.** A new call, `store.Progress`, made only for work that lasts over 15 s. A shard's other repairs wait for a slow copy
 for longer than before.
+
+**Review.** An independent review found that the fix let one crawling copy hold up all of its shard's work for up to an hour, also the repair of a store that died
+meanwhile. Now copying that has lasted 90 s gives way when a store is given up, and a move when any store comes or goes (`untilUrgent`). A store that took that long is
+a last resort for ten minutes. `TestACrawlingCopyHoldsUpNoOtherRepair` shows it. A store that needs over 90 s for one block, of 2 MiB, still counts as stuck.
+
+`TestAnEmptyStoreGetsItsShareAndThenNothingMoves` failed on one commit of this work, through an older fault. Rebalancing draws its copies by lot, and ended at the
+first round that achieved nothing. With five copies left to move, a round may draw none, and a store then stayed a sixth short of its share. Now two such
+rounds are tried again (`RetryRebalance`). With that change alone, the commit passes.

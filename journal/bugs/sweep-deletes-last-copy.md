@@ -21,3 +21,5 @@ When the listed copies on serving stores do not suffice, repair asks every store
 two seconds more on each page that has unreadable slabs.
 
 **What remains.** The sweep does not read the listed copies, so it does not know of rot that nobody has reported yet.
+
+**Review.** An independent review put real disks back in stages, and after drains and repacks. What it found lay with [repacks and moves](unmounted-store-disks-lose-old-data.md), and nothing with the sweep.

@@ -15,3 +15,5 @@ seal that meets damage reports the slab as a suspect. A deletion goes on past a 
 **Cost.** A passing error can have a sound copy replaced.
 
 **What remains.** Like rot, such a file is noticed only when something opens it: a reader, a seal or the scrub.
+
+**Review.** An independent review read the change, and saw the shortened test fail without it. It found nothing.

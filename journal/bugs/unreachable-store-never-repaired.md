@@ -16,3 +16,5 @@ in `maintenance/repair`.
 
 **Cost.** A new call, `store.Reach`, and stores may call `store.Stat`. The minute begins with the first scan that meets the
 silence, which in a quiet cluster comes within half a minute, or five if scans are slow.
+
+**Review.** An independent review let a store, or the meta node, run only for a moment every few seconds. No sound store was given up (`TestAStarvedStoreKeepsItsCopies`).

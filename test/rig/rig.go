@@ -24,6 +24,8 @@ type Shape struct {
 	Metas, Shards, Stores, Replicas int
 	// Racks, if set, is how many the stores are dealt into. Otherwise each has its own.
 	Racks int
+	// Lasts is how long the script may take, if that is more than an hour.
+	Lasts time.Duration
 }
 
 // Cluster has one gateway, in which the test's script runs, and one repacker.
@@ -71,7 +73,7 @@ func Play(t *testing.T, shape Shape, script func(*Cluster)) {
 			script(c)
 			close(done)
 		})
-		c.Check(director.Wait(context.Background(), done, time.Hour), "the script did not end")
+		c.Check(director.Wait(context.Background(), done, max(shape.Lasts, time.Hour)), "the script did not end")
 	}); err != nil {
 		t.Fatal(err)
 	}

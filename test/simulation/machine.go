@@ -49,7 +49,9 @@ type machine struct {
 
 // copies names all that a store has on its disk, but for the two files with its record of how far the metadata has come.
 func (m *machine) copies() []string {
-	return slices.DeleteFunc(m.disk.Names(), func(name string) bool { return name == store.WitnessFile || name == store.WitnessFile+".copy" })
+	return slices.DeleteFunc(m.disk.Names(), func(name string) bool {
+		return slices.Contains([]string{store.WitnessFile, store.WitnessFile + ".copy", store.WitnessFile + ".emptied"}, name)
+	})
 }
 
 func (m *machine) running() bool { return m.process != nil && m.process.Alive() }

@@ -18,8 +18,8 @@ const (
 // restoreCopies comes between the end of a long body and its commit. The body may have taken
 // hours, so it writes those chunks again that have lost a copy meanwhile.
 func (in *chunker) restoreCopies(ctx context.Context, w *streamWriter, b *body) error {
-	for left := mostRewrites * len(b.written); ; {
-		lacking := in.chunks.Lacking(ctx, b.written)
+	for checks, left := 0, mostRewrites*len(b.written); ; checks++ {
+		lacking := in.chunks.Lacking(ctx, b.written, checks)
 		if len(lacking) == 0 {
 			return nil
 		}

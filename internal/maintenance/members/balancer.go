@@ -20,6 +20,8 @@ const (
 	weighPause = 5 * time.Second
 	// unevenLooks in a row begin a rebalancing. A few large writes unbalance a young cluster for a moment.
 	unevenLooks = 3
+	// mostRetries is how many rounds of one rebalancing may achieve nothing before it ends.
+	mostRetries = 2
 	// Rounds of rebalancing that achieve nothing come ever more rarely.
 	shortestRoundPause = 10 * time.Second
 	longestRoundPause  = 10 * time.Minute
@@ -77,7 +79,7 @@ func (b Balancer) planGroups(ctx context.Context) {
 func (b Balancer) planRounds(ctx context.Context) {
 	var nextRound time.Duration
 	var weighed uint64
-	var uneven int
+	var uneven, retries int
 	pause := shortestRoundPause
 	task.Every(ctx, b.Runtime, weighPause, func() {
 		if !b.leads() {
@@ -90,7 +92,13 @@ func (b Balancer) planRounds(ctx context.Context) {
 		if b.Runtime.Elapsed() < nextRound || !b.roundIsOver(ctx, current) {
 			return
 		}
-		last, next := current.Rebalance, placement.PlanRebalance(current.Rebalance, b.weigh(ctx, current))
+		last, usages := current.Rebalance, b.weigh(ctx, current)
+		next := placement.PlanRebalance(last, usages)
+		if len(last.GetImbalances()) == 0 {
+			retries = 0
+		} else if len(next.Imbalances) == 0 && retries < mostRetries {
+			next, retries = placement.RetryRebalance(last, usages), retries+1
+		}
 		if pause = min(2*pause, longestRoundPause); placement.Progressed(last, next) || len(last.GetImbalances()) == 0 {
 			pause = shortestRoundPause
 		}

@@ -135,10 +135,7 @@ func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
 	if slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING || !p.round.Gives(held.Store, slab.Id, slab.Length) {
 		return ""
 	}
-	takes := func(store string) bool {
-		exposes := !p.roster.Node(held.Store).GetEmptied() && placement.RestsOnEmptied(p.roster, slab.Code, append(keptBeside(slab, held), store))
-		return !exposes && p.round.Takes(store, slab.Id, slab.Length)
-	}
+	takes := func(store string) bool { return p.round.Takes(store, slab.Id, slab.Length) }
 	// A rack may take as many as toSpread would leave there, or a large one never got its share of the stripes.
 	return p.target(slab, held, takes, max(p.inRackOf(held.Store, slab, held), (len(slab.Copies)-1)/max(p.racks, 1)))
 }
@@ -147,9 +144,15 @@ func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
 func (p *movePlan) target(slab *catalog.Slab, held *catalog.Copy, willing func(string) bool, mostBeside int) string {
 	return p.badTargets.choose(slab.Length, func(hopeful func(string) bool) string {
 		return p.picker.PickWilling(slab.Code, keptBeside(slab, held), func(store string) bool {
-			return store != held.Store && willing(store) && p.inRackOf(store, slab, held) <= mostBeside && hopeful(store)
+			return store != held.Store && willing(store) && p.inRackOf(store, slab, held) <= mostBeside && hopeful(store) && !p.exposes(slab, held, store)
 		})
 	})
+}
+
+// exposes reports whether a move would leave a slab to folders that may be wrong ones.
+func (p *movePlan) exposes(slab *catalog.Slab, held *catalog.Copy, to string) bool {
+	return p.roster.Node(to).GetEmptied() && !p.roster.Node(held.Store).GetEmptied() &&
+		placement.RestsOnEmptied(p.roster, slab.Code, append(keptBeside(slab, held), to))
 }
 
 // inRackOf counts the copies, but for one, that stand in a store's rack.

@@ -36,3 +36,18 @@ func (r *Repairer) whileProgressing(ctx context.Context, address string, id *sto
 	})
 	return call(ctx)
 }
+
+// untilUrgent returns a context for copying, which ends once that has lasted for stuckAfter and something
+// has happened to the stores that cannot wait. A shard does one thing at a time, and a slow copy may take an hour.
+func (r *Repairer) untilUrgent(ctx context.Context, urgent func(topology) bool) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := r.Runtime.AfterFunc(stuckAfter, func() {
+		defer cancel()
+		for !urgent(r.observeStores()) {
+			if !task.Sleep(ctx, r.Runtime, progressPause) {
+				return
+			}
+		}
+	})
+	return ctx, func() { stop(); cancel() }
+}

@@ -81,7 +81,10 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 	if slab == nil {
 		return nil, err
 	}
-	if err = r.fetch(ctx, slab); !lacksFrames(err) {
+	began := r.Runtime.Elapsed()
+	if err = r.fetch(ctx, slab); r.Runtime.Elapsed()-began >= stuckAfter {
+		r.badTargets.noteCrawling(target)
+	} else if !lacksFrames(err) {
 		r.badTargets.note(target, slab.Length, err)
 	}
 	if err != nil {

@@ -51,6 +51,13 @@ func (b *badTargets) note(name string, length int64, err error) {
 	b.byStore[name] = f
 }
 
+// noteCrawling makes a last resort of a store that took very long over a fetch, whatever came of it.
+func (b *badTargets) noteCrawling(name string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.byStore[name] = failures{at: b.rt.Elapsed(), inRow: mostFailures, tooLong: b.recent(name).tooLong}
+}
+
 // recent is called under the mutex.
 func (b *badTargets) recent(name string) failures {
 	if f := b.byStore[name]; b.rt.Elapsed()-f.at < lastResortFor {

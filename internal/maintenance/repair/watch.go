@@ -86,7 +86,7 @@ func (w *watch) check(ctx context.Context) {
 		}
 	case len(w.waiting) > 0:
 		w.repairNext(ctx)
-	case w.moves.advance(ctx, w.Repairer, w.shard):
+	case w.moveNext(ctx):
 		w.nextScan = 0
 	}
 }
@@ -123,6 +123,9 @@ func (w *watch) postpone(pause, scans time.Duration) {
 
 // repairNext repairs the slabs at the head of the waiting list.
 func (w *watch) repairNext(ctx context.Context) {
+	lostBefore := w.scannedAt.lostStores
+	ctx, end := w.untilUrgent(ctx, func(now topology) bool { return now.lostStores > lostBefore })
+	defer end()
 	repaired := w.repairAll(ctx, w.waiting.take(repairsPerCheck))
 	w.repairedAny = w.repairedAny || repaired > 0
 	switch health := w.Health(w.shard); {
@@ -135,4 +138,12 @@ func (w *watch) repairNext(ctx context.Context) {
 		// Moves are made between scans, so repairs that failed must not use up the pause.
 		w.postpone(troubledScanPause, 10)
 	}
+}
+
+// moveNext reports whether the moves have just ended, and are worth a new scan. A slow one gives way to any store that comes or goes.
+func (w *watch) moveNext(ctx context.Context) bool {
+	before := w.scannedAt
+	ctx, end := w.untilUrgent(ctx, func(now topology) bool { return now.epoch != before.epoch || now.lostStores > before.lostStores })
+	defer end()
+	return w.moves.advance(ctx, w.Repairer, w.shard)
 }

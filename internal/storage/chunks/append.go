@@ -2,6 +2,7 @@ package chunks
 
 import (
 	"context"
+	"slices"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/slab"
@@ -41,7 +42,7 @@ func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset
 	for len(frames) > 0 {
 		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: held.Id}, Offset: offset, Durability: durability, SpaceClass: spaceClassFor(record, pace)}
 		if offset == 0 {
-			request.ExpectedBytes = to.expectedBytes
+			request.ExpectedBytes, request.UnlessEmptied = to.expectedBytes, slices.Contains(to.anchors, held.Store)
 		}
 		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
 			request.Durability = synced

@@ -78,14 +78,20 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		if err != nil {
 			return nil, err
 		}
-		if w.kind == catalog.SlabKind_SLAB_KIND_PACK {
-			stores = c.picker.Anchor(w.code, stores)
+		nodes := c.meta.Roster()
+		if w.kind == catalog.SlabKind_SLAB_KIND_PACK && stores != nil {
+			if stores = c.picker.Anchor(w.code, stores); stores == nil && len(w.attempts) == 0 {
+				return nil, fmt.Errorf("%w that have not lately started on empty folders", ErrUnavailable)
+			}
 		}
 		if stores == nil || !w.mayAdd(stores) {
 			continue
 		}
 		if to, err := w.open(ctx, stores); err == nil {
 			to.expectedBytes = w.lastBytes
+			if w.kind == catalog.SlabKind_SLAB_KIND_PACK {
+				to.anchors = slices.DeleteFunc(stores, func(name string) bool { return nodes.Node(name).GetEmptied() })
+			}
 			w.attempts = append(w.attempts, c.launch(ctx, to, w.payloads, w.pace, over))
 		} else {
 			w.failure = err

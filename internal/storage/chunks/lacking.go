@@ -12,14 +12,16 @@ import (
 
 const (
 	// freshFor is how long the stores' answers to a write stand in for a check. A commit may take as long.
-	freshFor    = 100 * time.Millisecond
-	statTimeout = 3 * time.Second
-	statPage    = 1024
+	freshFor      = 100 * time.Millisecond
+	statTimeout   = 3 * time.Second
+	statDoublings = 3
+	statPage      = 1024
 )
 
 // Lacking returns the positions of the chunks that are not seen to have all their copies any
 // more. Their slabs stay open until they are released, and nobody else watches an open slab.
-func (c *Client) Lacking(ctx context.Context, written []Written) (positions []int) {
+// Each earlier check of the same chunks earns the stores more time, as a slow one has lost nothing.
+func (c *Client) Lacking(ctx context.Context, written []Written, earlierChecks int) (positions []int) {
 	last := map[uint64]Written{} // A store takes a chunk only if it has all before it.
 	for _, w := range written {
 		if known, ok := last[w.Chunk.Slab]; !ok || w.End > known.End {
@@ -38,7 +40,7 @@ func (c *Client) Lacking(ctx context.Context, written []Written) (positions []in
 	names := slices.Sorted(maps.Keys(byStore))
 	short, lacking := make([][]uint64, len(names)), map[uint64]bool{}
 	task.Each(c.rt, len(names), len(names), func(i int) {
-		for j, size := range c.sizes(ctx, names[i], byStore[names[i]]) {
+		for j, size := range c.sizes(ctx, names[i], byStore[names[i]], earlierChecks) {
 			if id := byStore[names[i]][j].Slab; size < last[id].End {
 				short[i] = append(short[i], id)
 			}
@@ -56,13 +58,15 @@ func (c *Client) Lacking(ctx context.Context, written []Written) (positions []in
 }
 
 // sizes returns how long some copies on one store are. That is zero without an answer, or a disk that works.
-func (c *Client) sizes(ctx context.Context, name string, ids []*store.CopyID) []int64 {
-	sizes := make([]int64, len(ids))
-	if !c.meta.Roster().Node(name).GetDisk().Works() {
+func (c *Client) sizes(ctx context.Context, name string, ids []*store.CopyID, earlierChecks int) []int64 {
+	sizes, node, timeout := make([]int64, len(ids)), c.meta.Roster().Node(name), statTimeout
+	if !node.GetDisk().Works() {
 		return sizes
+	} else if node.Serving() {
+		timeout <<= min(earlierChecks, statDoublings)
 	}
 	for from := 0; from < len(ids); from += statPage {
-		asking, cancel := c.rt.WithTimeout(ctx, statTimeout)
+		asking, cancel := c.rt.WithTimeout(ctx, timeout)
 		infos, err := c.stores.Stat(asking, c.address(name), ids[from:min(from+statPage, len(ids))])
 		if cancel(); err != nil {
 			c.picker.Avoid(name)

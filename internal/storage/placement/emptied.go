@@ -9,9 +9,10 @@ import (
 )
 
 // Stores that start on empty folders may only lack their mounts, and those folders all go at once when the disks
-// come back. So data that was safe elsewhere is not repacked or rebalanced into depending on such stores alone.
+// come back. So data that was safe elsewhere is not repacked or moved into depending on such stores alone.
 
 // RestsOnEmptied reports whether a slab on these stores would be lost with the folders of the emptied ones.
+// If all stores are emptied, no slab does worse than the data that it was made from.
 func RestsOnEmptied(current *roster.Roster, code entry.Code, stores []string) bool {
 	emptied := 0
 	for _, name := range stores {
@@ -19,11 +20,11 @@ func RestsOnEmptied(current *roster.Roster, code entry.Code, stores []string) bo
 			emptied++
 		}
 	}
-	return emptied > code.FailuresTolerated()
+	return emptied > code.FailuresTolerated() && len(Emptied(current)) < current.Count(config.Store)
 }
 
 // Anchor swaps emptied stores of a new slab for others, so that it does not rest on them. It
-// returns them as they are if there are too few others, as a repack must not wait for an hour.
+// returns nil if there are too few others. The repack must then wait, as it could not be undone.
 func (p *Picker) Anchor(code entry.Code, stores []string) []string {
 	current := p.roster()
 	if !RestsOnEmptied(current, code, stores) {
@@ -38,7 +39,7 @@ func (p *Picker) Anchor(code entry.Code, stores []string) []string {
 			return append(anchors, rest...)
 		}
 	}
-	return stores
+	return nil
 }
 
 // Emptied returns the names of the stores that have lately started on empty folders.

@@ -35,6 +35,16 @@ type Usage struct {
 // PlanRebalance returns the round that follows the last, for stores sorted by name.
 // It has no imbalances if they are all about equally full.
 func PlanRebalance(last *roster.Rebalance, stores []Usage) *roster.Rebalance {
+	return planRebalance(last, stores, false)
+}
+
+// RetryRebalance is PlanRebalance that goes on although the last round has achieved nothing. Copies
+// are drawn by lot, so a round that sets out to move only a few may draw none.
+func RetryRebalance(last *roster.Rebalance, stores []Usage) *roster.Rebalance {
+	return planRebalance(last, stores, true)
+}
+
+func planRebalance(last *roster.Rebalance, stores []Usage, retry bool) *roster.Rebalance {
 	next := &roster.Rebalance{Round: last.GetRound() + 1}
 	var begin, goOn bool
 	for i, fair := range fairShares(stores) {
@@ -51,7 +61,7 @@ func PlanRebalance(last *roster.Rebalance, stores []Usage) *roster.Rebalance {
 			next.Imbalances = append(next.Imbalances, &roster.Imbalance{Store: s.Store, StoredBytes: s.StoredBytes, SurplusBytes: surplus})
 		}
 	}
-	if !begin && (!goOn || !Progressed(last, next)) {
+	if !begin && (!goOn || !retry && !Progressed(last, next)) {
 		next.Imbalances = nil
 	}
 	return next

@@ -37,4 +37,7 @@ func TestWhenStoresAreEvenedOut(t *testing.T) {
 			t.Errorf("%s: %v", test.why, round)
 		}
 	}
+	if len(placement.RetryRebalance(nearly, usages("abcde", 415, 415, 415, 415, 340)).Imbalances) == 0 {
+		t.Error("a round that moved nothing is not tried again")
+	}
 }

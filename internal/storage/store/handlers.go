@@ -17,6 +17,9 @@ func (s *Server) append(ctx context.Context, request *AppendRequest) error {
 	if err := errors.Join(idErr, durabilityErr, roomErr, span.Validate()); err != nil {
 		return err
 	}
+	if request.UnlessEmptied && s.Emptied.Load() {
+		return ErrClosed
+	}
 	return s.engine.Append(ctx, id, slab.Addition{
 		Offset: request.Offset, Frames: request.Frames, Durability: durability, SpaceClass: room, ExpectedBytes: request.ExpectedBytes,
 	})

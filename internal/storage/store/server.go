@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/disk"
@@ -19,6 +20,9 @@ type Usage = slab.Usage
 
 // Server is a store.
 type Server struct {
+	// Emptied is set while the folder may be a wrong one: see roster.Node.
+	Emptied atomic.Bool
+
 	rt      task.Runtime
 	engine  *slab.Engine
 	witness *witness

@@ -405,6 +405,8 @@ type AppendRequest struct {
 	// The first append to a staging copy may guess how long the copy will get.
 	// That helps the store to choose a file to reuse, and promises nothing.
 	ExpectedBytes int64 `protobuf:"varint,6,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
+	// The writer counts on this store's not being emptied, and its roster may be behind.
+	UnlessEmptied bool `protobuf:"varint,61,opt,name=unless_emptied,json=unlessEmptied,proto3" json:"unless_emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,13 @@ func (x *AppendRequest) GetExpectedBytes() int64 {
 		return x.ExpectedBytes
 	}
 	return 0
+}
+
+func (x *AppendRequest) GetUnlessEmptied() bool {
+	if x != nil {
+		return x.UnlessEmptied
+	}
+	return false
 }
 
 type ReadRequest struct {
@@ -1470,7 +1479,7 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x06length\x18\x01 \x01(\x03R\x06length\x12&\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x12.quarry.store.SpanR\x04gaps\"6\n" +
 	"\x03Ack\x12/\n" +
-	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\x81\x02\n" +
+	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\xa8\x02\n" +
 	"\rAppendRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x128\n" +
@@ -1480,7 +1489,8 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x06frames\x18\x04 \x01(\fR\x06frames\x129\n" +
 	"\vspace_class\x18\x05 \x01(\x0e2\x18.quarry.store.SpaceClassR\n" +
 	"spaceClass\x12%\n" +
-	"\x0eexpected_bytes\x18\x06 \x01(\x03R\rexpectedBytes\"g\n" +
+	"\x0eexpected_bytes\x18\x06 \x01(\x03R\rexpectedBytes\x12%\n" +
+	"\x0eunless_emptied\x18= \x01(\bR\runlessEmptied\"g\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\x03R\aoffsets\x12\x18\n" +

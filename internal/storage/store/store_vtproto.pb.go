@@ -109,6 +109,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.Durability = m.Durability
 	r.SpaceClass = m.SpaceClass
 	r.ExpectedBytes = m.ExpectedBytes
+	r.UnlessEmptied = m.UnlessEmptied
 	if rhs := m.Frames; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -610,6 +611,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 		return false
 	}
 	if this.ExpectedBytes != that.ExpectedBytes {
+		return false
+	}
+	if this.UnlessEmptied != that.UnlessEmptied {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1293,6 +1297,18 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnlessEmptied {
+		i--
+		if m.UnlessEmptied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.ExpectedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedBytes))
@@ -2351,6 +2367,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.ExpectedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedBytes))
 	}
+	if m.UnlessEmptied {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3210,6 +3229,26 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessEmptied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlessEmptied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5828,6 +5867,26 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessEmptied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlessEmptied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
