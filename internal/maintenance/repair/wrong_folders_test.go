@@ -93,6 +93,9 @@ func (m mounts) repack(store string) {
 }
 
 func TestNoOldFileComesToRestOnWrongFolders(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
 	for name, script := range map[string]func(m mounts){
 		"the files go cold": func(m mounts) {
 			m.unmountUpTo(6)
