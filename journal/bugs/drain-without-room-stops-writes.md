@@ -14,3 +14,6 @@ It also refuses a drain after which too few stores would have room for a write.
 rest.
 
 **What remains.** The check cannot foresee what users write during the drain.
+
+**Review.** Ten drains with ample room were tried, with two and three racks, stripes, and a dead store. None was refused that could
+have ended. If a store that the drain needs has died a moment ago, the refusal speaks of room instead of that store.

@@ -16,3 +16,7 @@ and passes over a slab that it cannot read or whose files keep changing.
 
 **Cost.** A full cluster makes room at the speed of one repacker. Protocol: a new query `residents`; `wasteful` is asked by
 repackers, and returns a whole page.
+
+**Review.** The test on real processes fails without the fix: the first new write gets 507 for three minutes. Room also came
+back with eight shards, and with multipart files that were open, complete or renamed. The fix had caused
+[cut-off-repacker-keeps-cluster-full](cut-off-repacker-keeps-cluster-full.md), so the repackers now take turns.

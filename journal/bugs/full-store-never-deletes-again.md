@@ -12,3 +12,8 @@ among the few witnesses that they choose, and tell it again each second until it
 **Tests.** `TestAStoreWithoutAFreeByteStillDeletesAfterTheMetaNodesRestart` in `maintenance/reclaim`.
 
 **Cost.** Protocol: the field `Points.unsaved`.
+
+**Review.** By reading, the defence against old metadata is no weaker. The store's file holds what it held before the fix. A
+change of timeline still needs a leader that has checked the store's point, and an objection still suspends the store. An unsaved
+answer takes none of the three places of those who can save. `TestAStoreWhoseUpdateFailedIsAskedAgainIfItObjectsOrIsFull`
+checks that such a store is told again.

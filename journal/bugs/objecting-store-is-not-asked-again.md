@@ -11,3 +11,6 @@ loses its lead meanwhile, and a store that objects does not serve. So that node 
 **Tests.** That test, in `metadata/meta`. It showed the bug at one timing only.
 
 **Cost.** None.
+
+**Review.** That test now passes without the fix too. `TestAStoreWhoseUpdateFailedIsAskedAgainIfItObjectsOrIsFull` checks the
+choice itself, and fails without it.

@@ -13,3 +13,5 @@ minutes.
 
 **Cost.** In that case the stripes lack fragments, and the status says so, until the stores are back or replaced, or the
 drain is called off.
+
+**Review.** With the fix taken out, the outage of fifteen minutes fails the test. That of five minutes passes.

@@ -13,5 +13,8 @@ is in touch, unless the disk has 64 GiB more room than it could need.
 
 **Cost.** A store that is about half full, or small, asks about all its slabs once after each start, 256 at a time.
 
-**What remains.** A store takes writes while it searches, so that a restart brings no false 507. Those of the first moment
-can use reserved room; the emergency space covers them.
+**Review.** Steady writes through restarts did no harm. But stores that could not reach the shards went on taking writes
+into the reserved room, and the cluster stayed full for good. Now a store takes an eighth of its kept space (at most 512 MiB)
+after a start, and from then on keeps room for all copies whose home has not answered
+(`TestAStoreThatRestartsOutOfTouchKeepsRoomForItsStagedBytes`). The cost: while a shard is down, a store that has restarted
+is full earlier, by that shard's share of its bytes.

@@ -13,3 +13,5 @@ whatever its tier. While no stripes can be written, a striped slab is emptied on
 **Tests.** `TestFilesThatChangeTheirTierDoNotKeepAClusterFull` in `maintenance/reclaim`.
 
 **Cost.** A file that has turned hot may be rewritten twice.
+
+**Review.** Read together with the emptying of slabs. Nothing of its own was found.

@@ -11,3 +11,6 @@ Deleting the slab frees its fragment there, and after some slabs stripes fit aga
 **Tests.** `TestAFullClusterMakesRoomWithoutOneStoresEmergencySpace` in `maintenance/reclaim`.
 
 **Cost.** Each such slab waits 40 s, and its files take twice the room until they are striped again.
+
+**Review.** Readers held the emptied slabs of a full cluster of stripes for six minutes, far beyond the 40 s. Their reads
+succeeded, and all the room came back afterwards.

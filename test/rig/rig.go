@@ -21,14 +21,14 @@ import (
 // Shape says how many there are of each. By default a shard has one replica, so that the
 // loss of a meta node stops some shards and leaves the others.
 type Shape struct {
-	Metas, Shards, Stores, Replicas int
+	Metas, Shards, Stores, Replicas, Repackers int
 	// Racks, if set, is how many the stores are dealt into. Otherwise each has its own.
 	Racks int
 	// Lasts is how long the script may take, if that is more than an hour.
 	Lasts time.Duration
 }
 
-// Cluster has one gateway, in which the test's script runs, and one repacker.
+// Cluster has one gateway, in which the test's script runs, and one repacker unless its shape has more.
 type Cluster struct {
 	*node.Gateway
 	// Processes and Disks are by node name, such as "store-1".
@@ -95,7 +95,7 @@ func (s Shape) found() config.Cluster {
 	add(config.Meta, max(s.Metas, 1))
 	add(config.Store, max(s.Stores, 3))
 	add(config.Gateway, 1)
-	add(config.Repacker, 1)
+	add(config.Repacker, max(s.Repackers, 1))
 	return cluster
 }
 

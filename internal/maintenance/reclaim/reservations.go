@@ -46,6 +46,7 @@ func (r ReservationRestorer) Run(ctx context.Context) {
 		for i, home := range homes {
 			if unbooked[home] = left[i]; len(left[i]) == 0 {
 				delete(unbooked, home)
+				r.Inventory.EndSearch(home)
 			}
 		}
 	}

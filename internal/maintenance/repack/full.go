@@ -26,6 +26,8 @@ const (
 	// stripePatience is longer than it takes for an emptied slab to be deleted. If there is still no room
 	// for a stripe, something else has used up a store's emergency space. Copies can go around that store.
 	stripePatience = 40 * time.Second
+	// No slab is begun in the last handoverPause of a repacker's turn, so that the next finds none half emptied.
+	freeingTurn, handoverPause = 2 * time.Minute, 5 * time.Second
 )
 
 var (
@@ -40,8 +42,14 @@ func effortAfter(starvedFor time.Duration) Effort {
 	return Freeing
 }
 
-// leadsFreeing reports whether a repacker is the one that empties slabs.
-func (r *Repacker) leadsFreeing(name string) bool { return rank(r.meta.Roster(), name, 0) == 0 }
+// leadsFreeing reports whether a repacker is the one that may begin to empty a slab. They take turns, as one
+// may be up and yet not reach a store or a shard. If their clocks differ, some bytes are copied twice.
+func (r *Repacker) leadsFreeing(name string) bool {
+	leadsAt := func(at time.Time) bool {
+		return rank(r.meta.Roster(), name, uint32(at.Unix()/int64(freeingTurn/time.Second))) == 0
+	}
+	return leadsAt(r.rt.Now()) && leadsAt(r.rt.Now().Add(handoverPause))
+}
 
 // wastefulSlab is a shard's hold on a slab that is worth emptying.
 type wastefulSlab struct {

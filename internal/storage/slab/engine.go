@@ -60,6 +60,7 @@ func Open(rt task.Runtime, dir disk.Dir, logger *slog.Logger) (*Engine, error) {
 	if err := cmp.Or(errs...); err != nil {
 		return nil, fmt.Errorf("take stock of copies: %w", err)
 	}
+	e.index.beginSearch()
 	return e, nil
 }
 

@@ -49,6 +49,9 @@ type index struct {
 	// reservations has the staging copies' bytes, and reservedBytes their sum.
 	reservations  map[ID]int64
 	reservedBytes int64
+	// unsearched has, by their homes, the bytes that the engine started with and that may be staged for all it knows.
+	unsearched   map[uint32]int64
+	startedBytes int64
 	// inventoryDigests has one for each shard that is home to some of the copies.
 	inventoryDigests map[uint32]*entry.InventoryDigest
 	// growing holds the end of each copy that takes appends. A restart empties
@@ -100,6 +103,35 @@ func (i *index) restoreReservation(id ID) {
 		i.reservedBytes += held.storedBytes - i.reservations[id]
 		i.reservations[id] = held.storedBytes
 	}
+}
+
+func (i *index) beginSearch() {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.unsearched, i.startedBytes = map[uint32]int64{}, i.storedBytes
+	i.copies.Ascend(func(held indexedCopy) bool {
+		i.unsearched[entry.ShardOf(held.id.Slab)] += held.storedBytes
+		return true
+	})
+}
+
+func (i *index) endSearch(home uint32) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	delete(i.unsearched, home)
+}
+
+// mayOwe returns how many more bytes might have to be reserved, or zero until the copies have grown by grace.
+func (i *index) mayOwe(grace int64) (bytes int64) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.storedBytes-i.startedBytes < grace {
+		return 0
+	}
+	for _, homeBytes := range i.unsearched {
+		bytes += homeBytes
+	}
+	return bytes
 }
 
 func (i *index) staged(id ID) bool {

@@ -24,6 +24,16 @@ const (
 // Doing so again is harmless.
 func (e *Engine) RestoreReservation(id ID) { e.index.restoreReservation(id) }
 
+// EndSearch says that all staged copies of a home have had their reservations restored.
+func (e *Engine) EndSearch(home uint32) { e.index.endSearch(home) }
+
+// full reports whether a write must be refused. A copy whose home has not answered since the start may be staged.
+// So that a restart brings no false refusals, that counts only once a small part of the emergency space is at stake.
+func (e *Engine) full(class SpaceClass, space disk.Space) bool {
+	room := e.roomBytes(class, space)
+	return room < 0 || class != SpaceEmergency && room < e.index.mayOwe(KeptBytes(space.TotalBytes)/8)
+}
+
 // roomBytes is negative once there is no such room.
 func (e *Engine) roomBytes(class SpaceClass, space disk.Space) int64 {
 	if class == SpaceEmergency {
@@ -41,7 +51,7 @@ func (e *Engine) hasRoom(class SpaceClass) error {
 		return err
 	}
 	space, err := e.dir.Space()
-	if err == nil && e.roomBytes(class, space) < 0 {
+	if err == nil && e.full(class, space) {
 		return ErrFull
 	}
 	return err

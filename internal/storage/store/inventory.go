@@ -26,6 +26,7 @@ type Inventory interface {
 	Delete(ctx context.Context, timeline uint64, ids []slab.ID) error
 	Usage() Usage
 	RestoreReservation(id slab.ID)
+	EndSearch(home uint32)
 }
 
 // Inventory serves the jobs that run in the store's own process.
