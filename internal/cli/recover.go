@@ -29,7 +29,10 @@ This command makes the old copy the truth, and cannot be undone:
   - Files and appends from after the copy are deleted from the stores.
   - Files that were repacked, replaced or deleted since may be listed but unreadable.
   - Files expire as the copy says, even if they have been made permanent since.
-  - Keys that were revoked or rotated since, and nodes that were removed, are back.
+  - Keys that were made since are gone.
+
+Keys that were revoked or rotated since, and nodes that were removed, stay out. The meta
+nodes ask the other nodes about those, so start all that you can first.
 
 It also starts a cluster that waits because half of its stores or more are gone for good.`,
 		Args: cobra.NoArgs,

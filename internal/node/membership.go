@@ -24,6 +24,7 @@ func (n *Node) join() {
 		n.Logger.Warn("the kept roster cannot be read, so the node asks its peers", "cause", err)
 	}
 	n.Meta.GiveMetaAddresses(n.Mux)
+	n.Meta.GiveAccess(n.Mux)
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
 		for {
 			if err := n.checkMembership(); err != nil {

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // All meta nodes are restored from one moment. Since then, a drain has moved replicas.
 func TestRecoverStartsABackupFromBeforeReplicasMoved(t *testing.T) {
-	knownbug.Open(t, "recover-never-starts-after-replicas-moved")
 	t.Parallel()
 	for name, drained := range map[string][]string{"nothing moved": nil, "after a drain": {"meta-1"}} {
 		t.Run(name, func(t *testing.T) {

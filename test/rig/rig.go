@@ -44,7 +44,7 @@ type Cluster struct {
 	HungState string
 	// BeforeListing, if set, runs in a meta node as it begins to scan names for a listing. It may take time.
 	BeforeListing func(task.Runtime)
-	// GatewayForgets has the gateway tell the meta nodes nothing of what they have acknowledged, as if it had restarted.
+	// GatewayForgets has the gateway tell the meta nodes nothing of what they have acknowledged, as if it had restarted, nor of its roster.
 	GatewayForgets bool
 
 	world    *sim.World
@@ -106,7 +106,7 @@ type overheard struct {
 }
 
 func (o overheard) Call(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
-	if o.cluster.GatewayForgets && route.Name == "gateway.acknowledged" {
+	if o.cluster.GatewayForgets && (route.Name == "gateway.acknowledged" || route.Name == "node.access" && strings.Contains(address, "gateway")) {
 		return nil
 	}
 	err := o.Network.Call(ctx, address, route, request, response)

@@ -75,7 +75,9 @@ func (o Operator) List(ctx context.Context) (Membership, error) {
 		list.Nodes = append(list.Nodes, member)
 	}
 	for _, node := range current.Removed {
-		list.Removed = append(list.Removed, node.Name)
+		if isGone(current, node.Name) {
+			list.Removed = append(list.Removed, node.Name)
+		}
 	}
 	for _, g := range current.Groups {
 		if g.Moving {

@@ -61,7 +61,7 @@ func (o Operator) Undrain(ctx context.Context, name string) error {
 // hold something, and a store that has become needed since its drain began.
 func (o Operator) Remove(ctx context.Context, name string) error {
 	current, err := o.Meta.RefreshRoster(ctx)
-	if err != nil || current.WasRemoved(name) {
+	if err != nil || isGone(current, name) {
 		return err
 	}
 	node := current.Node(name)
@@ -77,7 +77,7 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	}
 	remove := &roster.Remove{Name: name, DrainedAt: node.DrainedAt}
 	current, _, err = o.change(ctx, "remove", "node "+name, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}})
-	if err == nil && !current.WasRemoved(name) {
+	if err == nil && !isGone(current, name) {
 		return errOvertaken
 	}
 	return err
@@ -111,5 +111,7 @@ func (o Operator) change(ctx context.Context, action, subject string, command *r
 func (o Operator) leaders(ctx context.Context, current *roster.Roster) map[uint32]*inspect.GroupReport {
 	return inspect.Leaders(o.Reports(ctx, slices.DeleteFunc(current.WithRole(config.Meta), isDown)))
 }
+
+func isGone(r *roster.Roster, name string) bool { return r.WasRemoved(name) && r.Node(name) == nil }
 
 func isDown(n *roster.Node) bool { return n.Down }

@@ -114,3 +114,17 @@ func (c *Client) borrowRoster(ctx context.Context, target string) {
 func (c *Client) InTouch() bool { return c.missedFor(roster.RootGroup) == 0 }
 
 func anyOf[T any](rt task.Runtime, choices []T) T { return choices[rt.Random()%uint64(len(choices))] }
+
+// awaitsRecoveredRoster reports whether the operator has just accepted a loss, and the root group has yet to answer.
+func (s *Server) awaitsRecoveredRoster() bool {
+	return s.rt.Elapsed() < time.Duration(s.recoveringUntil.Load()) && !s.client.InTouch()
+}
+
+// seekRecoveredRoster asks all meta nodes in a recovery. The root group may be back on other nodes,
+// and the shards need its roster before the operator's word lapses.
+func (s *Server) seekRecoveredRoster(ctx context.Context) {
+	if s.awaitsRecoveredRoster() {
+		metas := s.client.Roster().WithRole(config.Meta)
+		task.Each(s.rt, len(metas), len(metas), func(i int) { s.client.borrowRoster(ctx, metas[i].Target()) })
+	}
+}

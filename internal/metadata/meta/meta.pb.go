@@ -974,6 +974,43 @@ func (*AcknowledgedRequest) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{13}
 }
 
+// AccessRequest asks any node who its roster lets in.
+type AccessRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessRequest) Reset() {
+	*x = AccessRequest{}
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessRequest) ProtoMessage() {}
+
+func (x *AccessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessRequest.ProtoReflect.Descriptor instead.
+func (*AccessRequest) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
+}
+
 type MetaAddressesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -982,7 +1019,7 @@ type MetaAddressesRequest struct {
 
 func (x *MetaAddressesRequest) Reset() {
 	*x = MetaAddressesRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1031,7 @@ func (x *MetaAddressesRequest) String() string {
 func (*MetaAddressesRequest) ProtoMessage() {}
 
 func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1044,7 @@ func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddressesRequest.ProtoReflect.Descriptor instead.
 func (*MetaAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
 }
 
 // MetaAddresses are the meta nodes that a node knows of, each an rpc.Target.
@@ -1020,7 +1057,7 @@ type MetaAddresses struct {
 
 func (x *MetaAddresses) Reset() {
 	*x = MetaAddresses{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1069,7 @@ func (x *MetaAddresses) String() string {
 func (*MetaAddresses) ProtoMessage() {}
 
 func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1082,7 @@ func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddresses.ProtoReflect.Descriptor instead.
 func (*MetaAddresses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MetaAddresses) GetTargets() []string {
@@ -1065,7 +1102,7 @@ type RefreshCordonsRequest struct {
 
 func (x *RefreshCordonsRequest) Reset() {
 	*x = RefreshCordonsRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1114,7 @@ func (x *RefreshCordonsRequest) String() string {
 func (*RefreshCordonsRequest) ProtoMessage() {}
 
 func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1127,7 @@ func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshCordonsRequest.ProtoReflect.Descriptor instead.
 func (*RefreshCordonsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RefreshCordonsRequest) GetShard() uint32 {
@@ -1111,7 +1148,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1160,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1173,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcceptLossRequest) GetIncarnation() uint64 {
@@ -1156,7 +1193,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1205,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1218,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CompareRequest) GetPoints() []*timeline.Point {
@@ -1203,7 +1240,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1252,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1265,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Comparison) GetCurrent() []uint32 {
@@ -1321,7 +1358,8 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
 	"\x05alive\x18\x03 \x03(\x04R\x05alive\"\x15\n" +
-	"\x13AcknowledgedRequest\"\x16\n" +
+	"\x13AcknowledgedRequest\"\x0f\n" +
+	"\rAccessRequest\"\x16\n" +
 	"\x14MetaAddressesRequest\")\n" +
 	"\rMetaAddresses\x12\x18\n" +
 	"\atargets\x18\x01 \x03(\tR\atargets\"-\n" +
@@ -1356,7 +1394,7 @@ func file_internal_metadata_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(Status)(0),                   // 0: quarry.meta.Status
 	(*Response)(nil),              // 1: quarry.meta.Response
@@ -1373,40 +1411,41 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(*Backlog)(nil),               // 12: quarry.meta.Backlog
 	(*RosterRequest)(nil),         // 13: quarry.meta.RosterRequest
 	(*AcknowledgedRequest)(nil),   // 14: quarry.meta.AcknowledgedRequest
-	(*MetaAddressesRequest)(nil),  // 15: quarry.meta.MetaAddressesRequest
-	(*MetaAddresses)(nil),         // 16: quarry.meta.MetaAddresses
-	(*RefreshCordonsRequest)(nil), // 17: quarry.meta.RefreshCordonsRequest
-	(*AcceptLossRequest)(nil),     // 18: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),        // 19: quarry.meta.CompareRequest
-	(*Comparison)(nil),            // 20: quarry.meta.Comparison
-	(*catalog.Result)(nil),        // 21: quarry.catalog.Result
-	(*catalog.Answer)(nil),        // 22: quarry.catalog.Answer
-	(*roster.Roster)(nil),         // 23: quarry.roster.Roster
-	(*roster.Receipt)(nil),        // 24: quarry.roster.Receipt
-	(catalog.Outcome)(0),          // 25: quarry.catalog.Outcome
-	(*timeline.Point)(nil),        // 26: quarry.timeline.Point
-	(*catalog.Query)(nil),         // 27: quarry.catalog.Query
-	(*catalog.FileQuery)(nil),     // 28: quarry.catalog.FileQuery
-	(*roster.Node)(nil),           // 29: quarry.roster.Node
-	(*raftgroup.LogEnd)(nil),      // 30: quarry.raftgroup.LogEnd
+	(*AccessRequest)(nil),         // 15: quarry.meta.AccessRequest
+	(*MetaAddressesRequest)(nil),  // 16: quarry.meta.MetaAddressesRequest
+	(*MetaAddresses)(nil),         // 17: quarry.meta.MetaAddresses
+	(*RefreshCordonsRequest)(nil), // 18: quarry.meta.RefreshCordonsRequest
+	(*AcceptLossRequest)(nil),     // 19: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),        // 20: quarry.meta.CompareRequest
+	(*Comparison)(nil),            // 21: quarry.meta.Comparison
+	(*catalog.Result)(nil),        // 22: quarry.catalog.Result
+	(*catalog.Answer)(nil),        // 23: quarry.catalog.Answer
+	(*roster.Roster)(nil),         // 24: quarry.roster.Roster
+	(*roster.Receipt)(nil),        // 25: quarry.roster.Receipt
+	(catalog.Outcome)(0),          // 26: quarry.catalog.Outcome
+	(*timeline.Point)(nil),        // 27: quarry.timeline.Point
+	(*catalog.Query)(nil),         // 28: quarry.catalog.Query
+	(*catalog.FileQuery)(nil),     // 29: quarry.catalog.FileQuery
+	(*roster.Node)(nil),           // 30: quarry.roster.Node
+	(*raftgroup.LogEnd)(nil),      // 31: quarry.raftgroup.LogEnd
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	21, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	22, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	23, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	24, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	22, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	23, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	24, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	25, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
-	25, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
-	26, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
+	26, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
+	27, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
 	2,  // 8: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	27, // 9: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	28, // 10: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	28, // 11: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	28, // 9: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	29, // 10: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	29, // 11: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
 	12, // 12: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	29, // 13: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	26, // 14: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	30, // 15: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	30, // 13: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	27, // 14: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	31, // 15: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1425,7 +1464,7 @@ func file_internal_metadata_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_meta_meta_proto_rawDesc), len(file_internal_metadata_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

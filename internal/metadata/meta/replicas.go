@@ -118,7 +118,13 @@ func settled(status raftgroup.GroupStatus, g *roster.Group) bool {
 
 // mayVote keeps a node that has left a group, or has yet to join it, from counting
 // there as a member whose disk is old or empty.
+//
+// In a recovery the root group goes on with the members that it had at the time of its backup. Its roster
+// of that time then says who votes in the shards.
 func (s *Server) mayVote(group uint32) bool {
+	if group == roster.RootGroup && s.awaitsRecoveredRoster() {
+		return true
+	}
 	groups := s.client.Roster().Groups
 	return int(group) < len(groups) && slices.Contains(groups[group].Holders(), s.id)
 }

@@ -64,6 +64,8 @@ type Server struct {
 	witnesses Witnesses
 	// changedAt holds, for each group, the log index of the last change that the stores should hear of.
 	changedAt []atomic.Uint64
+	// recoveringUntil is the elapsed time until which the operator's acceptance of a loss holds.
+	recoveringUntil atomic.Int64
 	// caches holds, for each shard, the cache of this node's replica.
 	caches [entry.MaxShards + 1]atomic.Pointer[catalog.RecordCache]
 
@@ -175,6 +177,7 @@ func (s *Server) Run(ctx context.Context) (err error) {
 			s.checkSlowLeader()
 			s.spreadLeaders()
 			s.markSilentNodes(ctx)
+			s.seekRecoveredRoster(ctx)
 		})
 	}, func() {
 		s.reconcile(ctx)

@@ -33,15 +33,20 @@ type Witnesses interface {
 	Witness(ctx context.Context, address string, request *timeline.Updates) (*timeline.Points, error)
 }
 
+func witnessesIn(known *roster.Roster) []*roster.Node {
+	return slices.DeleteFunc(known.WithRole(config.Store), func(n *roster.Node) bool { return n.Down && known.WasRemoved(n.Name) })
+}
+
 // askWitnesses asks all stores and gateways, whether or not the roster, which may be old, has them as down.
 func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.WitnessReport) {
 	asking, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	stores := s.client.Roster().WithRole(config.Store)
+	known := s.client.Roster()
+	stores := witnessesIn(known)
 	task.All(s.rt,
 		func() { t.Witnesses = s.askEach(asking, stores, s.witnesses.Seen) },
 		func() {
-			t.Gateways = s.askEach(asking, s.client.Roster().WithRole(config.Gateway), s.client.askAcknowledged)
+			t.Gateways = s.askEach(asking, known.WithRole(config.Gateway), s.client.askAcknowledged)
 		})
 	vouching := 0
 	for _, w := range t.Witnesses {
@@ -80,9 +85,9 @@ func furthestPoints(witnesses []raftgroup.Witness) (points []*timeline.Point) {
 	return points
 }
 
-// compareReplicas asks the meta nodes whether some group has replicas that are behind the points,
-// and none that holds them, or has gone back from its marks.
-func (s *Server) compareReplicas(ctx context.Context, points []*timeline.Point) (anyOutdated bool, unheard []uint64) {
+// compareReplicas asks the meta nodes which groups have replicas that are behind the points,
+// and none that holds them, or have gone back from their marks.
+func (s *Server) compareReplicas(ctx context.Context, points []*timeline.Point) (outdated []uint32, unheard []uint64) {
 	known := s.client.Roster()
 	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
@@ -95,7 +100,6 @@ func (s *Server) compareReplicas(ctx context.Context, points []*timeline.Point) 
 			answers[i] = answer
 		}
 	})
-	var outdated []uint32
 	current, ends := map[uint32]bool{}, map[uint32][]*raftgroup.LogEnd{}
 	for i, answer := range answers {
 		if answer == nil {
@@ -109,12 +113,13 @@ func (s *Server) compareReplicas(ctx context.Context, points []*timeline.Point) 
 			ends[end.Group] = append(ends[end.Group], end)
 		}
 	}
+	outdated = slices.DeleteFunc(outdated, func(group uint32) bool { return current[group] })
 	for group, members := range known.Groups {
 		if hasForgotten(ends[uint32(group)], len(members.Holders())) {
-			return true, unheard
+			outdated = append(outdated, uint32(group))
 		}
 	}
-	return slices.ContainsFunc(outdated, func(group uint32) bool { return !current[group] }), unheard
+	return outdated, unheard
 }
 
 // hasForgotten reports whether one of a group's logs once went further than any does now, and too
@@ -153,7 +158,7 @@ func (s *Server) informWitnesses(ctx context.Context) {
 	for ; ctx.Err() == nil; s.rt.Wait(ctx, s.host.NewLead(), task.ToGrain(s.rt, witnessPause-task.Jitter(s.rt, witnessPause/4))) {
 		before, all := known, []*witness(nil)
 		known = map[string]*witness{}
-		for _, store := range s.client.Roster().WithRole(config.Store) {
+		for _, store := range witnessesIn(s.client.Roster()) {
 			w := before[store.Name]
 			if w == nil || w.store.Incarnation != store.Incarnation {
 				w = &witness{}
@@ -259,7 +264,8 @@ func (s *Server) acceptLoss(ctx context.Context, request *AcceptLossRequest) (*R
 	if request.Incarnation != 0 && request.Incarnation != s.incarnation {
 		return &Response{Lateness: catalog.Outcome_OUTCOME_TOO_LATE}, nil
 	}
-	s.host.AcceptLoss(ctx)
+	s.host.AcceptLoss(ctx, map[uint32][]byte{roster.RootGroup: s.keepOutCommand(ctx)})
+	s.recoveringUntil.Store(int64(s.rt.Elapsed() + raftgroup.AcceptanceLife))
 	return &Response{}, nil
 }
 

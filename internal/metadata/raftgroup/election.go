@@ -126,7 +126,11 @@ func (g *group) gateVote(vote *raftpb.Message, recoveryState RecoveryState, forg
 // may be old, the voters' marks and the witnesses must agree too.
 func (g *group) countVotes() {
 	voters, e := g.known.members.voters, &g.election
-	if _, own := e.granted(g.self); !own || g.voteless() || !isQuorum(voters, e.granted) {
+	_, own := e.granted(g.self)
+	if own && g.voteless() {
+		g.objectWithoutVote()
+	}
+	if !own || g.voteless() || !isQuorum(voters, e.granted) {
 		return
 	}
 	if e.witnessed = g.disputed || !isConfirmedMajority(voters, e.granted); e.witnessed && !g.witnessesAllow() {

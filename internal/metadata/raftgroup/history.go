@@ -28,8 +28,12 @@ func readHistory(keys kv.Reader) (history *timeline.History) {
 
 // proposeTimeline begins a timeline, which is also a recovery if the operator has accepted a loss.
 func (g *group) proposeTimeline() {
+	recoveries := g.acceptedRecoveries()
+	if recoveries > 0 && g.accepted.command != nil && g.node.Propose(encodePayload(commandKind, 0, g.accepted.command)) != nil {
+		return
+	}
 	now, _ := g.host.clocks.tell(g.known.members.voters)
-	command := binary.LittleEndian.AppendUint32(nil, g.acceptedRecoveries())
+	command := binary.LittleEndian.AppendUint32(nil, recoveries)
 	command = binary.LittleEndian.AppendUint64(command, uint64(cmp.Or(now, g.host.rt.Now().UnixNano())))
 	// A new leader has room for it. One that is overloaded leaves the operator to ask again.
 	_ = g.node.Propose(encodePayload(timelineKind, g.host.rt.Random()|1, command))

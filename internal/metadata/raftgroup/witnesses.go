@@ -25,9 +25,9 @@ const (
 	witnessReportLife = 5 * time.Second
 	// witnessReportPause is the least time between two rounds of questions.
 	witnessReportPause = 250 * time.Millisecond
-	// acceptanceLife is how long a replica remembers that the operator accepts a loss.
+	// AcceptanceLife is how long a replica remembers that the operator accepts a loss.
 	// It is short, so that the acceptance cannot cover a later mistake.
-	acceptanceLife = 30 * time.Second
+	AcceptanceLife = 30 * time.Second
 )
 
 // WitnessReport is what the witnesses have seen of all groups.
@@ -37,10 +37,10 @@ type WitnessReport struct {
 	Gateways []Witness
 	// Enough is set if enough of the witnesses have answered.
 	Enough bool
-	// Outdated is set if, in some group, the replicas that answer are all behind the witnesses or their own marks.
+	// Outdated are the groups in which the replicas that answer are all behind the witnesses or their own marks.
 	// The other groups then wait too. They may come from the same backup, and only
 	// have had no change since; if they started, the right disks would be the outdated ones.
-	Outdated bool
+	Outdated []uint32
 	// Unheard are the hosts that were asked about their replicas, and did not answer.
 	Unheard []uint64
 }
@@ -68,6 +68,8 @@ type Objection struct {
 type acceptance struct {
 	recoveries uint32
 	until      time.Duration
+	// command, if there is one, goes into the log before the recovery does.
+	command []byte
 }
 
 // runWitnessReports asks the witnesses whenever an election waits for them.
@@ -117,6 +119,22 @@ func (g *group) witnessesAllow() bool {
 	return objection.Kind == timeline.Objection_OBJECTION_NONE
 }
 
+// objectWithoutVote is for a replica that takes itself for a voter, though its node has left the group. If all
+// replicas come from a backup of before that move, nobody gets the votes, and so nobody else would say why.
+func (g *group) objectWithoutVote() {
+	if g.history == nil || !isQuorum(g.known.members.voters, g.inContact) {
+		return
+	}
+	switch t := g.host.freshWitnessReport(); {
+	case t == nil:
+		g.host.wantWitnessReport.Notify()
+	case slices.Contains(t.Outdated, g.id):
+		g.election.objection = Objection{timeline.Objection_OBJECTION_OUTDATED, cmp.Or(g.objectionIn(*t).Witness, "a meta node's identity")}
+	default:
+		g.election.objection = Objection{}
+	}
+}
+
 // withMarks adds what the voters' marks say to the witnesses' objection.
 func (g *group) withMarks(objection Objection) Objection {
 	node := g.forgetfulVoter()
@@ -147,7 +165,7 @@ func (g *group) objectionIn(t WitnessReport) (objection Objection) {
 	if !t.Enough {
 		objection.Kind = timeline.Objection_OBJECTION_TOO_FEW_STORES
 	}
-	if t.Outdated {
+	if len(t.Outdated) > 0 {
 		objection.Kind = timeline.Objection_OBJECTION_OTHER_GROUP
 	}
 	for _, gateway := range t.Gateways {
@@ -220,7 +238,8 @@ func (h *Host) Dispute() {
 
 // AcceptLoss has each group go on from what it has, whatever the witnesses have seen
 // beyond that. A group that was never founded, or by another founding than theirs, stays as it is.
-func (h *Host) AcceptLoss(ctx context.Context) {
+// A group that has one of the commands applies it first, perhaps more than once.
+func (h *Host) AcceptLoss(ctx context.Context, commands map[uint32][]byte) {
 	t := h.askWitnesses(ctx)
 	for _, g := range h.allGroups() {
 		g.do(func() {
@@ -231,7 +250,7 @@ func (h *Host) AcceptLoss(ctx context.Context) {
 			if g.history == nil || recoveries >= timeline.MaxRecoveries || g.objectionIn(t).Kind == timeline.Objection_OBJECTION_OTHER_FOUNDING {
 				return
 			}
-			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + acceptanceLife}); g.lead != nil {
+			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + AcceptanceLife, commands[g.id]}); g.lead != nil {
 				g.proposeTimeline()
 			}
 		})

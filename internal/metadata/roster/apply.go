@@ -80,6 +80,8 @@ func (r *Roster) change(command *Command) bool {
 		return r.setClusterKey(c.SetClusterKey)
 	case *Command_RevokeKey:
 		return r.revokeKey(c.RevokeKey)
+	case *Command_KeepOut:
+		return r.keepOut(c.KeepOut)
 	default:
 		return false
 	}

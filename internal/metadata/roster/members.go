@@ -66,10 +66,11 @@ func (r *Roster) remove(c *Remove) bool {
 	if !known || c.DrainedAt == 0 || r.Nodes[i].DrainedAt != c.DrainedAt || r.GroupsOn(r.Nodes[i].Id) > 0 {
 		return false
 	}
-	gone := r.Nodes[i]
-	r.Removed = append(slices.Clone(r.Removed), &Node{
-		Id: gone.Id, Name: gone.Name, Serial: gone.Serial, Role: gone.Role, Address: gone.Address, HttpListen: gone.HttpListen,
-	})
+	if gone := r.Nodes[i]; !r.WasRemoved(gone.Name) {
+		r.Removed = append(slices.Clone(r.Removed), &Node{
+			Id: gone.Id, Name: gone.Name, Serial: gone.Serial, Role: gone.Role, Address: gone.Address, HttpListen: gone.HttpListen,
+		})
+	}
 	r.Nodes = slices.Delete(slices.Clone(r.Nodes), i, i+1)
 	return true
 }
@@ -87,5 +88,5 @@ func (r *Roster) CordonedStores() (names []string) {
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }

@@ -34,7 +34,8 @@ func (r *Roster) WasRemoved(name string) bool {
 // A node that was revived also conflicts with its earlier identity.
 func (r *Roster) ConflictingNode(account *Node) *Node {
 	if known := r.Node(account.Name); known != nil {
-		if known.Id == account.Id && known.Serial == account.Serial && known.RevivedAt <= account.RevivedAt {
+		shutOut := known.Down && r.WasRemoved(known.Name)
+		if !shutOut && known.Id == account.Id && known.Serial == account.Serial && known.RevivedAt <= account.RevivedAt {
 			return nil
 		}
 		return known

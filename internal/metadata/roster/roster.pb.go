@@ -199,6 +199,7 @@ type Roster struct {
 	// Indexed by group: the root first, then the shards.
 	Groups []*Group `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Nodes that have left for good: their ids and names are never admitted again.
+	// After a recovery a store may be among the nodes too, as down, until it is removed once more.
 	Removed []*Node `protobuf:"bytes,5,rep,name=removed,proto3" json:"removed,omitempty"`
 	// How many replicas the operator wants of each group. Zero: as founded.
 	Replicas int32 `protobuf:"varint,6,opt,name=replicas,proto3" json:"replicas,omitempty"`
@@ -1022,6 +1023,7 @@ type Command struct {
 	//	*Command_AddKey
 	//	*Command_RevokeKey
 	//	*Command_SetClusterKey
+	//	*Command_KeepOut
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If it is set, the command takes effect only if none with this key has lately.
 	Receipt *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -1207,6 +1209,15 @@ func (x *Command) GetSetClusterKey() *SetClusterKey {
 	return nil
 }
 
+func (x *Command) GetKeepOut() *LostRosters {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_KeepOut); ok {
+			return x.KeepOut
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
@@ -1311,6 +1322,11 @@ type Command_SetClusterKey struct {
 	SetClusterKey *SetClusterKey `protobuf:"bytes,20,opt,name=set_cluster_key,json=setClusterKey,proto3,oneof"`
 }
 
+type Command_KeepOut struct {
+	// The first step of a recovery.
+	KeepOut *LostRosters `protobuf:"bytes,40,opt,name=keep_out,json=keepOut,proto3,oneof"`
+}
+
 func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_PutBucket) isCommand_Kind() {}
@@ -1341,6 +1357,63 @@ func (*Command_RevokeKey) isCommand_Kind() {}
 
 func (*Command_SetClusterKey) isCommand_Kind() {}
 
+func (*Command_KeepOut) isCommand_Kind() {}
+
+// LostRosters are what the nodes still know of rosters that the root group may have lost, the oldest first.
+// Each has only what Roster.Access returns.
+type LostRosters struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Rosters []*Roster              `protobuf:"bytes,1,rep,name=rosters,proto3" json:"rosters,omitempty"`
+	// Those of stores and repackers, who are told of no keys.
+	WithoutKeys   []*Roster `protobuf:"bytes,2,rep,name=without_keys,json=withoutKeys,proto3" json:"without_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRosters) Reset() {
+	*x = LostRosters{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRosters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRosters) ProtoMessage() {}
+
+func (x *LostRosters) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRosters.ProtoReflect.Descriptor instead.
+func (*LostRosters) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LostRosters) GetRosters() []*Roster {
+	if x != nil {
+		return x.Rosters
+	}
+	return nil
+}
+
+func (x *LostRosters) GetWithoutKeys() []*Roster {
+	if x != nil {
+		return x.WithoutKeys
+	}
+	return nil
+}
+
 // Receipt is what the root group remembers of a request that took effect.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1355,7 +1428,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1440,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1453,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetKey() []byte {
@@ -1419,7 +1492,7 @@ type PutBucket struct {
 
 func (x *PutBucket) Reset() {
 	*x = PutBucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1504,7 @@ func (x *PutBucket) String() string {
 func (*PutBucket) ProtoMessage() {}
 
 func (x *PutBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1517,7 @@ func (x *PutBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucket.ProtoReflect.Descriptor instead.
 func (*PutBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PutBucket) GetBucket() string {
@@ -1486,7 +1559,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1571,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1584,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Remove) GetName() string {
@@ -1537,7 +1610,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1622,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1635,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Moves) GetMoves() []*Move {
@@ -1585,7 +1658,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1670,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1683,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Move) GetGroup() uint32 {
@@ -1646,7 +1719,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1731,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1744,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Progress) GetGroup() uint32 {
@@ -1772,7 +1845,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\"Z\n" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
-	"\trotations\x18\x02 \x01(\x04R\trotations\"\x80\a\n" +
+	"\trotations\x18\x02 \x01(\x04R\trotations\"\xb9\a\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -1791,14 +1864,18 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aadd_key\x18\r \x01(\v2\x15.quarry.roster.AddKeyH\x00R\x06addKey\x12\x1f\n" +
 	"\n" +
 	"revoke_key\x18\x0e \x01(\tH\x00R\trevokeKey\x12F\n" +
-	"\x0fset_cluster_key\x18\x14 \x01(\v2\x1c.quarry.roster.SetClusterKeyH\x00R\rsetClusterKey\x120\n" +
+	"\x0fset_cluster_key\x18\x14 \x01(\v2\x1c.quarry.roster.SetClusterKeyH\x00R\rsetClusterKey\x127\n" +
+	"\bkeep_out\x18( \x01(\v2\x1a.quarry.roster.LostRostersH\x00R\akeepOut\x120\n" +
 	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12\x1a\n" +
 	"\bdeadline\x18G \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18H \x01(\x03R\abeganAt\x12\x1d\n" +
 	"\n" +
 	"awaited_at\x18I \x01(\x03R\tawaitedAtB\x06\n" +
-	"\x04kind\"Q\n" +
+	"\x04kind\"x\n" +
+	"\vLostRosters\x12/\n" +
+	"\arosters\x18\x01 \x03(\v2\x15.quarry.roster.RosterR\arosters\x128\n" +
+	"\fwithout_keys\x18\x02 \x03(\v2\x15.quarry.roster.RosterR\vwithoutKeys\"Q\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x04R\vfingerprint\x12\x12\n" +
@@ -1859,7 +1936,7 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(Disk)(0),             // 0: quarry.roster.Disk
 	(Right)(0),            // 1: quarry.roster.Right
@@ -1875,13 +1952,14 @@ var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(*ClusterKey)(nil),    // 11: quarry.roster.ClusterKey
 	(*SetClusterKey)(nil), // 12: quarry.roster.SetClusterKey
 	(*Command)(nil),       // 13: quarry.roster.Command
-	(*Receipt)(nil),       // 14: quarry.roster.Receipt
-	(*PutBucket)(nil),     // 15: quarry.roster.PutBucket
-	(*Remove)(nil),        // 16: quarry.roster.Remove
-	(*Moves)(nil),         // 17: quarry.roster.Moves
-	(*Move)(nil),          // 18: quarry.roster.Move
-	(*Progress)(nil),      // 19: quarry.roster.Progress
-	(*entry.RuleSet)(nil), // 20: quarry.entry.RuleSet
+	(*LostRosters)(nil),   // 14: quarry.roster.LostRosters
+	(*Receipt)(nil),       // 15: quarry.roster.Receipt
+	(*PutBucket)(nil),     // 16: quarry.roster.PutBucket
+	(*Remove)(nil),        // 17: quarry.roster.Remove
+	(*Moves)(nil),         // 18: quarry.roster.Moves
+	(*Move)(nil),          // 19: quarry.roster.Move
+	(*Progress)(nil),      // 20: quarry.roster.Progress
+	(*entry.RuleSet)(nil), // 21: quarry.entry.RuleSet
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	8,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
@@ -1890,7 +1968,7 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	6,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
 	9,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
 	4,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
-	20, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
+	21, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
 	11, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
 	7,  // 8: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
 	0,  // 9: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
@@ -1898,23 +1976,26 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	9,  // 11: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
 	11, // 12: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
 	8,  // 13: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	15, // 14: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
+	16, // 14: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
 	4,  // 15: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
-	16, // 16: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	17, // 17: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	17, // 16: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	18, // 17: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
 	6,  // 18: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	19, // 19: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	20, // 19: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
 	10, // 20: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
 	12, // 21: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
-	14, // 22: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	2,  // 23: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	20, // 24: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	18, // 25: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 22: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
+	15, // 23: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	3,  // 24: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 25: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 26: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	21, // 27: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	19, // 28: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -1938,6 +2019,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_AddKey)(nil),
 		(*Command_RevokeKey)(nil),
 		(*Command_SetClusterKey)(nil),
+		(*Command_KeepOut)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1945,7 +2027,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_roster_roster_proto_rawDesc), len(file_internal_metadata_roster_roster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,6 +19,7 @@ import (
 var routes = map[string]route{
 	"node.report":     allow(&inspect.ReportRequest{}, gateways|metas),
 	"node.directions": allow(&meta.MetaAddressesRequest{}, everyone).evenIfExcluded(),
+	"node.access":     allow(&meta.AccessRequest{}, metas).withoutWaiting(),
 
 	"gateway.acknowledged": allow(&meta.AcknowledgedRequest{}, metas).withoutWaiting(),
 
@@ -155,4 +156,6 @@ var rosterCommands = kindsOf(&roster.Command{}, map[string]rule{
 	"progress":  by(metas, isCallerOrAbsent("caught_up")),
 	// The root group's leader proposes this itself, from a heartbeat.
 	"node": by(nobody),
+	// And this in a recovery.
+	"keep_out": by(nobody),
 })

@@ -1,0 +1,71 @@
+package roster
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/config"
+)
+
+// Access returns the part of the roster that says who is let in: the ids of the keys, and the nodes that were removed or revived.
+func (r *Roster) Access() *Roster {
+	access := &Roster{Version: r.Version, Removed: r.Removed, ClusterKeys: r.ClusterKeys}
+	for _, key := range r.Keys {
+		access.Keys = append(access.Keys, &Key{Id: key.Id})
+	}
+	for _, n := range r.Nodes {
+		if n.RevivedAt != 0 {
+			access.Nodes = append(access.Nodes, &Node{
+				Id: n.Id, Name: n.Name, Role: n.Role, Rack: n.Rack, Address: n.Address, Serial: n.Serial, RevivedAt: n.RevivedAt, HttpListen: n.HttpListen,
+			})
+		}
+	}
+	return access
+}
+
+// keepOut ends all keys and identities that later rosters than this one had ended.
+func (r *Roster) keepOut(lost *LostRosters) bool {
+	// This roster's version has already risen for the command.
+	isOlder := func(other *Roster) bool { return other.GetVersion() < r.Version }
+	withKeys := slices.DeleteFunc(slices.Clone(lost.GetRosters()), isOlder)
+	for _, later := range withKeys {
+		r.Keys = slices.DeleteFunc(slices.Clone(r.Keys), func(k *Key) bool { return !later.HasKey(k.Id) })
+		r.Revocations++
+		for _, key := range later.ClusterKeys {
+			r.setClusterKey(&SetClusterKey{Key: key, Rotations: r.Rotations})
+		}
+	}
+	all := slices.DeleteFunc(slices.Concat(withKeys, lost.GetWithoutKeys()), isOlder)
+	for _, later := range all {
+		for _, gone := range later.Removed {
+			r.removeAgain(gone)
+		}
+		for _, revived := range later.Nodes {
+			if revived.GetRevivedAt() > r.Node(revived.GetName()).GetRevivedAt() {
+				r.record(revived)
+			}
+		}
+	}
+	return len(all) > 0
+}
+
+// removeAgain shuts out a node that the old metadata may still count on.
+func (r *Roster) removeAgain(gone *Node) {
+	if gone == nil || r.WasRemoved(gone.Name) {
+		return
+	}
+	r.Removed = append(slices.Clone(r.Removed), gone)
+	i, known := r.find(gone.Name)
+	switch {
+	case !known:
+	case r.Nodes[i].Role == string(config.Store): // Repair replaces only the copies of stores that are listed.
+		r.setDrainedAt(gone.Name, r.Version)
+		r.Nodes[i].Down = true
+	default:
+		r.Nodes = slices.Delete(slices.Clone(r.Nodes), i, i+1)
+		for group, g := range r.Groups {
+			if g.Involves(gone.Id) {
+				r.move(&Move{Group: uint32(group), Generation: g.Generation, Replicas: without(g.Replicas, []uint64{gone.Id})})
+			}
+		}
+	}
+}
