@@ -39,13 +39,13 @@ func (c *RosterCache) Load() error {
 }
 
 // Save writes the client's roster if a key has been revoked or rotated, the buckets or their rules have changed,
-// a group has moved, or a node has joined, left or been revived, since the last time.
+// a group has moved, other witnesses count, or a node has joined, left or been revived, since the last time.
 func (c *RosterCache) Save() error {
 	current, kept := c.Client.Roster(), c.Client.kept.Load()
 	if current.Rotations == kept.Rotations && current.Revocations == kept.Revocations && len(current.Nodes) == len(kept.Nodes) &&
 		len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) &&
 		slices.Equal(current.Buckets, kept.Buckets) && current.RuleSet.GetRevision() == kept.RuleSet.GetRevision() &&
-		slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) {
+		slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) && slices.Equal(current.ExcusedWitnesses, kept.ExcusedWitnesses) {
 		return nil
 	}
 	encoded := rpc.Marshal(current)

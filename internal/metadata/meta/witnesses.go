@@ -48,13 +48,13 @@ func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.WitnessReport) {
 		func() {
 			t.Gateways = s.askEach(asking, known.WithRole(config.Gateway), s.client.askAcknowledged)
 		})
-	vouching := 0
+	var vouching []string
 	for _, w := range t.Witnesses {
 		if !w.Seen.Partial || len(w.Seen.Points) > s.cluster.Shards {
-			vouching++
+			vouching = append(vouching, w.Name)
 		}
 	}
-	t.Enough = 2*vouching > len(stores)
+	t.Enough = areEnough(vouching, known)
 	t.Outdated, t.Unheard = s.compareReplicas(ctx, furthestPoints(slices.Concat(t.Witnesses, t.Gateways)))
 	return t
 }
@@ -150,6 +150,8 @@ type witness struct {
 	store  *roster.Node
 	seen   *timeline.Points
 	failed bool
+	// upAt is the elapsed time at which the roster last had it as up, or at which this node first heard of it.
+	upAt time.Duration
 }
 
 // informWitnesses keeps the stores' points fresh, until ctx ends.
@@ -161,7 +163,9 @@ func (s *Server) informWitnesses(ctx context.Context) {
 		for _, store := range witnessesIn(s.client.Roster()) {
 			w := before[store.Name]
 			if w == nil || w.store.Incarnation != store.Incarnation {
-				w = &witness{}
+				w = &witness{upAt: s.rt.Elapsed()}
+			} else if !store.Down {
+				w.upAt = s.rt.Elapsed()
 			}
 			w.store, known[store.Name], all = store, w, append(all, w)
 		}
@@ -170,6 +174,7 @@ func (s *Server) informWitnesses(ctx context.Context) {
 		task.Each(s.rt, len(chosen), len(chosen), func(i int) {
 			chosen[i].failed = s.inform(ctx, chosen[i], latest) != nil || chosen[i].seen.GetUnsaved()
 		})
+		s.reviseWitnesses(ctx, all, (&timeline.Points{Points: latest}).Of(roster.RootGroup))
 	}
 }
 

@@ -80,6 +80,9 @@ func (r *Roster) change(command *Command) bool {
 		return r.setClusterKey(c.SetClusterKey)
 	case *Command_RevokeKey:
 		return r.revokeKey(c.RevokeKey)
+	case *Command_ExcuseWitnesses:
+		r.ExcusedWitnesses = c.ExcuseWitnesses.GetStores()
+		return c.ExcuseWitnesses.GetVersion()+1 == r.Version
 	case *Command_KeepOut:
 		return r.keepOut(c.KeepOut)
 	default:

@@ -215,10 +215,12 @@ type Roster struct {
 	DeleteIntents []*DeleteIntent `protobuf:"bytes,11,rep,name=delete_intents,json=deleteIntents,proto3" json:"delete_intents,omitempty"`
 	RuleSet       *entry.RuleSet  `protobuf:"bytes,12,opt,name=rule_set,json=ruleSet,proto3" json:"rule_set,omitempty"`
 	// The keys of cluster.json that have been rotated, and how often any of them has changed.
-	ClusterKeys   []*ClusterKey `protobuf:"bytes,20,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
-	Rotations     uint64        `protobuf:"varint,21,opt,name=rotations,proto3" json:"rotations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterKeys []*ClusterKey `protobuf:"bytes,20,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
+	Rotations   uint64        `protobuf:"varint,21,opt,name=rotations,proto3" json:"rotations,omitempty"`
+	// Sorted. Stores that have been down for so long that a group may start without them.
+	ExcusedWitnesses []string `protobuf:"bytes,40,rep,name=excused_witnesses,json=excusedWitnesses,proto3" json:"excused_witnesses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -347,6 +349,13 @@ func (x *Roster) GetRotations() uint64 {
 		return x.Rotations
 	}
 	return 0
+}
+
+func (x *Roster) GetExcusedWitnesses() []string {
+	if x != nil {
+		return x.ExcusedWitnesses
+	}
+	return nil
 }
 
 // DeleteIntent is the intent to delete a bucket, and the roster's version that first had it.
@@ -1024,6 +1033,7 @@ type Command struct {
 	//	*Command_RevokeKey
 	//	*Command_SetClusterKey
 	//	*Command_KeepOut
+	//	*Command_ExcuseWitnesses
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If it is set, the command takes effect only if none with this key has lately.
 	Receipt *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -1218,6 +1228,15 @@ func (x *Command) GetKeepOut() *LostRosters {
 	return nil
 }
 
+func (x *Command) GetExcuseWitnesses() *ExcuseWitnesses {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ExcuseWitnesses); ok {
+			return x.ExcuseWitnesses
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
@@ -1327,6 +1346,10 @@ type Command_KeepOut struct {
 	KeepOut *LostRosters `protobuf:"bytes,40,opt,name=keep_out,json=keepOut,proto3,oneof"`
 }
 
+type Command_ExcuseWitnesses struct {
+	ExcuseWitnesses *ExcuseWitnesses `protobuf:"bytes,41,opt,name=excuse_witnesses,json=excuseWitnesses,proto3,oneof"`
+}
+
 func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_PutBucket) isCommand_Kind() {}
@@ -1359,6 +1382,61 @@ func (*Command_SetClusterKey) isCommand_Kind() {}
 
 func (*Command_KeepOut) isCommand_Kind() {}
 
+func (*Command_ExcuseWitnesses) isCommand_Kind() {}
+
+// ExcuseWitnesses replaces the list of excused witnesses, if the roster still has the version that it was planned from.
+type ExcuseWitnesses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stores        []string               `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcuseWitnesses) Reset() {
+	*x = ExcuseWitnesses{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcuseWitnesses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcuseWitnesses) ProtoMessage() {}
+
+func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcuseWitnesses.ProtoReflect.Descriptor instead.
+func (*ExcuseWitnesses) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ExcuseWitnesses) GetStores() []string {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *ExcuseWitnesses) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // LostRosters are what the nodes still know of rosters that the root group may have lost, the oldest first.
 // Each has only what Roster.Access returns.
 type LostRosters struct {
@@ -1372,7 +1450,7 @@ type LostRosters struct {
 
 func (x *LostRosters) Reset() {
 	*x = LostRosters{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1462,7 @@ func (x *LostRosters) String() string {
 func (*LostRosters) ProtoMessage() {}
 
 func (x *LostRosters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1475,7 @@ func (x *LostRosters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRosters.ProtoReflect.Descriptor instead.
 func (*LostRosters) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LostRosters) GetRosters() []*Roster {
@@ -1428,7 +1506,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1518,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1531,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Receipt) GetKey() []byte {
@@ -1492,7 +1570,7 @@ type PutBucket struct {
 
 func (x *PutBucket) Reset() {
 	*x = PutBucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1582,7 @@ func (x *PutBucket) String() string {
 func (*PutBucket) ProtoMessage() {}
 
 func (x *PutBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1595,7 @@ func (x *PutBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucket.ProtoReflect.Descriptor instead.
 func (*PutBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutBucket) GetBucket() string {
@@ -1559,7 +1637,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1649,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1662,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Remove) GetName() string {
@@ -1610,7 +1688,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1700,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1713,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Moves) GetMoves() []*Move {
@@ -1658,7 +1736,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1748,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1761,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Move) GetGroup() uint32 {
@@ -1719,7 +1797,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1809,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1822,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Progress) GetGroup() uint32 {
@@ -1772,7 +1850,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xe0\x04\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\x8d\x05\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -1788,7 +1866,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x0edelete_intents\x18\v \x03(\v2\x1b.quarry.roster.DeleteIntentR\rdeleteIntents\x120\n" +
 	"\brule_set\x18\f \x01(\v2\x15.quarry.entry.RuleSetR\aruleSet\x12<\n" +
 	"\fcluster_keys\x18\x14 \x03(\v2\x19.quarry.roster.ClusterKeyR\vclusterKeys\x12\x1c\n" +
-	"\trotations\x18\x15 \x01(\x04R\trotations\"@\n" +
+	"\trotations\x18\x15 \x01(\x04R\trotations\x12+\n" +
+	"\x11excused_witnesses\x18( \x03(\tR\x10excusedWitnesses\"@\n" +
 	"\fDeleteIntent\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8f\x01\n" +
@@ -1845,7 +1924,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\"Z\n" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
-	"\trotations\x18\x02 \x01(\x04R\trotations\"\xb9\a\n" +
+	"\trotations\x18\x02 \x01(\x04R\trotations\"\x86\b\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -1865,14 +1944,18 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
 	"revoke_key\x18\x0e \x01(\tH\x00R\trevokeKey\x12F\n" +
 	"\x0fset_cluster_key\x18\x14 \x01(\v2\x1c.quarry.roster.SetClusterKeyH\x00R\rsetClusterKey\x127\n" +
-	"\bkeep_out\x18( \x01(\v2\x1a.quarry.roster.LostRostersH\x00R\akeepOut\x120\n" +
+	"\bkeep_out\x18( \x01(\v2\x1a.quarry.roster.LostRostersH\x00R\akeepOut\x12K\n" +
+	"\x10excuse_witnesses\x18) \x01(\v2\x1e.quarry.roster.ExcuseWitnessesH\x00R\x0fexcuseWitnesses\x120\n" +
 	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12\x1a\n" +
 	"\bdeadline\x18G \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18H \x01(\x03R\abeganAt\x12\x1d\n" +
 	"\n" +
 	"awaited_at\x18I \x01(\x03R\tawaitedAtB\x06\n" +
-	"\x04kind\"x\n" +
+	"\x04kind\"C\n" +
+	"\x0fExcuseWitnesses\x12\x16\n" +
+	"\x06stores\x18\x01 \x03(\tR\x06stores\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"x\n" +
 	"\vLostRosters\x12/\n" +
 	"\arosters\x18\x01 \x03(\v2\x15.quarry.roster.RosterR\arosters\x128\n" +
 	"\fwithout_keys\x18\x02 \x03(\v2\x15.quarry.roster.RosterR\vwithoutKeys\"Q\n" +
@@ -1936,30 +2019,31 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
-	(Disk)(0),             // 0: quarry.roster.Disk
-	(Right)(0),            // 1: quarry.roster.Right
-	(Expected)(0),         // 2: quarry.roster.Expected
-	(*Roster)(nil),        // 3: quarry.roster.Roster
-	(*DeleteIntent)(nil),  // 4: quarry.roster.DeleteIntent
-	(*Group)(nil),         // 5: quarry.roster.Group
-	(*Rebalance)(nil),     // 6: quarry.roster.Rebalance
-	(*Imbalance)(nil),     // 7: quarry.roster.Imbalance
-	(*Node)(nil),          // 8: quarry.roster.Node
-	(*Key)(nil),           // 9: quarry.roster.Key
-	(*AddKey)(nil),        // 10: quarry.roster.AddKey
-	(*ClusterKey)(nil),    // 11: quarry.roster.ClusterKey
-	(*SetClusterKey)(nil), // 12: quarry.roster.SetClusterKey
-	(*Command)(nil),       // 13: quarry.roster.Command
-	(*LostRosters)(nil),   // 14: quarry.roster.LostRosters
-	(*Receipt)(nil),       // 15: quarry.roster.Receipt
-	(*PutBucket)(nil),     // 16: quarry.roster.PutBucket
-	(*Remove)(nil),        // 17: quarry.roster.Remove
-	(*Moves)(nil),         // 18: quarry.roster.Moves
-	(*Move)(nil),          // 19: quarry.roster.Move
-	(*Progress)(nil),      // 20: quarry.roster.Progress
-	(*entry.RuleSet)(nil), // 21: quarry.entry.RuleSet
+	(Disk)(0),               // 0: quarry.roster.Disk
+	(Right)(0),              // 1: quarry.roster.Right
+	(Expected)(0),           // 2: quarry.roster.Expected
+	(*Roster)(nil),          // 3: quarry.roster.Roster
+	(*DeleteIntent)(nil),    // 4: quarry.roster.DeleteIntent
+	(*Group)(nil),           // 5: quarry.roster.Group
+	(*Rebalance)(nil),       // 6: quarry.roster.Rebalance
+	(*Imbalance)(nil),       // 7: quarry.roster.Imbalance
+	(*Node)(nil),            // 8: quarry.roster.Node
+	(*Key)(nil),             // 9: quarry.roster.Key
+	(*AddKey)(nil),          // 10: quarry.roster.AddKey
+	(*ClusterKey)(nil),      // 11: quarry.roster.ClusterKey
+	(*SetClusterKey)(nil),   // 12: quarry.roster.SetClusterKey
+	(*Command)(nil),         // 13: quarry.roster.Command
+	(*ExcuseWitnesses)(nil), // 14: quarry.roster.ExcuseWitnesses
+	(*LostRosters)(nil),     // 15: quarry.roster.LostRosters
+	(*Receipt)(nil),         // 16: quarry.roster.Receipt
+	(*PutBucket)(nil),       // 17: quarry.roster.PutBucket
+	(*Remove)(nil),          // 18: quarry.roster.Remove
+	(*Moves)(nil),           // 19: quarry.roster.Moves
+	(*Move)(nil),            // 20: quarry.roster.Move
+	(*Progress)(nil),        // 21: quarry.roster.Progress
+	(*entry.RuleSet)(nil),   // 22: quarry.entry.RuleSet
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	8,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
@@ -1968,7 +2052,7 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	6,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
 	9,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
 	4,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
-	21, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
+	22, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
 	11, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
 	7,  // 8: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
 	0,  // 9: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
@@ -1976,26 +2060,27 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	9,  // 11: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
 	11, // 12: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
 	8,  // 13: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	16, // 14: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
+	17, // 14: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
 	4,  // 15: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
-	17, // 16: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	18, // 17: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	18, // 16: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	19, // 17: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
 	6,  // 18: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	20, // 19: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	21, // 19: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
 	10, // 20: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
 	12, // 21: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
-	14, // 22: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
-	15, // 23: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	3,  // 24: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
-	3,  // 25: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
-	2,  // 26: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	21, // 27: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	19, // 28: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 22: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
+	14, // 23: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
+	16, // 24: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	3,  // 25: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 26: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 27: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	22, // 28: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	20, // 29: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -2020,6 +2105,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_RevokeKey)(nil),
 		(*Command_SetClusterKey)(nil),
 		(*Command_KeepOut)(nil),
+		(*Command_ExcuseWitnesses)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2027,7 +2113,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_roster_roster_proto_rawDesc), len(file_internal_metadata_roster_roster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

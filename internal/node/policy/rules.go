@@ -156,6 +156,7 @@ var rosterCommands = kindsOf(&roster.Command{}, map[string]rule{
 	"progress":  by(metas, isCallerOrAbsent("caught_up")),
 	// The root group's leader proposes this itself, from a heartbeat.
 	"node": by(nobody),
-	// And this in a recovery.
-	"keep_out": by(nobody),
+	// And these, from what it has asked the other nodes.
+	"keep_out":         by(nobody),
+	"excuse_witnesses": by(nobody),
 })

@@ -1,0 +1,69 @@
+package meta
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// A restart needs a majority of the witnesses, so stores that have died must cease to count. The root
+// group's leader excuses them, but only while half of those that count keep up with its log. These
+// overlap every majority, so a backup that still counts the dead ones is known to be old.
+
+// excuseAfter is far longer than a restart takes, and than repair waits for a store.
+const excuseAfter = 5 * time.Minute
+
+// areEnough reports whether some stores are a majority of all, or of those that are not excused.
+func areEnough(vouching []string, known *roster.Roster) bool {
+	stores := witnessesIn(known)
+	counting, present := 0, 0
+	for _, store := range stores {
+		if !slices.Contains(known.ExcusedWitnesses, store.Name) {
+			if counting++; slices.Contains(vouching, store.Name) {
+				present++
+			}
+		}
+	}
+	return 2*len(vouching) > len(stores) || counting >= config.MinStores && 2*present > counting
+}
+
+// reviseWitnesses excuses the dead stores, and counts again those that have caught up.
+// It does nothing without root, which is the root group's latest point if this node leads it.
+func (s *Server) reviseWitnesses(ctx context.Context, all []*witness, root *timeline.Point) {
+	if root == nil {
+		return
+	}
+	current := s.applied.Load()
+	var excused, dead []string
+	counting, informed := 0, 0
+	for _, w := range all {
+		seen, wasExcused := w.seen.Of(roster.RootGroup), slices.Contains(current.ExcusedWitnesses, w.store.Name)
+		keepsUp := !w.failed && !w.store.Down && seen.GetTimeline() == root.Timeline && seen.Index >= s.changedAt[roster.RootGroup].Load()
+		switch {
+		case wasExcused && (!keepsUp || len(w.seen.Points) <= s.cluster.Shards):
+			excused = append(excused, w.store.Name)
+		case wasExcused:
+		case keepsUp:
+			counting, informed = counting+1, informed+1
+		default:
+			if counting++; s.rt.Elapsed()-w.upAt >= excuseAfter {
+				dead = append(dead, w.store.Name)
+			}
+		}
+	}
+	if 2*informed >= counting {
+		excused = append(excused, dead[:min(len(dead), max(counting-config.MinStores, 0))]...)
+	}
+	if slices.Sort(excused); slices.Equal(excused, current.ExcusedWitnesses) {
+		return
+	}
+	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	command := &roster.ExcuseWitnesses{Stores: excused, Version: current.Version}
+	_, _ = s.host.Propose(ctx, roster.RootGroup, rpc.Marshal(&roster.Command{Kind: &roster.Command_ExcuseWitnesses{ExcuseWitnesses: command}})) // The next round tries again.
+}

@@ -1,0 +1,28 @@
+# After a restart, the meta nodes waited for stores that had died long ago
+
+**How it showed.** An independent review let three of six stores die, ten minutes apart. All was repaired, but after a restart on their own folders the meta nodes never started.
+In a second case, two of four stores did not come back from the power cut that had restarted the meta nodes.
+
+**Cause.** Restarted replicas needed answers from a majority of all stores in the roster.
+
+**Fix,** for the first case. The roster lists excused witnesses (`meta/excused.go`), and a majority of the others is enough.
+
+- The root group's leader excuses a store that has been down for five minutes. Three stores always count.
+- It does so only while at least half of those that count keep up with its log. Half overlap every majority, so a backup from before the change, which still counts the dead stores, meets an objection.
+- A store counts again once it has the root group's latest change and a point of every shard.
+- An excused store is still asked and told, and its objection still stops the metadata.
+
+**Tests.** `TestMetaNodesRestartWithoutStoresThatHoldNothingNeeded`, `TestHalfOfTheStoresThatDiedAtOnceLongAgoHoldUpNoRestart` and `TestExcusedWitnessesLetNoOldMetadataStart`.
+
+**Cost.** A field in the roster, and a command. The guarantee against old machines now speaks of a majority of the stores that counted when the backup was taken.
+So a change that only excused stores have heard of is not protected by them if they are down again at the restart. That takes whole machines going back, most of the
+counted stores down from before the excused ones returned, and no gateway that remembers. Old folders alone are stopped by the marks, whatever the stores do.
+
+**What remains.** The second case, and likewise a restart after more than half of the stores have died at once. No rule can mend it without letting old metadata start. Compare two histories of four stores:
+
+1. The power fails, and stores 1 and 2 never return.
+2. The meta nodes' machines are copied. Stores 3 and 4 go down, and a file is made permanent, which stores 1 and 2 hear of. The power fails, the machines are put back to the copy, and only stores 3 and 4 return.
+
+Every disk and identity that is up holds the same in both, and the gateways have restarted. A cluster that starts in the first starts in the second, and deletes that file.
+The marks do not help, as they went back with the machines. So the cluster waits, and the status says that no majority of the stores answers. On current folders `quarry recover` loses nothing.
+`TestMetaNodesRestartThoughHalfOfTheStoresDoNotComeBack` shows it, and is expected to fail.
