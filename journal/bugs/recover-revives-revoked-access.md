@@ -12,8 +12,9 @@ Stores are told of no keys, so they speak only of nodes. One is believed only if
 
 A store that was removed since stays listed, as down and draining, though no node lets it in. The old metadata still has copies on it, and repair looks only at listed stores: without the listing, those slabs stayed at two copies in a "healthy" cluster.
 
-**Tests.** `TestRecoverLetsNobodyBackIn` on real processes. `TestARecoveryKeepsOutWhatWasEndedSinceTheBackup`, in which only the meta nodes' identities, the gateway or the stores know. `TestOneStoreDecidesNothingAboutAccessInARecovery`.
+**Tests.** `TestRecoverLetsNobodyBackIn` on real processes. `TestARecoveryKeepsOutWhatWasEndedSinceTheBackup`, in which only the meta nodes' identities, the gateway or the stores know. `TestOneStoreDecidesNothingAboutAccessInARecovery`, and `roster/access_test.go`.
 
 **Cost.** One more call and one more command in the protocol. `quarry recover` takes up to two seconds longer if a node is silent. Every node writes its identity once after a revocation. The operator removes such a store once more.
 
-**What remains.** A change is undone if the meta nodes' identities have gone back too, and no gateway that knows of it answers (nor, for a removal, two stores). Only nodes that the meta nodes know of are asked.
+**What remains.** A change is undone if the meta nodes' identities have gone back too, and no gateway that knows of it answers (nor, for a removal, two stores). If old metadata has run unnoticed and the right folders are then recovered, the keys that it lacked are dropped too.
+Only nodes that the meta nodes know of are asked.

@@ -31,7 +31,10 @@ func (r *Roster) keepOut(lost *LostRosters) bool {
 		r.Keys = slices.DeleteFunc(slices.Clone(r.Keys), func(k *Key) bool { return !later.HasKey(k.Id) })
 		r.Revocations++
 		for _, key := range later.ClusterKeys {
-			r.setClusterKey(&SetClusterKey{Key: key, Rotations: r.Rotations})
+			// A higher version may also come from old metadata that has run unnoticed.
+			if key.GetChanges() > r.clusterKey(key.GetName()).GetChanges() {
+				r.putClusterKey(key)
+			}
 		}
 	}
 	all := slices.DeleteFunc(slices.Concat(withKeys, lost.GetWithoutKeys()), isOlder)

@@ -908,9 +908,11 @@ func (x *AddKey) GetRevocations() uint64 {
 
 // ClusterKey lists the valid versions of a key of cluster.json, the oldest first. Like a Key, it holds no secret.
 type ClusterKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Ids           []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Ids   []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	// How often the list has changed. Unlike the roster's counts, it does not skip ahead in a new timeline.
+	Changes       uint64 `protobuf:"varint,40,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +959,13 @@ func (x *ClusterKey) GetIds() []string {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *ClusterKey) GetChanges() uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
 }
 
 // SetClusterKey counts only while the roster has this many rotations, so that a
@@ -1917,11 +1926,12 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"created_at\x18\x05 \x01(\x03R\tcreatedAt\"P\n" +
 	"\x06AddKey\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.quarry.roster.KeyR\x03key\x12 \n" +
-	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"2\n" +
+	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"L\n" +
 	"\n" +
 	"ClusterKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\tR\x03ids\"Z\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x18\n" +
+	"\achanges\x18( \x01(\x04R\achanges\"Z\n" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\"\x86\b\n" +

@@ -1,0 +1,34 @@
+package roster
+
+import (
+	"slices"
+	"testing"
+)
+
+func withAdminKey(r *Roster, id string) *Roster {
+	set := &SetClusterKey{Key: &ClusterKey{Name: "admin", Ids: []string{id}}, Rotations: r.Rotations}
+	return r.Apply(&Command{Kind: &Command_SetClusterKey{SetClusterKey: set}})
+}
+
+func keepingOut(r, other *Roster) *Roster {
+	return r.Apply(&Command{Kind: &Command_KeepOut{KeepOut: &LostRosters{Rosters: []*Roster{other.Access()}}}})
+}
+
+func TestARecoveryKeepsTheLastRotationWhicheverRosterHasIt(t *testing.T) {
+	backup := withAdminKey(&Roster{}, "ended")
+	right, unnoticed := withAdminKey(backup, "valid"), backup.Recover(1<<40)
+	for name, recovered := range map[string]*Roster{"the backup": keepingOut(backup, right), "the right folders": keepingOut(right, unnoticed)} {
+		if ids := recovered.ClusterKeyIDs("admin"); !slices.Equal(ids, []string{"valid"}) {
+			t.Errorf("after a recovery of %s, the valid versions are %q", name, ids)
+		}
+	}
+}
+
+func TestARecoveryKeepsARevivedNodesEarlierIdentityOut(t *testing.T) {
+	earlier := &Node{Id: 1, Name: "meta-1", Role: "meta"}
+	backup := &Roster{Nodes: []*Node{earlier}}
+	revived := backup.Apply(&Command{Kind: &Command_Node{Node: &Node{Id: 1, Name: "meta-1", Role: "meta", RevivedAt: 1}}})
+	if keepingOut(backup, revived).ConflictingNode(earlier) == nil {
+		t.Error("it is let in")
+	}
+}
