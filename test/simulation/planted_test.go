@@ -144,7 +144,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/raftgroup/election.go", "e.witnessed && !g.witnessesAllow()", "false"},
 		}},
 		{"an idle group starts from a backup", wrongFolders, []edit{
-			{"metadata/raftgroup/witnesses.go", "if t.Outdated {", "if false {"},
+			{"metadata/raftgroup/witnesses.go", "if len(t.Outdated) > 0 {", "if false {"},
 		}},
 		{"the marks never rise", wrongAnswer + `|` + wrongFolders, []edit{
 			{"metadata/raftgroup/walowner.go", "if !o.mark(o.host.marks.raise) {", "if false {"},
