@@ -486,3 +486,9 @@ The project's versions of five reproductions (a dead disk, a copy that cannot be
 Checked by someone who did not write them, and **accepted:** each still fails on 0742b95, and a shorter wait for a repair is the stricter test. The slow store's has fewer slabs and one meta node,
 but asks for three quarters of the possible copies instead of one. Its control, a quicker store, only showed that the old code could pass. The dead disk's control, a failed fsync, guards
 a rule that the probe touches, and **is restored.**
+
+## The set-up of the full cluster of logs
+
+`TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts` shrinks each disk to 1,088 MiB before its first fault. Once, on a busy machine, the kernel refused that
+because the disk still held more. The likely cause, not shown, is a status in which the only shard was silent, and so had no backlog. The set-up now waits for
+the shard's own answer, and until each disk can shrink. The sizes, the faults and the checks are the same.

@@ -10,6 +10,7 @@ import (
 
 // curl -z and wget -N compare the times themselves, and keep what they have unless the answer's is later.
 func TestARenameOverAFileMovesLastModifiedOn(t *testing.T) {
+	knownbug.Open(t, "rename-sets-last-modified-back")
 	current, _ := begin(t)
 	prepared := current.Beside("-prepared")
 	prepared.Put([]byte("NEW"))

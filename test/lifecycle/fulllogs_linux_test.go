@@ -24,14 +24,15 @@ func TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts(t *testing.T) {
 			cluster.File(t, fmt.Sprint(log)).Append(piece(log, index))
 		}
 	}
-	cluster.WaitStatus(t, "an empty backlog", func(s testcluster.Status) bool { return s.Repack.BacklogFiles == 0 })
+	cluster.WaitStatus(t, "an empty backlog", func(s testcluster.Status) bool { return s.SilentShards == 0 && s.Repack.BacklogFiles == 0 })
 	wantDiskFor(t, cluster, logs*pieces*mib)
 
 	// Smaller disks take less memory than ballast, and still have an emergency space of 112 MiB.
 	for _, store := range cluster.Role("store") {
-		if err := syscall.Mount("", store.Dir, "", syscall.MS_REMOUNT, fmt.Sprint("size=", 1088*mib)); err != nil {
-			t.Fatal(err)
-		}
+		// A disk cannot shrink below what it holds.
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
+			return syscall.Mount("", store.Dir, "", syscall.MS_REMOUNT, fmt.Sprint("size=", 1088*mib))
+		})
 	}
 	probe := cluster.File(t, "probe")
 	for step := 0; probe.Do("PUT", "", []byte{1}).Status == http.StatusOK; step++ {

@@ -486,9 +486,7 @@ type Link struct {
 	// bucket is no right to the file. All names that are not guests share one bucket.
 	Guest bool `protobuf:"varint,5,opt,name=guest,proto3" json:"guest,omitempty"`
 	// When a link or a rename gave the file this name, which may have led to newer content before.
-	NamedAt int64 `protobuf:"varint,6,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
-	// The name led to a file until then.
-	TookOver      bool `protobuf:"varint,8,opt,name=took_over,json=tookOver,proto3" json:"took_over,omitempty"`
+	NamedAt       int64 `protobuf:"varint,6,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,13 +561,6 @@ func (x *Link) GetNamedAt() int64 {
 		return x.NamedAt
 	}
 	return 0
-}
-
-func (x *Link) GetTookOver() bool {
-	if x != nil {
-		return x.TookOver
-	}
-	return false
 }
 
 // Progress is what the repacker still owes a file. It goes through a file in
@@ -1310,7 +1301,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06Expiry\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12,\n" +
-	"\x06anchor\x18\x03 \x01(\x0e2\x14.quarry.entry.AnchorR\x06anchor\"\xbd\x01\n" +
+	"\x06anchor\x18\x03 \x01(\x0e2\x14.quarry.entry.AnchorR\x06anchor\"\xa0\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -1319,8 +1310,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06origin\x18\x03 \x01(\x04R\x06origin\x12\x1b\n" +
 	"\tfrozen_by\x18\x04 \x01(\x04R\bfrozenBy\x12\x14\n" +
 	"\x05guest\x18\x05 \x01(\bR\x05guest\x12\x19\n" +
-	"\bnamed_at\x18\x06 \x01(\x03R\anamedAt\x12\x1b\n" +
-	"\ttook_over\x18\b \x01(\bR\btookOver\"\xe4\x02\n" +
+	"\bnamed_at\x18\x06 \x01(\x03R\anamedAt\"\xe4\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +

@@ -1939,9 +1939,8 @@ type Lifespan struct {
 	Expiry     *entry.Expiry          `protobuf:"bytes,1,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	CreatedAt  int64                  `protobuf:"varint,2,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	ModifiedAt int64                  `protobuf:"varint,3,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
-	// These are of the link that was asked about. A verbatim copy keeps them.
+	// That of the link that was asked about. A verbatim copy keeps it.
 	NamedAt       int64 `protobuf:"varint,4,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
-	TookOver      bool  `protobuf:"varint,5,opt,name=took_over,json=tookOver,proto3" json:"took_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2002,13 +2001,6 @@ func (x *Lifespan) GetNamedAt() int64 {
 		return x.NamedAt
 	}
 	return 0
-}
-
-func (x *Lifespan) GetTookOver() bool {
-	if x != nil {
-		return x.TookOver
-	}
-	return false
 }
 
 type ChosenPart struct {
@@ -3689,15 +3681,14 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"attributes\x12\x17\n" +
 	"\acopy_of\x18\x03 \x01(\x04R\x06copyOf\x126\n" +
 	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\x12\x1a\n" +
-	"\bverbatim\x18\x05 \x01(\bR\bverbatim\"\xb0\x01\n" +
+	"\bverbatim\x18\x05 \x01(\bR\bverbatim\"\x93\x01\n" +
 	"\bLifespan\x12,\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x02 \x01(\x03R\tcreatedAt\x12\x1f\n" +
 	"\vmodified_at\x18\x03 \x01(\x03R\n" +
 	"modifiedAt\x12\x19\n" +
-	"\bnamed_at\x18\x04 \x01(\x03R\anamedAt\x12\x1b\n" +
-	"\ttook_over\x18\x05 \x01(\bR\btookOver\"6\n" +
+	"\bnamed_at\x18\x04 \x01(\x03R\anamedAt\"6\n" +
 	"\n" +
 	"ChosenPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x10\n" +

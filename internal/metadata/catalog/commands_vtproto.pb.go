@@ -736,7 +736,6 @@ func (m *Lifespan) CloneVT() *Lifespan {
 	r.CreatedAt = m.CreatedAt
 	r.ModifiedAt = m.ModifiedAt
 	r.NamedAt = m.NamedAt
-	r.TookOver = m.TookOver
 	if rhs := m.Expiry; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Expiry }); ok {
 			r.Expiry = vtpb.CloneVT()
@@ -2647,9 +2646,6 @@ func (this *Lifespan) EqualVT(that *Lifespan) bool {
 		return false
 	}
 	if this.NamedAt != that.NamedAt {
-		return false
-	}
-	if this.TookOver != that.TookOver {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5201,16 +5197,6 @@ func (m *Lifespan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TookOver {
-		i--
-		if m.TookOver {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.NamedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedAt))
 		i--
@@ -7547,9 +7533,6 @@ func (m *Lifespan) SizeVT() (n int) {
 	}
 	if m.NamedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NamedAt))
-	}
-	if m.TookOver {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11899,26 +11882,6 @@ func (m *Lifespan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TookOver", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TookOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19049,26 +19012,6 @@ func (m *Lifespan) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TookOver", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TookOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,21 +23,12 @@ func describe(e *entry.Entry) *Info {
 // describeAs describes a file under one of its names.
 func describeAs(e *entry.Entry, link *entry.Link) *Info {
 	info := describe(e)
-	info.NamedAt, info.TookOver = link.GetNamedAt(), link.GetTookOver()
+	info.NamedAt = link.GetNamedAt()
 	return info
 }
 
 // ChangedAt is when the name's content last changed, by a write or because the name got this file.
 func (i *Info) ChangedAt() int64 { return max(i.ModifiedAt, i.NamedAt) }
-
-// LastModified is the time that the HTTP API shows. A file keeps it under a name that was free,
-// but one that takes a name over must not look older than the content that it replaces.
-func (i *Info) LastModified() int64 {
-	if i.TookOver {
-		return i.ChangedAt()
-	}
-	return i.ModifiedAt
-}
 
 // ETag names the content of this version.
 func (i *Info) ETag() string {

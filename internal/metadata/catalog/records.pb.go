@@ -573,9 +573,7 @@ type Info struct {
 	// Only in the answer to a FileQuery; in a listing or for a completed upload, only its sums.
 	Attributes *entry.Attributes `protobuf:"bytes,12,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// When a link or a rename gave the file the name that was asked for, or zero.
-	NamedAt int64 `protobuf:"varint,13,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
-	// The name led to a file until then.
-	TookOver      bool `protobuf:"varint,15,opt,name=took_over,json=tookOver,proto3" json:"took_over,omitempty"`
+	NamedAt       int64 `protobuf:"varint,13,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,13 +697,6 @@ func (x *Info) GetNamedAt() int64 {
 		return x.NamedAt
 	}
 	return 0
-}
-
-func (x *Info) GetTookOver() bool {
-	if x != nil {
-		return x.TookOver
-	}
-	return false
 }
 
 // Ending is the state of a file when one of its links ended.
@@ -2196,7 +2187,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\apointer\x18\x01 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1b\n" +
 	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x12F\n" +
 	"\x0fprevious_shards\x18\x03 \x03(\v2\x1d.quarry.catalog.PreviousShardR\x0epreviousShards\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xb8\x03\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\x9b\x03\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -2215,8 +2206,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\f \x01(\v2\x18.quarry.entry.AttributesR\n" +
 	"attributes\x12\x19\n" +
-	"\bnamed_at\x18\r \x01(\x03R\anamedAt\x12\x1b\n" +
-	"\ttook_over\x18\x0f \x01(\bR\btookOver\"}\n" +
+	"\bnamed_at\x18\r \x01(\x03R\anamedAt\"}\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +

@@ -149,7 +149,6 @@ func (m *Info) CloneVT() *Info {
 	r.Tag = m.Tag
 	r.Tier = m.Tier
 	r.NamedAt = m.NamedAt
-	r.TookOver = m.TookOver
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -881,9 +880,6 @@ func (this *Info) EqualVT(that *Info) bool {
 		return false
 	}
 	if this.NamedAt != that.NamedAt {
-		return false
-	}
-	if this.TookOver != that.TookOver {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1983,16 +1979,6 @@ func (m *Info) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.TookOver {
-		i--
-		if m.TookOver {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.NamedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedAt))
@@ -3618,9 +3604,6 @@ func (m *Info) SizeVT() (n int) {
 	}
 	if m.NamedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NamedAt))
-	}
-	if m.TookOver {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5394,26 +5377,6 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TookOver", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TookOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10142,26 +10105,6 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TookOver", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TookOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

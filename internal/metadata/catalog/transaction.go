@@ -90,7 +90,7 @@ func (s *Shard) freeze(c *Freeze) *Result {
 	link.FrozenBy = c.Transaction
 	s.entries.put(e.Id, e)
 	return &Result{Info: describe(e), Lifespan: &Lifespan{
-		Expiry: e.Expiry.CloneVT(), CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt, NamedAt: link.NamedAt, TookOver: link.TookOver,
+		Expiry: e.Expiry.CloneVT(), CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt, NamedAt: link.NamedAt,
 	}}
 }
 
@@ -146,9 +146,9 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return ended(Outcome_OUTCOME_NO_SUCH_PART)
 	}
 	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
-	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true, NamedAt: s.summary.Now, TookOver: c.Replaced != nil}
+	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true, NamedAt: s.summary.Now}
 	if original := c.Assembly.GetInherited(); original != nil && c.Assembly.Verbatim { // The name's content is as it was.
-		link.NamedAt, link.TookOver = original.NamedAt, original.TookOver
+		link.NamedAt = original.NamedAt
 	}
 	e.Links, e.WriteBeganAt = append(e.Links, link), max(e.WriteBeganAt, s.dated(c.BeganAt))
 	e.Version++
