@@ -1,12 +1,22 @@
-# A leader whose monotonic clock jumps ahead expires files early (open)
+# A leader whose monotonic clock jumped ahead expired files early (partly open)
 
 **How it showed.** An independent review made both clocks of a leader jump ahead by an hour, as a fault in a machine's counter does. The group's time
-followed at once and for good, although the two other clocks were right. It does so on 0742b95 too. Setting a wall clock does not cause it.
+followed at once and for good, although the two other clocks were right. It did so on 0742b95 too. Setting a wall clock does not cause it.
 
 **Cause.** A node carries its peers' clocks on by its own monotonic clock, so they all jump with it. To the node, the jump looks like a pause of its process.
 
-**Fix.** None yet, and one is left to try. A node already notices that its clock has leapt between two ticks (`raftgroup/suspension.go`). It could then
-refuse to tell the time until a round trip shows whether its peers' clocks have moved as far, and otherwise take the leap off its readings. That costs
-a round trip after each long pause. With one node down it needs a rule for a tie, because a paused leader beside a suspended follower looks the same.
+**Fix.** After a leap of over half a second, a node leaves its readings alone, and neither tells the time nor passes it on, until round trips have shown how much its
+monotonic clock has gained on its peers'. It takes the median off all its readings; after a pause that is nothing. In a tie the peer is believed.
+A peer that it did not know before the leap counts only if its wall clock shows just that leap. A leader holds its commands meanwhile, in order, and asks
+its followers at once. Refusing them was tried first, and made a mere pause visible to callers. See `raftgroup/leap.go`.
 
-**Tests.** `TestALeaderWhoseClocksLeapDoesNotMoveTheTime` in `metadata/raftgroup`, expected to fail.
+**Tests.** `TestALeaderWhoseClocksLeapDoesNotMoveTheTime`, `TestLeapsAndPausesInTurnDoNotMoveTheTime` and `TestALeapWhileThePeersRestartDoesNotMoveTheTime`,
+in `metadata/raftgroup`.
+
+**Cost.** After a pause of over half a second, a leader's writes wait for one more round trip, and a read that was under way may be repeated. After a real
+leap they wait for up to two seconds if a peer has just died. No format or protocol changed.
+
+**What remains.** A leap of under half a second is not checked, and moves the time by as much (`TestALeadersShortLeapDoesNotMoveTheTime`, expected to fail).
+Such leaps add up while a node is down, and so does the gain of a clock that runs steadily too fast. They look like the late ticks of a busy machine, which would then hold its writes all the time.
+With one node down, a leader that is paused while its follower's machine is suspended takes the pause for a leap, and is behind until that follower's clock is set.
+A node that both leaps and is paused, while every peer that it knew restarts or stays down, has no witness.

@@ -31,12 +31,14 @@ type clocks struct {
 
 	mu    sync.Mutex
 	peers map[uint64]*peerClock
-	// stoodStill is how much the local monotonic clock has missed (see suspension.go). The local times below include it.
+	// stoodStill is how much the local monotonic clock has missed (see suspension.go), less what
+	// it has gained (see leap.go). The local times below include it.
 	stoodStill time.Duration
 	// doubtSince is what that clock showed when a peer found it behind, or zero once that is settled.
 	doubtSince time.Duration
 	// leapt is how far that clock had leapt when it showed tickedAt, at the last tick.
 	leapt, tickedAt time.Duration
+	leap            leapCheck
 	// jumpedAt is when some clock was last seen to jump ahead.
 	jumpedAt       time.Duration
 	ownOffsetNanos int64
@@ -50,6 +52,7 @@ type clocks struct {
 type peerClock struct {
 	reading
 	roundTrip
+	leapWitness
 	// This node has been sending it envelopes from askedSince to askedAt, without an answer or a long pause.
 	askedSince, askedAt time.Duration
 	// settingNanos is its wall clock less its monotonic one. It changes only when the former is set.
@@ -90,12 +93,17 @@ func (c *clocks) sign(e *Envelope, to uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e.LeaptNanos = int64(c.leaptBy(time.Duration(e.ElapsedNanos)))
+	if p := c.peers[to]; p != nil {
+		e.EchoBoot, e.EchoElapsedNanos, e.EchoHeardNanos = p.boot, int64(p.sent), int64(p.arrived)
+	}
+	if c.checksLeap(time.Duration(e.ElapsedNanos)) {
+		return
+	}
 	elapsed := time.Duration(e.ElapsedNanos) + c.stoodStill
 	if elapsed < c.passOnUntil && c.doubtSince == 0 {
 		e.AgreedUnixNanos = int64(elapsed) + c.agreed.offsetNanos
 	}
 	if p := c.peers[to]; p != nil {
-		e.EchoBoot, e.EchoElapsedNanos, e.EchoHeardNanos = p.boot, int64(p.sent), int64(p.arrived)
 		if p.askedAt <= p.heardAt || elapsed-p.askedAt > clockMemory {
 			p.askedSince = elapsed
 		}
@@ -107,6 +115,7 @@ func (c *clocks) hear(e *Envelope) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	monotonic := c.rt.Elapsed()
+	c.noticeLeap(monotonic)
 	p := c.peers[e.From]
 	switch {
 	case p == nil && len(c.peers) >= maxPeers:
@@ -117,7 +126,10 @@ func (c *clocks) hear(e *Envelope) {
 	case time.Duration(e.ElapsedNanos) < p.sent: // It was overtaken.
 		return
 	}
-	if c.compareMonotonic(&p.roundTrip, e, monotonic); c.inDoubt(monotonic) {
+	if c.compareMonotonic(&p.roundTrip, e, monotonic); e.EchoBoot == c.boot {
+		c.measureGain(p, e, monotonic)
+	}
+	if doubt := c.inDoubt(monotonic); c.checksLeap(monotonic) || doubt {
 		return
 	}
 	elapsed, before, setting := monotonic+c.stoodStill, p.reading, e.ClockUnixNanos-e.ElapsedNanos
@@ -147,11 +159,14 @@ func (c *clocks) timeOf(p *peerClock, elapsed time.Duration) int64 {
 // majority has reached, or the local one if that is close to it. If it cannot tell,
 // now is zero and latest is as late as it may be. Otherwise the two are the same.
 func (c *clocks) tell(voters []uint64) (now, latest int64) {
-	own, elapsed := c.rt.Now().UnixNano(), c.rt.Elapsed()
 	times := make([]int64, 0, 8)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.inDoubt(elapsed) {
+	own, elapsed := c.rt.Now().UnixNano(), c.rt.Elapsed()
+	switch checking := c.checksLeap(elapsed); {
+	case checking && len(voters) == 1: // No peer need ever answer.
+		return own, own
+	case checking || c.inDoubt(elapsed):
 		return 0, math.MaxInt64
 	}
 	elapsed += c.stoodStill

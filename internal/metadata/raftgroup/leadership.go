@@ -27,6 +27,8 @@ type leadership struct {
 	changeIndex uint64
 	// timeUnknown is set if it could not tell the time at the last tick.
 	timeUnknown bool
+	// held are the commands that wait for their stamp.
+	held []Proposal
 }
 
 // follower is what one incarnation of a member has said in this term.

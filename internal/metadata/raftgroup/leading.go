@@ -19,6 +19,9 @@ func (g *group) endLeadership() {
 		return
 	}
 	g.lead.reads.fail(g.notLeader())
+	for _, p := range g.lead.held {
+		p.Done(nil, g.notLeader())
+	}
 	g.lead = nil
 	g.timer.postpone(g.ticks)
 	g.proposals.setDeadline(g.ticks + lingerTicks)

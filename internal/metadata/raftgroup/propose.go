@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -37,15 +38,46 @@ func (h *Host) propose(p Proposal) (err error) {
 		return fmt.Errorf("a command was not proposed: %w", err)
 	}
 	g := h.group(p.Group)
-	if !g.doUnsent(func() {
-		err = g.propose(p.Done, func() error {
-			stamp, _ := h.clocks.tell(g.known.members.voters)
-			return g.node.Propose(encodePayload(commandKind, uint64(stamp), p.Command))
-		})
-	}) {
+	if !g.doUnsent(func() { err = g.proposeOrHold(p) }) {
 		return &NotLeaderError{}
 	}
 	return err
+}
+
+// proposeOrHold keeps commands, in their order, until a leader that was paused can stamp them (see leap.go).
+func (g *group) proposeOrHold(p Proposal) error {
+	if g.lead == nil || len(g.lead.held) == 0 && !g.awaitsWitness() {
+		return g.proposeCommand(p)
+	}
+	if len(g.lead.held) >= maxProposals {
+		return ErrOverloaded
+	}
+	p.Command = slices.Clone(p.Command)
+	if g.lead.held = append(g.lead.held, p); len(g.lead.held) == 1 { // The next heartbeat may be some ticks away.
+		round, _ := g.joinRead()
+		g.drain()
+		g.widenRead(round)
+	}
+	return nil
+}
+
+func (g *group) awaitsWitness() bool { return g.host.clocks.awaitsWitness(g.known.members.voters) }
+
+func (g *group) releaseHeld() {
+	for g.lead != nil && len(g.lead.held) > 0 && !g.awaitsWitness() {
+		p := g.lead.held[0]
+		g.lead.held[0], g.lead.held = Proposal{}, g.lead.held[1:]
+		if err := g.proposeCommand(p); err != nil {
+			p.Done(nil, err)
+		}
+	}
+}
+
+func (g *group) proposeCommand(p Proposal) error {
+	return g.propose(p.Done, func() error {
+		stamp, _ := g.host.clocks.tell(g.known.members.voters)
+		return g.node.Propose(encodePayload(commandKind, uint64(stamp), p.Command))
+	})
 }
 
 // Propose commits one command, and waits for what Proposal.Done would be told.

@@ -27,7 +27,8 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 	var round *readRound
 	var err error = &NotLeaderError{}
 	g := h.group(group)
-	if g.do(func() { round, err = g.joinRead() }); err != nil {
+	var voters []uint64
+	if g.do(func() { round, err = g.joinRead(); voters = g.known.members.voters }); err != nil {
 		return nil, err
 	}
 	if !h.rt.Wait(ctx, round.done, narrowTimeout) {
@@ -37,6 +38,9 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 	}
 	if round.err != nil {
 		return nil, round.err
+	}
+	if h.clocks.awaitsWitness(voters) { // It was paused during the round. Callers ask again after this.
+		return nil, &NotLeaderError{}
 	}
 	return h.view(g, task.Forever)
 }

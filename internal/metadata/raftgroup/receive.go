@@ -60,6 +60,7 @@ func (g *group) receive(from uint64, m *Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		g.gateLeader(from, m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.releaseHeld()
 		g.gateAnswer(from, m)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.gateCandidate(from, m)

@@ -20,7 +20,7 @@ func (g *group) tickLeadership() {
 		g.stepDown("the disk has stalled", raftpb.MsgHeartbeatResp)
 	default:
 		now, _ := g.host.clocks.tell(g.known.members.voters) // The heartbeats pass it on.
-		g.lead.timeUnknown = now == 0
+		g.lead.timeUnknown = now == 0 && !g.awaitsWitness()
 		g.proposeConfirmations()
 		g.node.Tick()
 	}

@@ -26,6 +26,7 @@ func (c *clocks) tick() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	monotonic := c.rt.Elapsed()
+	c.noticeLeap(monotonic)
 	c.leapt, c.tickedAt = c.leaptBy(monotonic), monotonic
 }
 

@@ -61,7 +61,7 @@ func (g *group) tick() {
 	g.proposals.expire(g.ticks)
 	g.incoming.expire(g.ticks)
 	g.tickApplying()
-	if g.lead != nil {
+	if g.releaseHeld(); g.lead != nil {
 		g.handOverIfSlow()
 		g.tickLeadership()
 	} else {
