@@ -492,3 +492,16 @@ a rule that the probe touches, and **is restored.**
 `TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts` shrinks each disk to 1,088 MiB before its first fault. Once, on a busy machine, the kernel refused that
 because the disk still held more. The likely cause, not shown, is a status in which the only shard was silent, and so had no backlog. The set-up now waits for
 the shard's own answer, and until each disk can shrink. The sizes, the faults and the checks are the same.
+## The tests of clients that pipeline or leave
+
+An independent review accepts these changes, and saw each of the tests fail on the code before the fixes.
+
+- `TestAWriteBehindARefusedOneIsCarriedOut` and `TestALongPipelinedUploadKeepsItsTail` poll instead of sleeping. A dropped write never turns up, so the longer wait hides nothing. The former now
+  also checks the content, and fails where it skipped.
+- The subtests of `TestAPersistentUploadOverHTTPSOutlastsAHiccup` and `TestClientsThatReadNoAnswersDoNotDelayAStop` run side by side, each with a server of its own and the same limits.
+
+## `TestAnUnfinishedHeadIsChargedEvenBehindAnotherRequest`
+
+It failed now and then under the race detector. It took its first connection for the oldest, but a connection's age counts from its last charge, and that follows the answer for which the test
+waited. If the server's goroutine was held up there, others were older and were rightly closed instead. The test now waits until every byte of the first connection is charged, which is
+one check more. The rest is unchanged. Nobody but its author has checked this change yet.

@@ -9,3 +9,5 @@
 **Tests.** `TestFollowEndsWhenItsClientHangsUpWhateverElseItSent`.
 
 **Cost.** One system call a second for each such request.
+
+**Review.** The test fails on the old code. The end of a follow dropped the writes that its client had left behind it, which is [fixed](pipelined-writes-dropped-behind-a-refusal.md).

@@ -10,3 +10,5 @@ kernel dropped what it had not sent.
 **Tests.** `TestAWriteIsStoredThoughItsClientLeavesOverHTTPS`, `TestPutsOverHTTPSOutliveTheirSenders`.
 
 **Cost.** No TLS session is resumed, so each connection takes a full handshake.
+
+**Review.** The first test fails on the old code. Nothing else was found.

@@ -15,3 +15,9 @@ alone was rejected: a proxy that passes them on, or a version of ffmpeg that wai
 One that has them and pipelines gets no answers.
 
 **What remains.** Another client that pauses, is sent its answers and never reads them can still lose its unsent bytes. It cannot be told from one that waits.
+
+**Review.** The tests fail on the old code. No way was found to silence a client that waits for each whole answer. The fix had one new bug: on a connection without answers, the first
+request of another kind ended the connection and dropped the writes behind it. The gateway now closes only its own half (`TestAConnectionWithoutAnswersSaysSoAndCarriesOutItsWrites`).
+
+The test with ffmpeg once met a reset in mid-stream, over HTTP on an overloaded machine. **Its cause is not known.** It did not recur in 288 streams while gateway, stores
+and meta nodes were paused at random for up to 11 s, with every early end of a connection logged. The test's link now says on which side it broke.

@@ -11,4 +11,7 @@ earlier connection then gets 503. If the later one is still running, it waits fo
 
 **Cost.** A client that opens a connection seconds before it uses it for such an upload can get a 503, and must repeat it.
 
-**What remains.** As documented, an upload whose body takes over a minute is passed by later ones, and then takes effect after them.
+**Review.** The tests fail on the old code. An upload whose body took over a minute was still passed by a later one, and then undid it. It now gets 503 if the later one
+has ended, other than with 4xx, before its own body does (`TestAOneOffUploadWhoseBodyWasPassedIsRefusedUnlessTheLaterOneFails`).
+
+**What remains.** After that minute, two uploads whose bodies have both ended commit in either order, as any two writes that are under way together.

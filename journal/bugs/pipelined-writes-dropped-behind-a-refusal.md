@@ -12,5 +12,16 @@ meanwhile, for a second at most, so that it does not reset a client that leaves.
 
 **Cost.** The refusal of a long body comes up to a second later, and a client that ignores it sends all of that body.
 
-**What remains.** A request with `Expect: 100-continue` that is refused uninvited still ends its connection, and says so, since its body may or may not come.
-What is left of a pipeline after the grace is lost with its connection, as in a crash. So is what lies behind a read whose answer cannot be sent.
+**Review.** The tests fail on the old code, except `TestARefusalReachesAClientThatNeverStopsSending`, which guards against a harm of the fix. Two relatives were left, and are fixed:
+
+- Writes behind a read were dropped if their client had left, since the failed answer ended the connection. The gateway now closes only its own half, and goes on
+  (`TestWritesBehindAReadOutliveTheirClient`, `TestABrokenAnswerDoesNotPassForWholeThoughItsConnectionGoesOn`).
+- Writes were dropped behind a refused one with `Expect: 100-continue`. Bytes that come before the refusal can only be its body, so that is now skipped like
+  any other (`TestARefusalEndsTheConnectionOnlyOfAClientThatWaitsForItsInvitation`).
+
+A client without a key can send a refused body for ever. It could as well send short ones for ever, and it is still closed to make room
+(`TestAStrangersRefusedBodyAndAnswersTakeNoLastingRoom`).
+
+**What remains.** Three things end a connection in a way that its client can see, and what lies behind them is not carried out. A refusal that precedes the body of a request with
+`Expect` says so, because nobody can tell whether the next bytes are that body or a request. An answer that breaks off while its client is still there is cut. And a stop
+must end some time, after which the rest of a pipeline is lost as in a crash.

@@ -9,3 +9,5 @@
 **Tests.** `TestClientsThatReadNoAnswersDoNotDelayAStop`.
 
 **Cost.** A connection that is still busy after the two seconds loses its held answers.
+
+**Review.** The test fails on the old code. Nothing else was found.

@@ -3,8 +3,10 @@
 package ffmpeg
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"os"
 	"path/filepath"
@@ -29,6 +31,7 @@ func slowLink(t *testing.T, target string) string {
 		defer near.Close()
 		far, err := net.Dial("tcp", target)
 		if err != nil {
+			log.Print("the link cannot reach the gateway: ", err)
 			return
 		}
 		defer far.Close()
@@ -42,6 +45,9 @@ func slowLink(t *testing.T, target string) string {
 		for err == nil {
 			_, err = io.CopyN(struct{ io.Writer }{far}, near, packetBytes)
 			time.Sleep(packetBytes * time.Second / bytesPerSecond)
+		}
+		if !errors.Is(err, io.EOF) { // ffmpeg sees only a reset, and cannot say which side it came from.
+			log.Print("the link to ", target, " has broken: ", err)
 		}
 		_ = far.(*net.TCPConn).CloseWrite()
 		<-answered

@@ -59,6 +59,13 @@ func NewConnLimit(capacity int64) *ConnLimit {
 	return &ConnLimit{capacity: capacity, groups: map[groupID]*connGroup{}}
 }
 
+// Held returns the weight of all slots.
+func (l *ConnLimit) Held() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.held
+}
+
 // AddressKey is the key of a peer that has not shown one: its IPv4 address, or its IPv6 network.
 func AddressKey(hostPort string) Key {
 	parsed, _ := netip.ParseAddrPort(hostPort) // All that cannot be parsed share one key.

@@ -71,7 +71,11 @@ func (x *exchange) put() error {
 	if err := httpserver.AwaitTurn(x.r); err != nil {
 		return err
 	}
-	return x.create(x.withBody(catalog.Verb_VERB_PUT))
+	err := x.create(x.withBody(catalog.Verb_VERB_PUT))
+	if err != nil && httpserver.Overtaken(x.r) {
+		return httpserver.ErrOvertaken // Its client has done nothing wrong, as a broken body would suggest.
+	}
+	return err
 }
 
 func (x *exchange) overwrite() (err error) {

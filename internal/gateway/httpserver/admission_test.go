@@ -86,13 +86,20 @@ type visitor struct {
 	answers *bufio.Reader
 }
 
-func (s *site) dial() visitor {
+func (s *site) dial() visitor { return s.visit(s.dialBare()) }
+
+func (s *site) dialBare() net.Conn {
 	conn, err := net.Dial("tcp", s.address)
 	if err != nil {
 		s.t.Fatal(err)
 	}
 	s.t.Cleanup(func() { _ = conn.Close() })
 	_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
+	return conn
+}
+
+// visit puts TLS on a connection if the site has it.
+func (s *site) visit(conn net.Conn) visitor {
 	if s.secure != nil {
 		secured := tls.Client(conn, s.secure)
 		return visitor{secured, bufio.NewReader(secured)}
@@ -142,11 +149,29 @@ func TestAKeysIdleConnectionOutlastsAnotherKeysMany(t *testing.T) {
 	})
 }
 
+// countingConn counts the bytes that are written to it.
+type countingConn struct {
+	net.Conn
+	written int64
+}
+
+func (c *countingConn) Write(data []byte) (int, error) {
+	c.written += int64(len(data))
+	return c.Conn.Write(data)
+}
+
 func TestAnUnfinishedHeadIsChargedEvenBehindAnotherRequest(t *testing.T) {
 	forEachScheme(t, func(s *site) {
 		unfinished := "GET /key HTTP/1.1\r\n" + strings.Repeat("a:\r\n", 900)
-		first := s.dial()
+		bare := &countingConn{Conn: s.dialBare()}
+		first := s.visit(bare)
 		first.ask("key", unfinished)
+		// A connection's age counts from its last charge, which follows the answer.
+		for deadline := time.Now().Add(10 * time.Second); s.admission.connLimit.Held() != headFactor*bare.written; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				s.t.Fatalf("%d bytes are charged as %d", bare.written, s.admission.connLimit.Held())
+			}
+		}
 		for range testConnections / 2 { // They are few, but each weighs over twice as much as an idle one.
 			s.dial().ask("key", unfinished)
 		}

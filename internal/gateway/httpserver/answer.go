@@ -61,8 +61,10 @@ func (a *answer) WriteHeader(status int) {
 	if a.status != 0 {
 		return
 	}
-	// A client that is refused before it was invited may or may not send its body.
-	a.last, a.session.body.uninvited = a.session.body.uninvited && status != http.StatusContinue, false
+	// A client that is refused before it was invited may or may not send its body, unless it has begun to.
+	body := &a.session.body
+	a.last = body.uninvited && status != http.StatusContinue && (!body.skippable || !a.session.hasInput())
+	body.uninvited = false
 	header := a.Header()
 	writeStatus(a.out, a.request, status)
 	if status == http.StatusContinue {

@@ -29,11 +29,11 @@ type body struct {
 }
 
 // KeepPipeline has whatever a handler leaves of a write's body read and dropped, however long it is. The
-// writes behind it on the connection are then still carried out. It lets a stranger do nothing new, since
-// the connection may be closed meanwhile to make room.
+// writes behind it on the connection are then still carried out, as are those behind an answer that its client
+// has left. It lets a stranger do nothing new, since the connection may be closed meanwhile to make room.
 func KeepPipeline(r *http.Request) {
 	if s := sessionOf(r); s != nil {
-		s.body.skippable = s.conn.answerOptional.Load()
+		s.keepsPipeline, s.body.skippable = true, s.conn.answerOptional.Load()
 	}
 }
 
@@ -51,7 +51,12 @@ func (b *body) Read(buffer []byte) (int, error) {
 	if b.discarded {
 		return 0, errBodyLeft
 	}
-	return (*leftover)(b).Read(buffer)
+	count, err := (*leftover)(b).Read(buffer)
+	if b.ended() && b.session.arrival.wasOvertaken() {
+		b.err = ErrOvertaken
+		return 0, b.err
+	}
+	return count, err
 }
 
 // leftover is a body as the session reads it, which goes on when the handler may not.

@@ -15,7 +15,7 @@ import (
 // answer. If those uploads raced, an old version could be the one that stays. Only the
 // order in which the connections were accepted tells which is the newest. So uploads of
 // that kind, from one address to one path, are served in that order. One that turns up only
-// after a later one has given up waiting for it is refused.
+// after a later one has given up waiting for it is refused, and so is one whose body ends only then.
 
 const (
 	// headWait is how long after its start a connection may still turn out to be such an upload.
@@ -63,6 +63,8 @@ type arrival struct {
 	path string
 	// started is set once it has had its turn.
 	started bool
+	// overtaken is set once a later upload to its path has ended, and may have taken effect.
+	overtaken bool
 	// changed is closed, and replaced, when its path becomes known or it leaves.
 	changed chan struct{}
 }
@@ -106,9 +108,10 @@ func (a *arrival) end(status int) {
 // noteWritten keeps the connections that this one has passed from undoing its upload.
 func (a *arrival) noteWritten() {
 	passed := false
-	for place := a.place.Prev(); place != nil && !passed; place = place.Prev() {
+	for place := a.place.Prev(); place != nil; place = place.Prev() {
 		earlier := place.Value.(*arrival)
-		passed = earlier.path == "" || earlier.path == a.path
+		earlier.overtaken = earlier.overtaken || earlier.path == a.path
+		passed = passed || earlier.path == ""
 	}
 	if !passed {
 		return
@@ -122,6 +125,22 @@ func (a *arrival) noteWritten() {
 			delete(all.written, written)
 		}
 	})
+}
+
+// wasOvertaken is asked at the end of a body, which may have been so slow that later uploads stopped waiting.
+func (a *arrival) wasOvertaken() bool {
+	if a.place == nil {
+		return false
+	}
+	a.all.mu.Lock()
+	defer a.all.mu.Unlock()
+	return a.started && a.overtaken
+}
+
+// Overtaken reports whether the reading of a request's body has failed with ErrOvertaken.
+func Overtaken(r *http.Request) bool {
+	s := sessionOf(r)
+	return s != nil && errors.Is(s.body.err, ErrOvertaken)
 }
 
 func (a *arrival) leave() {
@@ -145,7 +164,7 @@ func (a *arrival) leave() {
 func (a *arrival) start(asked time.Time) (changed <-chan struct{}, until time.Time, err error) {
 	a.all.mu.Lock()
 	defer a.all.mu.Unlock()
-	if a.all.written[a.target()] > a.number {
+	if a.overtaken || a.all.written[a.target()] > a.number {
 		return nil, time.Time{}, ErrOvertaken
 	}
 	for place := a.place.Next(); place != nil; place = place.Next() {

@@ -48,11 +48,31 @@ func isFromFFmpeg(r *http.Request) bool {
 // then it may be a client that waits, such as a proxy that passes its headers on.
 func (s *session) noteFFmpeg(r *http.Request) {
 	if !isFromFFmpeg(r) {
+		if s.conn.holding.muted.Load() {
+			s.endAnswers() // This client may wait, and must learn that no answer will come.
+		}
 		return
 	}
 	if s.ffmpegUploads++; s.ffmpegUploads > 1 {
 		s.conn.holding.muteIfHolding()
 	}
+}
+
+// endAnswers closes the gateway's half of the connection. The writes that follow are still carried out.
+func (s *session) endAnswers() {
+	_ = s.conn.holding.CloseWrite() // It fails only if the client can get nothing anyway.
+	s.conn.holding.muted.Store(true)
+}
+
+// outliveAnswer follows an answer that is not whole. It reports whether the connection goes on without
+// answers, which it does for the requests that a client has left behind.
+func (s *session) outliveAnswer() bool {
+	if !s.keepsPipeline || s.answer.last || s.conn.open.Err() != nil || !s.conn.age.Left() || !s.hasInput() {
+		return false
+	}
+	s.answer.abandon()
+	s.endAnswers()
+	return true
 }
 
 // finish sends the rest of an answer and skips the rest of its request. It reports whether another may follow.
@@ -67,7 +87,7 @@ func (s *session) finish(r *http.Request) bool {
 	if ffmpeg && s.body.ended() && s.in.Buffered() > 0 {
 		holding.muted.Store(true) // The next upload has begun already.
 	}
-	reusable := s.answer.finish()
+	reusable := s.answer.finish() || s.outliveAnswer()
 	holding.insisted.Store(false)
 	switch {
 	case !reusable:
@@ -79,13 +99,13 @@ func (s *session) finish(r *http.Request) bool {
 			holding.send()
 		}
 	}
-	// A client that is owed an answer must not wait on a connection that gives none.
-	return reusable && (ffmpeg || !holding.muted.Load())
+	return reusable
 }
 
-// hasInput reports whether bytes have come behind a request that has been read. It does not wait.
+// hasInput reports whether bytes have come behind a request that has been read, or behind a head whose body
+// has not been invited. It does not wait.
 func (s *session) hasInput() bool {
-	if s.in.Buffered() == 0 && s.security != nil && s.body.ended() {
+	if s.in.Buffered() == 0 && s.security != nil && (s.body.ended() || s.body.uninvited) {
 		s.conn.allowForRead(0)
 		_, _ = s.in.Peek(1) // TLS has a buffer of its own.
 	}

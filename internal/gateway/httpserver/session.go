@@ -32,6 +32,8 @@ type session struct {
 	limit     io.LimitedReader
 	framing   framing
 	afterPost bool
+	// keepsPipeline is set by KeepPipeline.
+	keepsPipeline bool
 	// ffmpegUploads counts the requests for which isFromFFmpeg held.
 	ffmpegUploads int
 
@@ -128,12 +130,21 @@ func (s *session) mustStop() bool {
 }
 
 func (s *session) handle(r *http.Request) {
+	defer func() {
+		//nolint:errorlint // It is not an error that was returned.
+		if cause := recover(); cause != nil && (cause != http.ErrAbortHandler || !s.outliveAnswer()) {
+			panic(cause)
+		}
+	}()
 	s.conn.beginRequest(r)
 	defer s.conn.endRequest()
 	if s.arrival.begin(r); s.arrival.place != nil {
 		s.conn.age.keepOrder()
 	}
 	defer s.watch.end()
+	if s.conn.holding.muted.Load() && !s.conn.answerOptional.Load() {
+		return // Nobody would get what it reads.
+	}
 	if r.Method != http.MethodOptions || r.RequestURI != "*" { // That one asks for nothing but a 200.
 		s.server.handler.ServeHTTP(&s.answer, r)
 	}
