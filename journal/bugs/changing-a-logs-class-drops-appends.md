@@ -15,11 +15,9 @@ So an upload of only such parts, none of which reaches the object's end, is refu
 **Cost.** The class of a busy log of over 8 MiB cannot be changed with awscli; `?tier` does it. A client that shortens an object by copying must name its ETag.
 A part that is copied from another name costs one more lookup.
 
-**What remains.** A completion still makes a new file, so other links keep the old one, as docs/s3.md says. Neither file loses a write.
-That is the known issue `self-copy-in-parts-detaches-links`, shown by `TestACopyOntoItselfInPartsKeepsTheLinksTogether`.
-An upload that also has bytes of its own replaces what was written before its first copied part, as a put would, unless it names an ETag.
+**What remains.** An upload that also has bytes of its own replaces what was written before its first copied part, as a put would, unless it names an ETag.
 
 **Review.** A completion that named the ETag in its own `If-Match` was refused when it shortened the object, though it could undo nothing. It now passes
 (`TestACompletionThatNamesTheETagMayShorten`, which also repeats it). An upload with bytes of its own says what the whole object is to be, so replacing is what it asks for.
 The detached link was seen with awscli. Two remedies were weighed, and neither was built. A refusal takes away what `TestCopyOntoItselfKeepsTheExpiry` requires. Setting the attributes and then
-aborting the upload takes two commits, so an abort and the completion could both succeed, and a repeat would find no receipt. It needs a transaction that ends by relabelling the frozen file.
+aborting the upload takes two commits, so an abort and the completion could both succeed, and a repeat would find no receipt. It needed a transaction that ends by relabelling the frozen file, which [now exists](self-copy-in-parts-detaches-links.md).

@@ -41,6 +41,10 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 			if decide.Assembly.GetCopyOf() == replaced.File {
 				decide.Assembly = decide.Assembly.CloneVT()
 				decide.Assembly.Inherited = frozen.Lifespan
+				// A key for one bucket changes no file of another, so it gets a copy of its own.
+				if l := frozen.Lifespan; decide.Assembly.Verbatim && l.Linked && (!l.Guest || !w.request.sender.Scoped()) {
+					decide.Assembly.Kept = replaced
+				}
 			}
 		}
 	}

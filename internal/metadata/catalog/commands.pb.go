@@ -1863,7 +1863,9 @@ type Assembly struct {
 	// Present if the upload replaces that very file. It then expires as that would have.
 	Inherited *Lifespan `protobuf:"bytes,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// The parts are all of that file's content, in order, so its time of modification stays too.
-	Verbatim      bool `protobuf:"varint,5,opt,name=verbatim,proto3" json:"verbatim,omitempty"`
+	Verbatim bool `protobuf:"varint,5,opt,name=verbatim,proto3" json:"verbatim,omitempty"`
+	// Present if that file is to stay, because it has other names too.
+	Kept          *Info `protobuf:"bytes,6,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1933,6 +1935,13 @@ func (x *Assembly) GetVerbatim() bool {
 	return false
 }
 
+func (x *Assembly) GetKept() *Info {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 // Lifespan is all that decides when a file expires.
 type Lifespan struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1940,7 +1949,10 @@ type Lifespan struct {
 	CreatedAt  int64                  `protobuf:"varint,2,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	ModifiedAt int64                  `protobuf:"varint,3,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
 	// That of the link that was asked about. A verbatim copy keeps it.
-	NamedAt       int64 `protobuf:"varint,4,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
+	NamedAt int64 `protobuf:"varint,4,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
+	// The file has other links, and this one is a guest.
+	Linked        bool `protobuf:"varint,6,opt,name=linked,proto3" json:"linked,omitempty"`
+	Guest         bool `protobuf:"varint,7,opt,name=guest,proto3" json:"guest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2001,6 +2013,20 @@ func (x *Lifespan) GetNamedAt() int64 {
 		return x.NamedAt
 	}
 	return 0
+}
+
+func (x *Lifespan) GetLinked() bool {
+	if x != nil {
+		return x.Linked
+	}
+	return false
+}
+
+func (x *Lifespan) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
 }
 
 type ChosenPart struct {
@@ -2110,10 +2136,12 @@ func (x *Resolve) GetAbandon() bool {
 }
 
 type Thaw struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Pointer       *Pointer               `protobuf:"bytes,2,opt,name=pointer,proto3" json:"pointer,omitempty"`
-	Committed     bool                   `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Pointer     *Pointer               `protobuf:"bytes,2,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	Committed   bool                   `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
+	// If present, the link stays.
+	Relabel       *Relabel `protobuf:"bytes,4,opt,name=relabel,proto3" json:"relabel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2169,11 +2197,18 @@ func (x *Thaw) GetCommitted() bool {
 	return false
 }
 
+func (x *Thaw) GetRelabel() *Relabel {
+	if x != nil {
+		return x.Relabel
+	}
+	return nil
+}
+
 type Unlock struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The file that the name leads to from now on, or zero after an abort.
+	// The file that the name leads to from now on, or zero if it stays as it is.
 	File uint64 `protobuf:"varint,3,opt,name=file,proto3" json:"file,omitempty"`
 	// The only generation that the file may take the place of.
 	Displaced     uint64 `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
@@ -3673,7 +3708,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bdeadline\x18F \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x1d\n" +
 	"\n" +
-	"awaited_at\x18H \x01(\x03R\tawaitedAt\"\xe3\x01\n" +
+	"awaited_at\x18H \x01(\x03R\tawaitedAt\"\x8d\x02\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x128\n" +
 	"\n" +
@@ -3681,25 +3716,29 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"attributes\x12\x17\n" +
 	"\acopy_of\x18\x03 \x01(\x04R\x06copyOf\x126\n" +
 	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\x12\x1a\n" +
-	"\bverbatim\x18\x05 \x01(\bR\bverbatim\"\x93\x01\n" +
+	"\bverbatim\x18\x05 \x01(\bR\bverbatim\x12(\n" +
+	"\x04kept\x18\x06 \x01(\v2\x14.quarry.catalog.InfoR\x04kept\"\xc1\x01\n" +
 	"\bLifespan\x12,\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x02 \x01(\x03R\tcreatedAt\x12\x1f\n" +
 	"\vmodified_at\x18\x03 \x01(\x03R\n" +
 	"modifiedAt\x12\x19\n" +
-	"\bnamed_at\x18\x04 \x01(\x03R\anamedAt\"6\n" +
+	"\bnamed_at\x18\x04 \x01(\x03R\anamedAt\x12\x16\n" +
+	"\x06linked\x18\x06 \x01(\bR\x06linked\x12\x14\n" +
+	"\x05guest\x18\a \x01(\bR\x05guest\"6\n" +
 	"\n" +
 	"ChosenPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\"E\n" +
 	"\aResolve\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x18\n" +
-	"\aabandon\x18\x02 \x01(\bR\aabandon\"y\n" +
+	"\aabandon\x18\x02 \x01(\bR\aabandon\"\xac\x01\n" +
 	"\x04Thaw\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\bR\tcommitted\"p\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted\x121\n" +
+	"\arelabel\x18\x04 \x01(\v2\x17.quarry.catalog.RelabelR\arelabel\"p\n" +
 	"\x06Unlock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3923,12 +3962,13 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(entry.Tier)(0),          // 45: quarry.entry.Tier
 	(*entry.Attributes)(nil), // 46: quarry.entry.Attributes
 	(*entry.Field)(nil),      // 47: quarry.entry.Field
-	(*Lease)(nil),            // 48: quarry.catalog.Lease
-	(*Info)(nil),             // 49: quarry.catalog.Info
-	(*Binding)(nil),          // 50: quarry.catalog.Binding
-	(*Transaction)(nil),      // 51: quarry.catalog.Transaction
-	(*Hold)(nil),             // 52: quarry.catalog.Hold
-	(*Receipt)(nil),          // 53: quarry.catalog.Receipt
+	(*Info)(nil),             // 48: quarry.catalog.Info
+	(*Relabel)(nil),          // 49: quarry.catalog.Relabel
+	(*Lease)(nil),            // 50: quarry.catalog.Lease
+	(*Binding)(nil),          // 51: quarry.catalog.Binding
+	(*Transaction)(nil),      // 52: quarry.catalog.Transaction
+	(*Hold)(nil),             // 53: quarry.catalog.Hold
+	(*Receipt)(nil),          // 54: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -3977,28 +4017,30 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	15, // 43: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
 	46, // 44: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
 	14, // 45: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	44, // 46: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	41, // 47: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	43, // 48: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	37, // 49: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	48, // 50: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 51: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	41, // 52: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 53: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	49, // 54: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	41, // 55: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	35, // 56: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	50, // 57: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	51, // 58: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	38, // 59: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	52, // 60: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	14, // 61: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	53, // 62: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	48, // 46: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	44, // 47: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	41, // 48: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	49, // 49: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	43, // 50: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	37, // 51: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	50, // 52: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 53: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	41, // 54: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 55: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	48, // 56: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	41, // 57: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	35, // 58: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	51, // 59: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	52, // 60: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	38, // 61: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	53, // 62: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	14, // 63: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	54, // 64: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }

@@ -3,6 +3,8 @@ package catalog
 import (
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
 )
 
 // A rename over one name of a file changes that file's version, but in its own
@@ -27,5 +29,35 @@ func TestAFileIsStillUnderAllItsNamesWhileOneIsReplaced(t *testing.T) {
 	}
 	if got := h.transact(link, nil).Outcome; got != Outcome_OUTCOME_BLOCKED {
 		t.Errorf("a link to the name that the rename freed ended with %v", got)
+	}
+}
+
+// Anyone may finish a transaction, and copies of its commands may come late.
+func TestARelabelShowsAtOnceAndTakesEffectOnce(t *testing.T) {
+	h, upload := newHarness(time.Minute), entry.UploadName("b/a", "00000000000000000000000000000000")
+	for _, name := range []string{"b/a", upload} {
+		h.change(&Change{Verb: Verb_VERB_PUT, Target: &Target{Name: name}})
+	}
+	h.change(&Change{Verb: Verb_VERB_LINK, Target: &Target{Name: "b/a"}, Destination: "b/c"})
+	look := func() *Answer { return h.ask(&Query_FileQuery{&FileQuery{Target: &Target{Name: "b/c"}}}) }
+	id := h.do(&Command_Change{&Change{Verb: Verb_VERB_RENAME, Target: &Target{Name: upload}, Destination: "b/a", Key: h.key("")}}).Transaction.Id
+	pointer := h.do(&Command_Lock{&Lock{Transaction: id, Name: "b/a"}}).Pointer
+	frozen := h.do(&Command_Freeze{&Freeze{Transaction: id, Pointer: pointer}})
+	assembly := &Assembly{Attributes: &entry.Attributes{Tag: "new"}, Verbatim: true, Inherited: frozen.Lifespan, Kept: frozen.Info}
+	answered := h.do(&Command_Decide{&Decide{Transaction: id, Replaced: pointer, MayReplace: true, Assembly: assembly}}).Info
+	if got := look().Outcome(); got != Outcome_OUTCOME_BLOCKED {
+		t.Errorf("a look through the other name ended with %v", got)
+	}
+
+	thaw := &Thaw{Transaction: id, Pointer: pointer, Committed: true, Relabel: h.do(&Command_Resolve{&Resolve{Transaction: id}}).Transaction.Relabel}
+	h.do(&Command_Thaw{thaw})
+	if got := look().Result.Info; got.Tag != "new" || got.File != answered.File || got.Version != answered.Version {
+		t.Errorf("the answer was %v, and the file is %v", answered, got)
+	}
+	written := h.change(&Change{Verb: Verb_VERB_PUT, Target: &Target{Name: "b/c"}}).Info
+	h.do(&Command_Freeze{&Freeze{Transaction: id, Pointer: pointer}})
+	h.do(&Command_Thaw{thaw})
+	if got := look().Result.Info; got.ETag() != written.ETag() || got.Version != written.Version {
+		t.Errorf("late commands made %v of %v", got, written)
 	}
 }

@@ -1180,8 +1180,10 @@ type Transaction struct {
 	Fingerprint       uint64   `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Displaced         uint64   `protobuf:"varint,11,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	OtherFingerprints []uint64 `protobuf:"fixed64,12,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Present if the destination keeps its file, which gets this instead.
+	Relabel       *Relabel `protobuf:"bytes,13,opt,name=relabel,proto3" json:"relabel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -1298,6 +1300,75 @@ func (x *Transaction) GetOtherFingerprints() []uint64 {
 	return nil
 }
 
+func (x *Transaction) GetRelabel() *Relabel {
+	if x != nil {
+		return x.Relabel
+	}
+	return nil
+}
+
+// Relabel is what an upload gives to a file of which it is a verbatim copy.
+type Relabel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the file that was frozen.
+	Version       uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Attributes    *entry.Attributes `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Tier          entry.Tier        `protobuf:"varint,3,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relabel) Reset() {
+	*x = Relabel{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relabel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relabel) ProtoMessage() {}
+
+func (x *Relabel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
+func (*Relabel) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Relabel) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Relabel) GetAttributes() *entry.Attributes {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Relabel) GetTier() entry.Tier {
+	if x != nil {
+		return x.Tier
+	}
+	return entry.Tier(0)
+}
+
 // Lease covers one process's writes and reads in one shard.
 type Lease struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1321,7 +1392,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1404,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1417,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -1438,7 +1509,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1521,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1534,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -1582,7 +1653,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1665,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1678,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -1638,7 +1709,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1721,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1734,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -1704,7 +1775,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1787,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1800,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Copy) GetStore() string {
@@ -1757,7 +1828,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1840,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1853,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -1830,7 +1901,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1913,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1926,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -1980,7 +2051,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2063,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2076,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -2031,7 +2102,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2114,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2127,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -2100,7 +2171,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2183,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2196,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -2247,7 +2318,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x03H\x00R\x04size\x88\x01\x01\x12\x17\n" +
 	"\x04file\x18\x04 \x01(\x04H\x01R\x04file\x88\x01\x01B\a\n" +
 	"\x05_sizeB\a\n" +
-	"\x05_file\"\xbe\x03\n" +
+	"\x05_file\"\xf1\x03\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06source\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\x06source\x12 \n" +
@@ -2263,7 +2334,14 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\vfingerprint\x18\n" +
 	" \x01(\x06R\vfingerprint\x12\x1c\n" +
 	"\tdisplaced\x18\v \x01(\x04R\tdisplaced\x12-\n" +
-	"\x12other_fingerprints\x18\f \x03(\x06R\x11otherFingerprints\"\xf0\x01\n" +
+	"\x12other_fingerprints\x18\f \x03(\x06R\x11otherFingerprints\x121\n" +
+	"\arelabel\x18\r \x01(\v2\x17.quarry.catalog.RelabelR\arelabel\"\x85\x01\n" +
+	"\aRelabel\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
+	"\n" +
+	"attributes\x18\x02 \x01(\v2\x18.quarry.entry.AttributesR\n" +
+	"attributes\x12&\n" +
+	"\x04tier\x18\x03 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\"\xf0\x01\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -2367,7 +2445,7 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
@@ -2384,48 +2462,52 @@ var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(*Receipt)(nil),          // 12: quarry.catalog.Receipt
 	(*Conditions)(nil),       // 13: quarry.catalog.Conditions
 	(*Transaction)(nil),      // 14: quarry.catalog.Transaction
-	(*Lease)(nil),            // 15: quarry.catalog.Lease
-	(*Hold)(nil),             // 16: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 17: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 18: quarry.catalog.BackRef
-	(*Copy)(nil),             // 19: quarry.catalog.Copy
-	(*Gap)(nil),              // 20: quarry.catalog.Gap
-	(*Slab)(nil),             // 21: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 22: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 23: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 24: quarry.catalog.CordonedStores
-	(entry.Tier)(0),          // 25: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 26: quarry.entry.Attributes
-	(*entry.Extent)(nil),     // 27: quarry.entry.Extent
-	(entry.Code)(0),          // 28: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 29: quarry.entry.Chunk
+	(*Relabel)(nil),          // 15: quarry.catalog.Relabel
+	(*Lease)(nil),            // 16: quarry.catalog.Lease
+	(*Hold)(nil),             // 17: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 18: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 19: quarry.catalog.BackRef
+	(*Copy)(nil),             // 20: quarry.catalog.Copy
+	(*Gap)(nil),              // 21: quarry.catalog.Gap
+	(*Slab)(nil),             // 22: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 23: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 24: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 25: quarry.catalog.CordonedStores
+	(entry.Tier)(0),          // 26: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 27: quarry.entry.Attributes
+	(*entry.Extent)(nil),     // 28: quarry.entry.Extent
+	(entry.Code)(0),          // 29: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 30: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	4,  // 1: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	25, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	26, // 3: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	26, // 4: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	27, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	26, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	27, // 3: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	27, // 4: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	28, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
 	11, // 6: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
 	6,  // 7: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
 	3,  // 8: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
 	13, // 9: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
 	3,  // 10: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	28, // 11: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	17, // 12: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 13: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 14: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	19, // 15: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	19, // 16: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	20, // 17: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	28, // 18: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	29, // 19: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 11: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	27, // 12: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	26, // 13: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	29, // 14: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	18, // 15: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 16: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 17: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	20, // 18: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	20, // 19: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	21, // 20: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	29, // 21: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	30, // 22: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -2434,14 +2516,14 @@ func file_internal_metadata_catalog_records_proto_init() {
 		return
 	}
 	file_internal_metadata_catalog_records_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

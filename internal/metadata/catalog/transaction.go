@@ -91,6 +91,7 @@ func (s *Shard) freeze(c *Freeze) *Result {
 	s.entries.put(e.Id, e)
 	return &Result{Info: describe(e), Lifespan: &Lifespan{
 		Expiry: e.Expiry.CloneVT(), CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt, NamedAt: link.NamedAt,
+		Linked: len(e.Links) > 1, Guest: link.Guest,
 	}}
 }
 
@@ -146,6 +147,9 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return ended(Outcome_OUTCOME_NO_SUCH_PART)
 	}
 	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
+	if c.Assembly.GetKept() != nil {
+		return s.commitRelabel(t, e, source, c.Assembly)
+	}
 	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true, NamedAt: s.summary.Now}
 	if original := c.Assembly.GetInherited(); original != nil && c.Assembly.Verbatim { // The name's content is as it was.
 		link.NamedAt = original.NamedAt
@@ -178,6 +182,29 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	return s.receipts.issue(t, info).about(e)
 }
 
+// commitRelabel ends an upload that has only copied the frozen file. To replace that file would part it from its other
+// names. So the upload goes, and the file gets its attributes and tier as it thaws. Nobody sees the file until then.
+func (s *Shard) commitRelabel(t *Transaction, upload *entry.Entry, link *entry.Link, a *Assembly) *Result {
+	t.Relabel = &Relabel{Version: a.Kept.Version, Attributes: a.Attributes, Tier: upload.Tier}
+	info := a.Kept.CloneVT()
+	info.Version, info.Tag, info.Tier = info.Version+1, a.Attributes.GetTag(), upload.Tier
+	info.NamedAt = a.Inherited.GetNamedAt()
+	if sums := a.Attributes.GetSums(); sums != nil {
+		info.Attributes = &entry.Attributes{Sums: sums}
+	}
+	upload.Version++
+	s.retire(upload, link)
+	return s.receipts.issue(t, info)
+}
+
+func (s *Shard) relabel(e *entry.Entry, r *Relabel) {
+	if e.Version != r.Version { // A late copy of the Freeze has frozen it again.
+		return
+	}
+	e.Attributes = r.Attributes
+	s.alter(e, &Change{Verb: Verb_VERB_SET_ATTRIBUTES, Tier: r.Tier})
+}
+
 func (s *Shard) thaw(c *Thaw) {
 	e := s.entries.get(c.Pointer.GetFile())
 	if e == nil {
@@ -187,9 +214,11 @@ func (s *Shard) thaw(c *Thaw) {
 	if link == nil || link.FrozenBy != c.Transaction {
 		return
 	}
-	link.FrozenBy = 0
+	if link.FrozenBy = 0; c.Relabel != nil {
+		s.relabel(e, c.Relabel)
+	}
 	s.entries.put(e.Id, e)
-	if c.Committed {
+	if c.Committed && c.Relabel == nil {
 		e.Version++
 		s.retire(e, link)
 	}

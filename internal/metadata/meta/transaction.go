@@ -31,6 +31,9 @@ func (c *Client) finish(ctx context.Context, held *catalog.Blocker, resolve *cat
 	if committed != nil {
 		thaw.Pointer, thaw.Committed = committed.Replaced, true
 		unlock.Name, unlock.File, unlock.Displaced = committed.Destination, committed.Source.File, committed.Displaced
+		if thaw.Relabel = committed.Relabel; thaw.Relabel != nil {
+			unlock.File = 0 // The name keeps its file.
+		}
 	}
 	// The replaced link is retired before its name is bound again.
 	if thaw.Pointer != nil {
