@@ -10,7 +10,7 @@ monotonic clock has gained on its peers'. It takes the median off all its readin
 A peer that it did not know before the leap counts only if its wall clock shows just that leap. A leader holds its commands meanwhile, in order, and asks
 its followers at once. Refusing them was tried first, and made a mere pause visible to callers. See `raftgroup/leap.go`.
 
-**Tests.** `TestALeaderWhoseClocksLeapDoesNotMoveTheTime`, `TestLeapsAndPausesInTurnDoNotMoveTheTime` and `TestALeapWhileThePeersRestartDoesNotMoveTheTime`,
+**Tests.** `TestALeaderWhoseClocksLeapDoesNotMoveTheTime`, `TestLeapsAndPausesInTurnDoNotMoveTheTime` and `TestALeapAsTheLeaderDiesDoesNotMoveTheTime`,
 in `metadata/raftgroup`.
 
 **Cost.** After a pause of over half a second, a leader's writes wait for one more round trip, and a read that was under way may be repeated. After a real

@@ -12,3 +12,5 @@ no answers so reported the same four commits in three checks, which makes a lead
 **Tests.** `TestARepeatedProposalReportsItsLateCommitsOnce` in `metadata/meta`.
 
 **Cost.** A report is lost if its one attempt is.
+
+**Review.** The change was read, and its test fails without it. Nothing was found.

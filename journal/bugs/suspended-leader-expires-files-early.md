@@ -24,3 +24,5 @@ And a follower whose monotonic clock runs steadily too fast, by over 100 ms from
 **Review.** The fix caused a new loss. With one node down, a jump of both clocks of the other follower passed for a suspension of the leader, and moved the time ahead by any amount.
 Envelopes now say how far the sender's monotonic clock has leapt between ticks, and a node believes only a suspension through which some peer has ticked.
 `TestAFollowerWhoseClocksLeapDoesNotMoveTheTimeWhileANodeIsDown` fails without that. The same jump on a leader is [an older bug](leaping-leader-expires-files-early.md).
+
+A second review made nodes leap and pause in turn, as leaders and followers, with up to two of five down (`TestLeapsAndPausesInTurnDoNotMoveTheTime`), and found no fault in that rule.

@@ -94,20 +94,19 @@ func TestLeapsAndPausesInTurnDoNotMoveTheTime(t *testing.T) {
 	}
 }
 
-// Their new monotonic clocks cannot be compared with their old ones.
-func TestALeapWhileThePeersRestartDoesNotMoveTheTime(t *testing.T) {
+// Followers do not talk to each other, so the new leader has no earlier round trip to compare with.
+func TestALeapAsTheLeaderDiesDoesNotMoveTheTime(t *testing.T) {
 	play(t, 3, func(c *cluster) {
-		leader := c.settle(c.nodes...)
-		c.sleep(time.Second)
-		for _, n := range c.without(leader) {
-			c.crash(n)
-		}
-		leader.process.Leap(time.Hour)
-		for _, n := range c.without(leader) {
-			c.start(n)
-			c.sleep(5 * time.Second)
-		}
-		c.takeLead(leader, c.nodes...)
-		c.checkTime(leader, 0)
+		old := c.settle(c.nodes...)
+		leaper, other := c.without(old)[0], c.without(old)[1]
+		c.crash(leaper)
+		c.start(leaper)
+		c.takeLead(old, c.nodes...)
+		c.sleep(5 * time.Second)
+		c.crash(old)
+		leaper.process.Leap(time.Hour)
+		c.takeLead(leaper, other)
+		c.sleep(5 * time.Second)
+		c.checkTime(leaper, 0)
 	})
 }
