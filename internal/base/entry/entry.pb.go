@@ -884,9 +884,9 @@ type Entry struct {
 	// Tells this content's extents from those of a replaced one that is still being dropped.
 	Layout  uint64 `protobuf:"varint,2,opt,name=layout,proto3" json:"layout,omitempty"`
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// The version at which the content last changed.
+	// The version at which the content last changed, plus the floor that its shard had then.
 	ContentVersion uint64 `protobuf:"varint,4,opt,name=content_version,json=contentVersion,proto3" json:"content_version,omitempty"`
-	// The version at which the content last changed other than by an append.
+	// The version at which the content last changed, plus the floor that its shard had then.other than by an append.
 	RewriteVersion uint64  `protobuf:"varint,5,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
 	Size           int64   `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	Extents        int64   `protobuf:"varint,7,opt,name=extents,proto3" json:"extents,omitempty"`

@@ -34,11 +34,13 @@ func Floor(recoveries uint32) uint64 { return uint64(recoveries) << 40 }
 
 // NextFloor returns where counters go on in a new timeline. The log may have lost its end, so that must
 // lie above every value which the lost part can have given out, even if that had timelines of its own.
-// Only a clock knows of those, and no counter rises by a million in a second. If the clock is
+// In a recovery, the witnesses name the highest floor that they have seen, as the clocks may be or have been wrong.
+// Otherwise only a clock knows of those timelines, and no counter rises by a million in a second. If the clock is
 // behind the last floor, the timeline's random id keeps two starts from one backup apart.
-func (h *History) NextFloor(id uint64, recoveries uint32, nowUnixNanos int64) uint64 {
+func (h *History) NextFloor(id uint64, recoveries uint32, witnessed uint64, nowUnixNanos int64) uint64 {
 	recoveries = max(recoveries, h.GetRecoveries())
-	least := h.GetFloor() + Floor(recoveries-h.GetRecoveries())
+	witnessed = min(witnessed, maxClockShare+Floor(recoveries)) // A witness that lies must not use up the ids.
+	least := max(h.GetFloor(), witnessed) + Floor(recoveries-h.GetRecoveries())
 	floor := Floor(recoveries) + uint64(min(max(nowUnixNanos/1000-clockStartMicros, 0), maxClockShare))
 	if floor <= least {
 		floor = least + blindSkip + id%blindSkip
@@ -66,7 +68,7 @@ func (h *History) Begin(id, firstIndex uint64, recoveries uint32) *History {
 
 // Point describes an entry of the latest timeline.
 func (h *History) Point(group uint32, index, term uint64) *Point {
-	return &Point{Group: group, Founding: h.Founding, Recoveries: h.Recoveries, Timeline: h.Current(), Index: index, Term: term}
+	return &Point{Group: group, Founding: h.Founding, Recoveries: h.Recoveries, Timeline: h.Current(), Index: index, Term: term, Floor: h.Floor}
 }
 
 // Contains reports whether a log with this history, which ends at lastIndex, has passed

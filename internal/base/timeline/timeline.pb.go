@@ -86,11 +86,13 @@ type Point struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// These two are the history's, at that entry.
-	Founding      uint64 `protobuf:"fixed64,2,opt,name=founding,proto3" json:"founding,omitempty"`
-	Recoveries    uint32 `protobuf:"varint,3,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
-	Timeline      uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Founding   uint64 `protobuf:"fixed64,2,opt,name=founding,proto3" json:"founding,omitempty"`
+	Recoveries uint32 `protobuf:"varint,3,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Timeline   uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Index      uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Term       uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	// The history's too.
+	Floor         uint64 `protobuf:"varint,7,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *Point) GetIndex() uint64 {
 func (x *Point) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Point) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
 	}
 	return 0
 }
@@ -468,7 +477,7 @@ var File_internal_base_timeline_timeline_proto protoreflect.FileDescriptor
 
 const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\n" +
-	"%internal/base/timeline/timeline.proto\x12\x0fquarry.timeline\"\x9f\x01\n" +
+	"%internal/base/timeline/timeline.proto\x12\x0fquarry.timeline\"\xb5\x01\n" +
 	"\x05Point\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x06R\bfounding\x12\x1e\n" +
@@ -477,7 +486,8 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"recoveries\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"l\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05floor\x18\a \x01(\x04R\x05floor\"l\n" +
 	"\x06Points\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x18\n" +

@@ -45,19 +45,22 @@ func TestAHistoryIsBoundedAndStillContainsWhatItHasForgotten(t *testing.T) {
 func TestTwoStartsFromOneBackupGetDifferentFloors(t *testing.T) {
 	const year2030, second = 1_893_456_000_000_000_000, 1_000_000_000
 	backup := &History{}
-	backup.Floor = backup.NextFloor(1, 0, year2030)
-	first, later := backup.NextFloor(3, 0, year2030+second), backup.NextFloor(5, 0, year2030+2*second)
+	backup.Floor = backup.NextFloor(1, 0, 0, year2030)
+	first, later := backup.NextFloor(3, 0, 0, year2030+second), backup.NextFloor(5, 0, 0, year2030+2*second)
 	if first < backup.Floor+1_000_000 || later < first+1_000_000 {
 		t.Errorf("the floors are %d, %d and %d", backup.Floor, first, later)
 	}
 	// The clocks have been set back.
-	if one, other := backup.NextFloor(1<<30|1, 0, 0), backup.NextFloor(1<<33|1, 0, 0); one <= later || other <= later || one == other {
+	if one, other := backup.NextFloor(1<<30|1, 0, 0, 0), backup.NextFloor(1<<33|1, 0, 0, 0); one <= later || other <= later || one == other {
 		t.Errorf("without a clock the floors are %d and %d", one, other)
 	}
-	if recovered := backup.NextFloor(7, 1, 0); recovered < backup.Floor+Floor(1) {
+	if recovered := backup.NextFloor(7, 1, 0, 0); recovered < backup.Floor+Floor(1) {
 		t.Errorf("a recovery goes on from %d", recovered)
 	}
-	if highest := backup.NextFloor(9, MaxRecoveries, 1<<63-1); highest >= 1<<52 {
+	if fooled := backup.NextFloor(7, 1, 1<<64-1, year2030); fooled > maxFloor-1<<49 {
+		t.Errorf("a witness has pushed the floor to %d", fooled)
+	}
+	if highest := backup.NextFloor(9, MaxRecoveries, 0, 1<<63-1); highest >= 1<<52 {
 		t.Errorf("%d does not fit into an id", highest)
 	}
 }

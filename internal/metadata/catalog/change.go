@@ -177,7 +177,8 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 
 // write records a change of content, and lays its chunks over what was there.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
-	e.ContentVersion, e.ModifiedAt = e.Version, s.summary.Now
+	// A lost part of the log may have had this version too, and its ETag must not name other content.
+	e.ContentVersion, e.ModifiedAt = s.summary.Floor+e.Version, s.summary.Now
 	if c.Verb != Verb_VERB_PUT_PART { // An upload's attributes describe the file that it will become.
 		e.Attributes = e.Attributes.AfterChange()
 	}

@@ -174,8 +174,10 @@ type Summary struct {
 	LatestTombstone int64 `protobuf:"varint,70,opt,name=latest_tombstone,json=latestTombstone,proto3" json:"latest_tombstone,omitempty"`
 	// When the latest request began that has paused or resumed repacking.
 	RepackSwitchBeganAt int64 `protobuf:"varint,71,opt,name=repack_switch_began_at,json=repackSwitchBeganAt,proto3" json:"repack_switch_began_at,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Where the counters went on when the latest timeline began.
+	Floor         uint64 `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -372,6 +374,13 @@ func (x *Summary) GetLatestTombstone() int64 {
 func (x *Summary) GetRepackSwitchBeganAt() int64 {
 	if x != nil {
 		return x.RepackSwitchBeganAt
+	}
+	return 0
+}
+
+func (x *Summary) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
 	}
 	return 0
 }
@@ -2217,7 +2226,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xc2\x06\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xd8\x06\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2245,7 +2254,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\tscrub_end\x18\x15 \x01(\x04R\bscrubEnd\x12)\n" +
 	"\x11last_hold_died_at\x18( \x01(\x04R\x0elastHoldDiedAt\x12)\n" +
 	"\x10latest_tombstone\x18F \x01(\x03R\x0flatestTombstone\x123\n" +
-	"\x16repack_switch_began_at\x18G \x01(\x03R\x13repackSwitchBeganAt\"=\n" +
+	"\x16repack_switch_began_at\x18G \x01(\x03R\x13repackSwitchBeganAt\x12\x14\n" +
+	"\x05floor\x18\x1f \x01(\x04R\x05floor\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +

@@ -49,6 +49,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.LastHoldDiedAt = m.LastHoldDiedAt
 	r.LatestTombstone = m.LatestTombstone
 	r.RepackSwitchBeganAt = m.RepackSwitchBeganAt
+	r.Floor = m.Floor
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -752,6 +753,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.ScrubEnd != that.ScrubEnd {
+		return false
+	}
+	if this.Floor != that.Floor {
 		return false
 	}
 	if this.LastHoldDiedAt != that.LastHoldDiedAt {
@@ -1713,6 +1717,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Floor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ScrubEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubEnd))
@@ -3614,6 +3625,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.ScrubEnd != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScrubEnd))
 	}
+	if m.Floor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Floor))
+	}
 	if m.LastHoldDiedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastHoldDiedAt))
 	}
@@ -4806,6 +4820,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScrubEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+			}
+			m.Floor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Floor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9699,6 +9732,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScrubEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+			}
+			m.Floor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Floor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

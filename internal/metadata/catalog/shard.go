@@ -88,6 +88,7 @@ func (c *Command) needsTime() bool {
 func (s *Shard) Resume(w kv.Writer, floor uint64) {
 	s.r, s.w = w, w
 	s.slabs.skipTo(floor)
+	s.summary.Floor = floor
 	s.summary.Ticket = max(s.summary.Ticket+1, floor)
 	s.leases.suspendAll()
 }

@@ -35,6 +35,7 @@ func (g *group) proposeTimeline() {
 	now, _ := g.host.clocks.tell(g.known.members.voters)
 	command := binary.LittleEndian.AppendUint32(nil, recoveries)
 	command = binary.LittleEndian.AppendUint64(command, uint64(cmp.Or(now, g.host.rt.Now().UnixNano())))
+	command = binary.LittleEndian.AppendUint64(command, g.accepted.floor)
 	// A new leader has room for it. One that is overloaded leaves the operator to ask again.
 	_ = g.node.Propose(encodePayload(timelineKind, g.host.rt.Random()|1, command))
 }
@@ -44,7 +45,7 @@ func (a *applier) beginTimeline(keys kv.Writer, index, id uint64, command []byte
 	before, recoveries, now := a.history, binary.LittleEndian.Uint32(command), int64(binary.LittleEndian.Uint64(command[4:]))
 	a.history = before.Begin(id, index, recoveries)
 	if before != nil {
-		a.history.Floor = before.NextFloor(id, recoveries, now)
+		a.history.Floor = before.NextFloor(id, recoveries, binary.LittleEndian.Uint64(command[12:]), now)
 	}
 	keys.Set(historyKey, rpc.Marshal(a.history))
 	if a.history.Recoveries > before.GetRecoveries() {

@@ -7,10 +7,10 @@ import "encoding/binary"
 const (
 	commandKind      = 1 // the number is the leader's stamp, in Unix nanoseconds, or zero
 	confirmationKind = 2 // the number is the incarnation that is confirmed
-	timelineKind     = 3 // the number is the new timeline's id, four bytes count the recoveries, and eight are the time
+	timelineKind     = 3 // the number is the new timeline's id, four bytes count the recoveries, eight are the time, and eight the witnessed floor
 
 	payloadHeaderBytes   = 9
-	timelineCommandBytes = 12
+	timelineCommandBytes = 20
 )
 
 func encodePayload(kind byte, number uint64, command []byte) []byte {

@@ -70,6 +70,8 @@ type acceptance struct {
 	until      time.Duration
 	// command, if there is one, goes into the log before the recovery does.
 	command []byte
+	// floor is the highest that a witness has seen.
+	floor uint64
 }
 
 // runWitnessReports asks the witnesses whenever an election waits for them.
@@ -243,14 +245,15 @@ func (h *Host) AcceptLoss(ctx context.Context, commands map[uint32][]byte) {
 	t := h.askWitnesses(ctx)
 	for _, g := range h.allGroups() {
 		g.do(func() {
-			recoveries := g.history.GetRecoveries()
+			recoveries, floor := g.history.GetRecoveries(), uint64(0)
 			for _, witness := range slices.Concat(t.Witnesses, t.Gateways) {
-				recoveries = max(recoveries, witness.Seen.Of(g.id).GetRecoveries())
+				seen := witness.Seen.Of(g.id)
+				recoveries, floor = max(recoveries, seen.GetRecoveries()), max(floor, seen.GetFloor())
 			}
 			if g.history == nil || recoveries >= timeline.MaxRecoveries || g.objectionIn(t).Kind == timeline.Objection_OBJECTION_OTHER_FOUNDING {
 				return
 			}
-			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + AcceptanceLife, commands[g.id]}); g.lead != nil {
+			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + AcceptanceLife, commands[g.id], floor}); g.lead != nil {
 				g.proposeTimeline()
 			}
 		})
