@@ -459,7 +459,11 @@ for an empty one and then served as a request, is still checked for a handler th
 - `TestWrongMetadata` and `TestGoingOnFromOldMetadataTakesTheOperatorsWord` no longer wait for the stores to hear of a change. The former keeps that wait for three new mistakes, in which whole machines go back.
 - `TestBatchesArePacedUnderLoadButNotForALoneWriter` makes all fsyncs instant, and now does so for the identities too, which a commit did not touch before.
 - The trials of `slowleader_test.go` do the same for the identities alone, so a commit takes as long as it did. Without that, "one of eight" under a light load
-  no longer found its slow node within seven seconds: a stutter stands out less from commits that take two fsyncs. That is a cost of [the marks](bugs/recent-meta-backup-loses-writes.md).
+  no longer found its slow node within seven seconds: a stutter stands out less from commits that take two fsyncs.
+
+Checked by someone who did not change them. **The first three are accepted:** the tests of the stores keep every check and still reach it, the tests without a wait are stricter,
+and the test of pacing was always about instant fsyncs. So are the three helpers that now leave `WITNESS.copy` out of a store's copies, as they did `WITNESS`.
+**The last is not accepted, and is undone.** The test was right, and failed in five seeds of eight. The trials run as they did before, and [the system was changed](bugs/recent-meta-backup-loses-writes.md).
 
 ## A rotated key's namespace
 

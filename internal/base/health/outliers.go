@@ -12,7 +12,7 @@ const (
 	LateOdds, promptCommit = 40, 10 * time.Millisecond
 	// Some leader is always the slowest, and all are late while a load rises. So a leader is an outlier only if
 	// it is late standOutRatio times as often as the others are nearly late. Its first chanceLate do not count.
-	chanceLate, standOutRatio, nearlyLate = 2, 3, 0.75
+	chanceLate, standOutRatio, nearlyLate = 2, 3, 0.85
 	// The counts are halved whenever both this time and so many commits have passed.
 	fadeTime, fadeCommits = 2 * time.Second, 1000
 )

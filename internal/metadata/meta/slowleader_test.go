@@ -84,7 +84,6 @@ func playTrials(t *testing.T, trials map[string]trial) {
 	for name, c := range trials {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, c.shape, func(cluster *rig.Cluster) {
-				cluster.HastenIdentities() // The stutters are sized against a commit of one fsync.
 				c.run(cluster)
 				coolingDown := coolingDownIn(cluster)
 				cluster.Check(slices.Equal(coolingDown, c.coolingDown), "cooling down: %v", coolingDown)
