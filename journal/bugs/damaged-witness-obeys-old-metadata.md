@@ -13,3 +13,5 @@ Old folders alone are now also stopped by [the marks](recent-meta-backup-loses-w
 **Cost.** Two more fsyncs on a store each time that it is told of a change, and one more small file. `Points` has a new field.
 
 **What remains.** If whole meta machines go back, and the only store that knew better loses both files, nothing is left that could tell.
+
+**Review.** The reproduction passes, and both tests roll the identities back, so that they rest on the stores. Reading the order of the two writes found nothing.

@@ -11,3 +11,5 @@
 **Cost.** Groups wait for one that has an old folder and too few other replicas up.
 
 **What remains.** Whole machines that go back, identities included, are noticed only by a gateway that has kept running, or by the stores as before. A group whose folders really lack nothing starts, and its running folders are then its newest.
+
+**Review.** The reproduction passes, and its test mutes the gateway, so that it rests on the marks. [The marks were reviewed together](recent-meta-backup-loses-writes.md).

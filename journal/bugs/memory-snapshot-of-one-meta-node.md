@@ -15,3 +15,5 @@ A node that is told of a number which it has not reached has gone back. Before i
 It answers until it next talks to a store, and its log may then differ from that of a node which did not go back. From inside, such a revert looks exactly like a pause.
 Only a question to the stores in every read and commit could tell the two apart, and reads and failovers must work without most stores.
 `TestMetaNodesThatAllResumeFromMemorySnapshotsDenyNoWrite` shows it, and is expected to fail.
+
+**Review.** The reproduction passes. By reading: a reverted node also goes unnoticed if it writes more often before it hears from a peer than that peer had known it to.

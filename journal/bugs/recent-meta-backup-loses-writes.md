@@ -17,7 +17,16 @@ Writing the mark beside the log, and not after it, would hide the second fsync. 
 
 **Tests.** `TestABackupOfTheLastSecondDoesNotPassForCurrent`, `TestRealMetaNodesOnAVeryRecentBackupDenyNoWrite`, `meta/marks_test.go`, `TestAGatewayStopsWholeMachinesThatGoBackByAMoment`, `TestAPowerCutBetweenTheTwoWritesLeavesAFolderCurrent`, `TestWrongMetadata` with the planted bug "the marks never rise", and `model/comeback.pml`.
 
-**Cost.** Each fsync of a meta node's log is followed by a second, small one in its identity. A meta node stops if it cannot write there. A leader that stutters stands out less from the others. Votes and the answers to changes have one more field, and gateways one more call. An election among restarted replicas always asks the other meta nodes and the gateways, which takes a second if one is silent.
+**Cost.** Each fsync of a meta node's log is followed by a second, small one in its identity. A meta node stops if it cannot write there. Votes and the answers to changes have one more field, and gateways one more call. An election among restarted replicas always asks the other meta nodes and the gateways, which takes a second if one is silent.
 
 **What remains.** If whole machines go back, identities included, and the gateways that passed the lost answers on have restarted or are out of reach, only the stores can notice, as before.
 Closing that window would take a write to a majority of the stores inside every commit, and no change could be made without them. `TestWholeMachinesThatGoBackByAMomentDenyNoWrite` shows it, and is expected to fail.
+
+**Review.** Sixty power cuts of five meta nodes under load, at random moments, never made a current folder look old, and left no orphan. Four things were mended:
+
+- A witness that knew of just one lost entry did not object once the old machines had started, because the new leader's empty entry had that index. A timeline now records its term.
+- A gateway that was out of reach during an unnoticed rollback stops the next restart, however much later. The status then sent the operator for folders that do not exist, and now says to restart the gateway.
+  `TestRestartingAGatewayEndsItsLateObjection` shows both.
+- The status's advice for founding a cluster anew left the nodes with their old rosters, so that it never became healthy. It now asks for new identities.
+- With two fsyncs in a commit, a stuttering leader went unnoticed in five seeds of eight. Other leaders' commits now count as nearly late from 85 % of the threshold, not 75 %.
+  All eight seeds then find it, and none blames a sound leader.

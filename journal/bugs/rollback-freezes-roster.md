@@ -10,4 +10,9 @@
 
 **Cost.** Every node gets the whole roster once after most replicas of the root group have restarted.
 
-**What remains.** If whole machines go back unnoticed past the start of a timeline, and most of their clocks are set back past it too, the versions may still be too low.
+**What remains.** If whole machines go back unnoticed past the start of a timeline, and their clocks were ahead then or are behind now, the versions may still be too low.
+
+**Review.** The floor followed only the clock, also in a recovery, which before had needed none. If the meta nodes had restarted since the backup with clocks over 13 days ahead,
+or were recovered with clocks that far behind, the recovered roster's version lay below the lost one. Gateways then kept revoked keys for as long as the clocks had been wrong by.
+Each `Point` now carries its timeline's floor, and a recovery goes on above the highest that a store or gateway has seen (`TestARecoveryPassesTheLostFloorsWhateverTheClocksSay`).
+That adds eight bytes to the entry that begins a timeline, and as many to a point.

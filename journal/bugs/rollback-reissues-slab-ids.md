@@ -16,3 +16,8 @@
 **Cost.** After most replicas of a shard have restarted, each writer's first commit there waits for two renewals and a lookup. If the home shard of an open slab is silent, that takes two seconds, and an upload in that slab must be repeated. Ids then take nine bytes in a record, not four or five. A cluster can be recovered 1,023 times, not 4,095. The entry that begins a timeline, `History`, `Lease`, `Renew` and `Result` have one more field each, and shards one more kind of record.
 
 **What remains.** Slabs that only the lost part knew stay on the stores. If only some shards' machines go back, the others accept chunks in such a slab until its writer next renews its leases, which takes two seconds in a small cluster.
+
+**Review.** The gateways', the maintenance's and both APIs' tests also pass with all ids above 2⁶³, and ids reach JSON only as strings. One backup can be recovered from twice
+(`TestOneBackupCanBeRecoveredFromTwice`). But a file's ETag came from its version, so a later write got the ETag of a lost one, and conditions and caches took one content for the other.
+The ETag now counts on from the floor (`TestAnETagIsNotIssuedAgainAfterAnUnnoticedRollback`), which makes it up to 12 characters longer after a restart, and a file's record six bytes.
+The numbers of versions may still repeat. See also [the floor of a recovery](rollback-freezes-roster.md).

@@ -9,3 +9,5 @@
 **Tests.** `keyring/recovery_test.go`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. With wrong clocks the floor could lie below a lost one, which brought this back, and [is mended](rollback-freezes-roster.md).

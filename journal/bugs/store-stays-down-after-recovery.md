@@ -9,3 +9,5 @@
 **Tests.** `meta/stale_nodes_test.go`.
 
 **Cost.** Every node gets the whole roster once in each new timeline.
+
+**Review.** The reproduction passes. With wrong clocks the floor could lie below a lost one, which brought this back, and [is mended](rollback-freezes-roster.md).

@@ -88,6 +88,9 @@ func (h *History) Contains(p *Point, lastIndex uint64) bool {
 			return p.Index <= lastIndex
 		}
 		lastIndex = t.FirstIndex - 1
+		if p.Index == lastIndex && t.Term != 0 && p.Term != t.Term {
+			return false // The new leader's empty entry has taken its place.
+		}
 	}
 	return false
 }

@@ -316,8 +316,10 @@ func (x *History) GetFloor() uint64 {
 type Timeline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and never zero.
-	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Id         uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The term of its first entry, and so of the one before, as a leader begins its term with an empty entry.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +364,13 @@ func (x *Timeline) GetId() uint64 {
 func (x *Timeline) GetFirstIndex() uint64 {
 	if x != nil {
 		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *Timeline) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -498,11 +507,12 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"recoveries\x18\x02 \x01(\rR\n" +
 	"recoveries\x127\n" +
 	"\ttimelines\x18\x03 \x03(\v2\x19.quarry.timeline.TimelineR\ttimelines\x12\x14\n" +
-	"\x05floor\x18\x04 \x01(\x04R\x05floor\";\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\"O\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex\"<\n" +
+	"firstIndex\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"<\n" +
 	"\aUpdates\x121\n" +
 	"\aupdates\x18\x01 \x03(\v2\x17.quarry.timeline.UpdateR\aupdates\"\x8f\x01\n" +
 	"\x06Update\x12.\n" +

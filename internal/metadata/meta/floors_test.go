@@ -3,9 +3,11 @@ package meta_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/rig"
@@ -65,5 +67,46 @@ func TestAnETagIsNotIssuedAgainAfterAnUnnoticedRollback(t *testing.T) {
 		c.Must(c.Append("default/log", []byte("anew")))
 		c.Check(string(c.Read("default/log")) == "old anew", "the file is damaged")
 		c.Check(c.Stat("default/log").ETag() != lost, "two contents have the ETag %s", lost)
+	})
+}
+
+func TestOneBackupCanBeRecoveredFromTwice(t *testing.T) {
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		ctx, lastID := context.Background(), uint64(0)
+		c.Must(c.Repacker.Pause(ctx))
+		c.Must(c.Append("default/old", []byte("old")))
+		backup := backUp(c, allMetas)
+		for round := range 3 {
+			if round > 0 {
+				restart(c, allMetas, backup)
+				c.Until("the status to say so", 20*time.Second, func() bool { return status(c).OutdatedGroups == 3 })
+				c.Must(c.Operator().AcceptLoss(ctx))
+				c.Until("health", time.Minute, c.Healthy)
+			}
+			c.Must(c.Append("default/new", []byte(fmt.Sprint(round))))
+			c.Check(c.Stat("default/new").File > lastID, "an id was used twice")
+			lastID = c.Stat("default/new").File
+			c.Sleep(witnessWindow)
+		}
+		c.Until("what was lost to be reclaimed", 10*time.Minute, func() bool {
+			found, err := c.Inspector.Fsck(ctx)
+			return err == nil && found == inspect.Fsck{Files: 2, DeadBytes: found.DeadBytes}
+		})
+		c.Check(string(c.Read("default/old"))+string(c.Read("default/new")) == "old2", "a file is damaged")
+	})
+}
+
+// The gateway could not be asked when the old machines started, and has changed nothing in that shard since.
+// Only one entry is lost, whose index the new leader's first entry has taken.
+func TestRestartingAGatewayEndsItsLateObjection(t *testing.T) {
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		unnoticed(c, quietBackup(c), func() { c.Must(c.Write(catalog.Verb_VERB_PUT, c.NameIn(2), 0, nil)) })
+		c.Until("health", time.Minute, c.Healthy)
+		c.GatewayForgets = false
+		restart(c, allMetas, backUp(c, allMetas))
+		c.Until("the status to say so", 20*time.Second, says(c, "gateway-1 has seen later changes"))
+		c.Check(strings.Contains(fmt.Sprint(status(c).Problems), "restart the gateway"), "the status says %q", status(c).Problems)
+		c.GatewayForgets = true
+		c.Until("health", time.Minute, c.Healthy)
 	})
 }

@@ -128,7 +128,7 @@ func (a *applier) apply(jobs []job) {
 			case kind == confirmationKind:
 				o.confirms = number
 			case kind == timelineKind:
-				a.beginTimeline(keys, o.index, number, command)
+				a.beginTimeline(keys, o.index, o.term, number, command)
 				commands++
 			case kind == commandKind:
 				o.result = a.machine.Apply(keys, o.index, a.advanceTime(int64(number)), command)

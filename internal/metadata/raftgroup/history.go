@@ -41,9 +41,10 @@ func (g *group) proposeTimeline() {
 }
 
 // beginTimeline applies that proposal. Even if nobody has objected, the log may have lost its end.
-func (a *applier) beginTimeline(keys kv.Writer, index, id uint64, command []byte) {
+func (a *applier) beginTimeline(keys kv.Writer, index, term, id uint64, command []byte) {
 	before, recoveries, now := a.history, binary.LittleEndian.Uint32(command), int64(binary.LittleEndian.Uint64(command[4:]))
 	a.history = before.Begin(id, index, recoveries)
+	a.history.Timelines[len(a.history.Timelines)-1].Term = term
 	if before != nil {
 		a.history.Floor = before.NextFloor(id, recoveries, binary.LittleEndian.Uint64(command[12:]), now)
 	}
