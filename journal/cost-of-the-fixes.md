@@ -1,0 +1,24 @@
+# What the fixes cost
+
+Each file in [bugs](bugs) names the cost of its own fix in availability, format and protocol. This entry has the speed of all of them together.
+
+0742b95, before the fixes, ran alternately with 8d8e331, three times each, on one virtual machine of 32 cores with one disk:
+
+    scripts/bench.sh appends --rate 5000 --duration 15s --quick
+    scripts/bench.sh appends --rate 40000 --duration 15s --quick
+    scripts/bench.sh writer --duration 5s
+
+| | 0742b95 | 8d8e331 | of the medians |
+|---|---|---|---|
+| 5,000 a second: an append's p50, ms | 5.8, 5.3, 5.1 | 6.8, 6.3, 5.8 | +19 % |
+| its server CPU, µs | 550, 490, 472 | 582, 533, 503 | +9 % |
+| 40,000 a second: an append's p50, ms | 13.6, 10.1, 9.8 | 13.0, 11.8, 11.8 | +17 % |
+| its server CPU, µs | 217, 170, 166 | 193, 191, 192 | +13 % |
+| a read's first byte beside that, p50, ms | 4.4, 3.4, 3.3 | 3.9, 3.5, 3.5 | +4 % |
+| a lone writer's p50, ms | 2.6, 1.8, 1.7 | 2.3, 2.5, 2.8 | +42 % |
+
+No request failed. The host withheld 47 core-seconds from the first run of 0742b95, whose figures are high, so most of the ranges overlap.
+A lone writer's extra 0.7 ms is about one fsync of that disk. That fits [the second fsync of a commit](bugs/recent-meta-backup-loses-writes.md), which
+keeps the log's end with the node's identity. The fixes were not timed one by one, and the highest settled rate was not measured again.
+
+The protocol's version went from 1 to 2, and the format of the data folders from 5 to 6. Older nodes and folders are refused, and left untouched.
