@@ -16,5 +16,10 @@ A store that was removed since stays listed, as down and draining, though no nod
 
 **Cost.** One more call and one more command in the protocol. `quarry recover` takes up to two seconds longer if a node is silent. Every node writes its identity once after a revocation. The operator removes such a store once more.
 
-**What remains.** A change is undone if the meta nodes' identities have gone back too, and no gateway that knows of it answers (nor, for a removal, two stores). If old metadata has run unnoticed and the right folders are then recovered, the keys that it lacked are dropped too.
-Only nodes that the meta nodes know of are asked.
+**What remains.** A change is undone if the meta nodes' identities have gone back too, and no gateway that knows of it answers (nor, for a removal, two stores). For a meta node's removal or revival a gateway does not count. If old metadata has run unnoticed and the right folders are then recovered, the keys that it lacked are dropped too.
+Only nodes that the meta nodes know of are asked. If two gateways each call the other removed, and neither a meta node nor two stores know better, both are ignored.
+
+**Review.** The reproduction passes, and one lying store changes nothing. Any one gateway was believed in everything, which made two new holes. After whole machines had gone back,
+a gateway that had been removed since could set the admin's key and remove stores, although every other node knew of its removal. And a gateway could have all meta nodes
+removed, which crashed them and ended the cluster for good. A gateway that is said to be removed is now ignored, and none is believed about a meta node
+(`TestARemovedGatewayDecidesNothingAboutAccessInARecovery`, `TestAGatewayShutsOutNoMetaNodeInARecovery`). A gateway that is a member is still believed about stores; it can delete every file anyway.

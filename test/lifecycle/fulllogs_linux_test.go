@@ -34,6 +34,7 @@ func TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts(t *testing.T) {
 			return syscall.Mount("", store.Dir, "", syscall.MS_REMOUNT, fmt.Sprint("size=", 1088*mib))
 		})
 	}
+	wantDiskFor(t, cluster, logs*pieces*mib) // Or what was about to be freed anyway would pass for room that was made.
 	probe := cluster.File(t, "probe")
 	for step := 0; probe.Do("PUT", "", []byte{1}).Status == http.StatusOK; step++ {
 		takeRoom(t, cluster, fmt.Sprint("ballast-", step), 4*mib)

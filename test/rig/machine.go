@@ -41,8 +41,11 @@ func (c *Cluster) Start(name string) {
 		case config.Store:
 			n, err = node.NewStore(w, dir)
 		case config.Gateway:
-			c.Gateway, err = node.NewGateway(w, dir)
-			n = c.Node
+			var gateway *node.Gateway
+			if gateway, err = node.NewGateway(w, dir); name == "gateway-1" {
+				c.Gateway = gateway
+			}
+			n = gateway.Node
 		default:
 			n = node.NewRepacker(w)
 		}

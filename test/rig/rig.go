@@ -106,7 +106,7 @@ type overheard struct {
 }
 
 func (o overheard) Call(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
-	if o.cluster.GatewayForgets && (route.Name == "gateway.acknowledged" || route.Name == "node.access" && strings.Contains(address, "gateway")) {
+	if o.cluster.GatewayForgets && (route.Name == "gateway.acknowledged" || route.Name == "node.access" && strings.Contains(address, "gateway-1")) {
 		return nil
 	}
 	err := o.Network.Call(ctx, address, route, request, response)

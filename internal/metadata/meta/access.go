@@ -27,9 +27,12 @@ func (c *Client) GiveAccess(mux rpc.Mux) {
 
 // accessReport is one node's answer.
 type accessReport struct {
+	name   string
 	role   config.Role
 	access *roster.Roster
 }
+
+func (r accessReport) fromGateway() bool { return r.role == config.Gateway }
 
 // keepOutCommand returns the root group's first command in a recovery, or nil if this node has no replica of it.
 func (s *Server) keepOutCommand(ctx context.Context) []byte {
@@ -43,11 +46,35 @@ func (s *Server) keepOutCommand(ctx context.Context) []byte {
 	task.Each(s.rt, len(reports), len(reports), func(i int) {
 		node, access := known.Nodes[i], &roster.Roster{}
 		if node.Id != s.id && s.client.network.Call(ctx, node.Target(), accessRoute, &AccessRequest{}, access) == nil && rosterSchema.Check(rpc.Marshal(access)) == nil {
-			reports[i] = accessReport{config.Role(node.Role), access}
+			if reports[i] = (accessReport{node.Name, config.Role(node.Role), access}); reports[i].fromGateway() {
+				spareMetaNodes(access, known)
+			}
 		}
 	})
-	reports = append(reports, accessReport{config.Meta, known.Access()})
-	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: credible(reports)}})
+	reports = append(reports, accessReport{role: config.Meta, access: known.Access()})
+	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: credible(withoutRemovedGateways(reports))}})
+}
+
+// spareMetaNodes takes out of a gateway's answer what would shut a meta node out. One that
+// was taken over could otherwise end the metadata for good, which no admin's key can.
+func spareMetaNodes(access, known *roster.Roster) {
+	access.Nodes = nil // Only meta nodes are revived.
+	access.Removed = slices.DeleteFunc(access.Removed, func(n *roster.Node) bool { return known.Node(n.Name).GetRole() == string(config.Meta) })
+}
+
+// withoutRemovedGateways drops the answers of gateways that only an old roster takes for members.
+// The other roles are heard first, so that such a gateway cannot silence the rest by accusing them.
+func withoutRemovedGateways(reports []accessReport) []accessReport {
+	heed := func(accusers []accessReport) {
+		lost := credible(accusers)
+		said := slices.Concat(lost.Rosters, lost.WithoutKeys)
+		reports = slices.DeleteFunc(reports, func(r accessReport) bool {
+			return r.fromGateway() && slices.ContainsFunc(said, func(later *roster.Roster) bool { return later.WasRemoved(r.name) })
+		})
+	}
+	heed(slices.DeleteFunc(slices.Clone(reports), accessReport.fromGateway))
+	heed(slices.Clone(reports))
+	return reports
 }
 
 // credible returns the different answers. It takes two stores to be believed, or one that was taken over could remove every node.
