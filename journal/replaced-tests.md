@@ -496,6 +496,18 @@ a rule that the probe touches, and **is restored.**
 `TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts` shrinks each disk to 1,088 MiB before its first fault. Once, on a busy machine, the kernel refused that
 because the disk still held more. The likely cause, not shown, is a status in which the only shard was silent, and so had no backlog. The set-up now waits for
 the shard's own answer, and until each disk can shrink. The sizes, the faults and the checks are the same.
+
+**Accepted, with one addition,** by someone who did not change it. The set-up was at fault: a status leaves silent shards out of its totals, and the remount checks nothing of Quarry's.
+But as the cause is not shown, a disk might shrink while it still holds bytes that are about to be freed, and those would pass for the room that the test asks for. So the stores' use
+of their disks is now checked once more, after they have shrunk.
+
+## The restart beside dead stores, and a gateway that forgets
+
+`TestMetaNodesRestartWithoutStoresThatHoldNothingNeeded` had three cases under one mark. The one that [stays open](bugs/restart-waits-for-dead-stores.md) is now `TestMetaNodesRestartThoughHalfOfTheStoresDoNotComeBack`.
+The rig's `GatewayForgets` also hides the gateway's roster from a recovery.
+
+**Both are accepted** by someone who did not change them. The three cases keep their shapes, steps, waits and checks, and two of them must now pass. Hiding the roster takes help away from
+the cluster, and only in a call that is new. It now applies to the script's gateway alone, as a test may have a second.
 ## The tests of clients that pipeline or leave
 
 An independent review accepts these changes, and saw each of the tests fail on the code before the fixes.

@@ -27,3 +27,5 @@ So the cluster waits. The status says why and advises starting the meta nodes th
 **Tests.** `TestAWholeShardRestartsBesideOneWhoseLastReplicaLags` is expected to fail. Its control passes.
 
 **Cost.** None, as nothing has changed.
+
+**Review.** The argument was read, and no fault was found in it. No other rule was tried.

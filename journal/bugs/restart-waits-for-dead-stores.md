@@ -26,3 +26,6 @@ counted stores down from before the excused ones returned, and no gateway that r
 Every disk and identity that is up holds the same in both, and the gateways have restarted. A cluster that starts in the first starts in the second, and deletes that file.
 The marks do not help, as they went back with the machines. So the cluster waits, and the status says that no majority of the stores answers. On current folders `quarry recover` loses nothing.
 `TestMetaNodesRestartThoughHalfOfTheStoresDoNotComeBack` shows it, and is expected to fail.
+
+**Review.** The reproduction's first case passes, and its second fails. In 24 random histories, four to seven stores came and went, whole machines went back, and exactly those stores were up that had missed a later write.
+Old metadata started four times, each time on a majority of all stores, as it did before. None of the 24 met the cost above. It follows from the rule all the same: with three of six excused, two stores that missed everything since the backup can start it.
