@@ -484,6 +484,9 @@ runs only with `QUARRY_HEAVY_TESTS=1`. CI never required it to pass: it had only
 complaint, which is the cause of [torn-snapshot-passes-for-whole](bugs/torn-snapshot-passes-for-whole.md). It now requires that the
 seal be refused as damaged, before and after another power cut. Its checks that the frames behind the damage are kept are unchanged.
 
+Checked by someone who did not write it, and **accepted.** A store cannot tell that rot from a torn append, so the old expectation and the fix exclude each other. The seal was only
+the step that might cut the sound frames off, and it is now tried twice, with a restart between. `TestSealLeavesAnOrdinaryFile` still requires that a sound copy be sealed after a restart.
+
 ## The reproductions of lost copies
 
 The project's versions of five reproductions (a dead disk, a copy that cannot be opened, an unreachable store, a slow store, a long upload) wait less than the first ones did.

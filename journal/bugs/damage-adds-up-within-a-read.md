@@ -13,3 +13,6 @@ still checked against its committed checksum.
 **Tests.** `TestDamageInDifferentPlacesDoesNotAddUp` in `maintenance/repair`.
 
 **Cost.** A read that is bound to fail makes more, and smaller, requests during its 20 seconds.
+
+**Review.** Whole and unaligned reads of a compressed file, with bad sectors on three full stores, give the right bytes in
+copies and in stripes (`TestScatteredDamageDoesNotAddUpInACompressedFile`). Nothing was found.

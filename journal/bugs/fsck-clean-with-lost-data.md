@@ -16,3 +16,6 @@ status counts such a slab as [unreadable](lost-data-fires-no-unreadable-alert.md
 
 **What remains.** All chunks of a slab with a lost frame count as missing until the readable ones have moved out. Damage
 that nobody has met yet is left to the scrub.
+
+**Review.** With bad sectors in different frames of copies and of stripes, fsck reports damage and no loss. Where the report
+is worse than the truth, that is [an open bug](readable-damage-is-reported-as-loss.md).

@@ -14,3 +14,6 @@ restart slower with each reused file.
 **Tests.** `TestSoundFramesBehindLongDamageAreStillRead` in `maintenance/repair`.
 
 **Cost.** None.
+
+**Review.** By reading: what a reused file holds behind the end is not served as data, since the store wants a sound frame there, and
+readers and repair verify every frame against the slab's id and its offset. A short copy is deleted only once its replacement is whole.

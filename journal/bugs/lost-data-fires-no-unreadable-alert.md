@@ -16,3 +16,6 @@ the alert `QuarrySlabsLost`.
 
 **Cost.** In a full cluster, a slab whose copies are all damaged counts even if they cover for each other, because only
 a repair would find that out. fsck tells the two apart.
+
+**Review.** With bad sectors in different frames of copies and of stripes, fsck reports damage and no loss. Where the report
+is worse than the truth, that is [an open bug](readable-damage-is-reported-as-loss.md).

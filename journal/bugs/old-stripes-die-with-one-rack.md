@@ -18,3 +18,5 @@ third rack is not healthy until its slabs have moved apart. A new field in a gro
 
 **What remains.** Nothing is repacked while a store has less than a fifth of its disk free; the status goes on saying
 so. With millions of slabs the count takes a round of the search, about an hour, to be complete.
+
+**Review.** By reading: only stripes wider than the racks allow are repacked, and new ones are no wider than that, so the repacks end.

@@ -16,6 +16,9 @@ repaired if a disk with the frame comes back.
 
 **Cost.** A slab may be rewritten although its missing stores were about to return.
 
-**What remains.** Nothing moves while repacking is paused. The damaged extent, and the small extents of the same file
-that would be merged with it, stay until the file is replaced or deleted, and a drain of their stores waits for that.
-The status says so meanwhile.
+**What remains.** Nothing moves while repacking is paused. The [damaged extent itself](damaged-extent-keeps-one-copy.md) stays.
+
+**Review.** Compressed files beside the lost frame move, in copies and in stripes (`TestCompressedFilesMoveAwayFromALostFrame`).
+But a log with one lost append kept all its other appends staged, the later ones too, and the old ones on a single disk:
+they were one swap, which failed as a whole. The repacker now swaps the runs that it could read, if they must move
+(`swap.around`; `TestALostAppendKeepsNoOtherOfItsLogInItsSlab`, which also checks that they are not rewritten for ever).

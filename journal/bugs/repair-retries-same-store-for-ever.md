@@ -15,3 +15,5 @@ take the copy (`repair/targets.go`).
 
 **Cost.** A copy may share a rack with another for a while, or leave its copy set, where its first choice would have
 worked the next time.
+
+**Review.** By reading: a store that is passed over is still chosen if no other will do, so no repair is lost to it.

@@ -16,3 +16,6 @@ repair replaces it.
 
 **What remains.** Only staging copies have a marker that says they were open. A hole in any other copy of full length is
 left to readers and the scrub, like rot.
+
+**Review.** By reading: a refused seal cuts nothing, and the copy stays a source for repair. The replaced test is accepted.
+What remains is rot like any other, and heals with the scrub.

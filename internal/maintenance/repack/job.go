@@ -32,7 +32,9 @@ type swap struct {
 	effort  Effort
 	// remaining is how long the file has to live.
 	remaining int64
-	// data lies in buffer, which is lent for one round.
+	// narrow, if set, returns a swap of some of the extents, or nil if those may stay where they are.
+	narrow func(Range) *swap
+	// data lies in buffer, which is lent for one round, or in that of the swap that this was narrowed from.
 	data    []byte
 	buffer  *[]byte
 	outputs []*output
@@ -105,8 +107,15 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 		window.Sparse[hold.Slab] = hold.Sparse
 	}
 	j.plan = NewPlan(window, effort)
+	narrow := func(extents Range) *swap {
+		if effort == Thorough || !slices.ContainsFunc(extents, window.mustMove) {
+			return nil
+		}
+		return r.newSwap(answer, extents, j.code, effort)
+	}
 	for _, extents := range j.plan.Ranges {
-		j.swaps = append(j.swaps, r.newSwap(answer, extents, j.code, effort))
+		s := r.newSwap(answer, extents, j.code, effort)
+		s.narrow, j.swaps = narrow, append(j.swaps, s)
 	}
 	return j
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -42,11 +43,15 @@ func (r *Repacker) round(ctx context.Context, shard uint32, swaps []*swap) error
 			for _, w := range s.written {
 				w.Release()
 			}
-			r.buffers.Put(s.buffer)
+			if s.buffer != nil {
+				r.buffers.Put(s.buffer)
+			}
 			s.data, s.buffer, s.outputs, s.written = nil, nil, nil, nil
 		}
 	}()
-	swaps, readErr := r.read(ctx, swaps)
+	swaps, rescues, readErr := r.read(ctx, swaps)
+	rescues = rescues[:min(len(rescues), roundSwaps-len(swaps))]
+	swaps, all = append(swaps, rescues...), append(all, rescues...)
 	swaps, err := r.check(ctx, shard, swaps)
 	if err != nil {
 		return errors.Join(readErr, err)
@@ -59,10 +64,10 @@ func (r *Repacker) round(ctx context.Context, shard uint32, swaps []*swap) error
 }
 
 // read fetches the swaps' bytes, each verified against its source's checksums. It
-// returns the swaps that it could read: one lost chunk holds up no other file.
-func (r *Repacker) read(ctx context.Context, swaps []*swap) ([]*swap, error) {
+// returns the swaps that it could read, and new ones for what it has read of the others:
+// one lost chunk holds up no other.
+func (r *Repacker) read(ctx context.Context, swaps []*swap) (whole, rescues []*swap, _ error) {
 	var parts []chunks.Part
-	var owners []*swap
 	for _, s := range swaps {
 		s.buffer = r.buffers.Get(int(s.extents.Length()))
 		s.data = *s.buffer
@@ -70,20 +75,40 @@ func (r *Repacker) read(ctx context.Context, swaps []*swap) ([]*swap, error) {
 		for _, x := range s.extents {
 			clear(s.data[filled : x.Offset-from]) // A hole.
 			filled = x.End() - from
-			parts, owners = append(parts, chunks.Part{Extent: x, Into: s.data[x.Offset-from : x.End()-from]}), append(owners, s)
+			parts = append(parts, chunks.Part{Extent: x, Into: s.data[x.Offset-from : x.End()-from]})
 		}
 	}
-	err := r.chunks.Read(ctx, slices.Clone(parts))
+	err := r.chunks.Read(ctx, parts)
 	var unread *chunks.ReadError
 	if !errors.As(err, &unread) {
-		return swaps, nil
+		return swaps, nil, nil
 	}
-	for i, part := range parts {
-		if unread.Missed(part.Chunk) {
-			owners[i].data = nil
+	missed := func(x *entry.Extent) bool { return unread.Missed(x.Chunk) }
+	for _, s := range swaps {
+		if !slices.ContainsFunc(s.extents, missed) {
+			whole = append(whole, s)
+		} else if s.narrow != nil {
+			rescues = append(rescues, s.around(missed)...)
 		}
 	}
-	return slices.DeleteFunc(swaps, func(s *swap) bool { return s.data == nil }), err
+	return whole, rescues, err
+}
+
+// around returns swaps for the runs of extents that were read, and must move. They borrow
+// the bytes of this one, which counts as failed, so that its file is looked at again.
+func (s *swap) around(missed func(*entry.Extent) bool) (rescues []*swap) {
+	for rest := s.extents; len(rest) > 0; {
+		run := rest
+		if at := slices.IndexFunc(rest, missed); at >= 0 {
+			run = rest[:at]
+		}
+		if rescue := s.narrow(run); rescue != nil {
+			rescue.data = s.data[run.From()-s.extents.From():][:run.Length():run.Length()]
+			rescues = append(rescues, rescue)
+		}
+		rest = rest[min(len(run)+1, len(rest)):]
+	}
+	return rescues
 }
 
 // check asks the shard whether the digests still hold, which costs no commit, and
