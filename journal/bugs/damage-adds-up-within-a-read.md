@@ -15,4 +15,6 @@ still checked against its committed checksum.
 **Cost.** A read that is bound to fail makes more, and smaller, requests during its 20 seconds.
 
 **Review.** Whole and unaligned reads of a compressed file, with bad sectors on three full stores, give the right bytes in
-copies and in stripes (`TestScatteredDamageDoesNotAddUpInACompressedFile`). Nothing was found.
+copies and in stripes (`TestScatteredDamageDoesNotAddUpInACompressedFile`).
+But one read of 1,000 small appends whose slab was lost made 51,000 calls to the stores and 16,000 to the metadata. If more than
+32 frames have failed by themselves, they are now asked for together again (`TestAReadOfALostSlabCausesNoStormOfRequests`).

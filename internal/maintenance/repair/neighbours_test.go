@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/test/knownbug"
@@ -74,6 +75,30 @@ func TestALostAppendKeepsNoOtherOfItsLogInItsSlab(t *testing.T) {
 		c.Check(slices.EqualFunc(before, chunksOfFile(c, name), (*entry.Chunk).EqualVT), "the rest is rewritten again and again")
 		c.CutPower(last)
 		c.Check(readsAs(c, name, content, 0, lost*line) && readsAs(c, name, content, (lost+1)*line, len(content)), "sound appends were lost")
+	})
+}
+
+// Each piece is asked for by itself once, and not in each of the read's twenty or so tries.
+func TestAReadOfALostSlabCausesNoStormOfRequests(t *testing.T) {
+	const name, pieces = "default/log", 200
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		c.Must(c.Repacker.Pause(context.Background()))
+		c.Scatter(name, pieces)
+		c.Sleep(30 * time.Second)
+		for _, lost := range c.Stores(name) {
+			c.CutPower(lost)
+			c.Wipe(lost)
+			c.Start(lost)
+		}
+		c.Sleep(10 * time.Second)
+		calls := 0
+		c.Overhear = func(from string, _, _ rpc.Message) {
+			if from == "gateway-1" {
+				calls++
+			}
+		}
+		c.Check(!readsAs(c, name, make([]byte, pieces), 0, pieces), "nothing is lost")
+		c.Check(calls < 8*pieces, "one read made %d calls", calls)
 	})
 }
 

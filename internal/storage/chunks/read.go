@@ -22,6 +22,9 @@ const (
 	// bytes of a file can need a whole block.
 	fetchedBlockBytes = 4 << 20
 	decodesAtOnce     = 4
+	// mostSingleFrames is how many frames that have failed by themselves are asked for singly again.
+	// More are no scattered damage, and each of their requests would also look the slab up.
+	mostSingleFrames = 32
 )
 
 // Part is an extent of at most MaxLength, and where its bytes are to go.
@@ -126,12 +129,14 @@ func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadErro
 	defer cancel()
 	backoff := task.Backoff{First: 20 * time.Millisecond, Longest: time.Second}
 	var cut []Part
+	isFrame := map[*entry.Extent]bool{}
 	for requests, tries := requestsFor(parts), 1; len(requests) > 0; tries++ {
 		errs := make([]error, len(requests))
 		task.Each(c.rt, len(requests), requestsAtOnce, func(i int) { requests[i], errs[i] = c.readSlab(ctx, requests[i]) })
 		hopeful := func(err error) bool { return err != nil && !errors.Is(err, ErrGone) }
 		again := slices.ContainsFunc(errs, hopeful) && backoff.Sleep(ctx, c.rt)
 		var repeated, singly [][]Part
+		var failedFrames []Part
 		for i, err := range errs {
 			if err == nil {
 				continue
@@ -141,6 +146,8 @@ func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadErro
 				failure.addAll(requests[i], err)
 			case !again:
 				failure.addAll(requests[i], fmt.Errorf("%w with slab %x: %w", ErrUnavailable, id, err))
+			case isFrame[requests[i][0].Extent]:
+				failedFrames = append(failedFrames, requests[i]...)
 			// A copy that is missing at the first try has most likely been moved.
 			case errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing) && tries > 1:
 				singly, cut = appendFrames(singly, requests[i]), append(cut, requests[i]...)
@@ -148,7 +155,10 @@ func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadErro
 				repeated = append(repeated, requests[i])
 			}
 		}
-		requests = append(repeated, singly...)
+		for _, request := range singly {
+			isFrame[request[0].Extent] = true
+		}
+		requests = slices.Concat(repeated, singly, requestsForFailed(failedFrames))
 	}
 	for _, part := range cut {
 		if !failure.Missed(part.Chunk) && !part.matchesCommit() {
@@ -170,6 +180,14 @@ func appendFrames(requests [][]Part, parts []Part) [][]Part {
 		}
 	}
 	return requests
+}
+
+// requestsForFailed returns the next requests for frames that have had requests of their own in vain.
+func requestsForFailed(frames []Part) [][]Part {
+	if len(frames) > mostSingleFrames {
+		return requestsFor(frames)
+	}
+	return slices.Collect(slices.Chunk(frames, 1))
 }
 
 // telling chooses between two stores' failures. That of a store which has answered says more than another's silence.
