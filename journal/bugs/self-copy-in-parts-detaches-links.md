@@ -16,3 +16,7 @@ file under any name, so the change is atomic. It is tied to the version that was
 
 **What remains.** An upload that makes other content takes over just the one name, as docs/s3.md says. So does one that a key for some buckets
 completes over a link to another bucket's file, which that key may not change. The simulation does not copy parts.
+
+**Review.** The relabelled file did not remember when the completion began, as a new file does. So a late put, deletion or change of class, which its client had given up
+before the completion, could undo it. The time now travels with the labels (`TestALateRequestDoesNotUndoARelabel`). A key for one bucket neither changes nor gets to
+follow another bucket's file (`TestAKeyForOneBucketRelabelsNoFileOfAnother`, which fails without the guard).

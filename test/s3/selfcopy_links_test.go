@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
@@ -51,4 +52,28 @@ func TestACopyInPartsThatChangesALinkedFileTakesOverOneName(t *testing.T) {
 	b.copyInParts("log", *b.name+"/log", "bytes=1-2")
 	b.want("log", []byte("ne"))
 	b.want("link", []byte("one"))
+}
+
+// The key may not read the file, so another has copied the parts.
+func TestAKeyForOneBucketRelabelsNoFileOfAnother(t *testing.T) {
+	private := newBucket(t)
+	public := newBucketIn(t, private.cluster)
+	before := private.put("log", []byte("one")).ETag
+	private.native("POST", "log?link="+*public.name+"/link", nil).Want(t, http.StatusOK)
+	var key struct{ ID, Secret string }
+	private.cluster.Admin(0).Do(t, "POST", "/v1/keys", fmt.Appendf(nil, `{"name": "relabeller", "right": "write", "buckets": [%q]}`, *public.name)).
+		Want(t, http.StatusOK).Decode(t, &key)
+	guest := public.via(0, func(o *s3.Options) { o.Credentials = credentials.NewStaticCredentialsProvider(key.ID, key.Secret, "") })
+
+	upload := public.beginPartialCopy("link")
+	guest.refused("AccessDenied")(guest.UploadPartCopy(t.Context(), &s3.UploadPartCopyInput{
+		Bucket: public.name, Key: &upload.key, UploadId: upload.id, PartNumber: new(int32(1)), CopySource: new(*public.name + "/link"),
+	}))
+	upload.add("link", "bytes=0-2", nil)
+	upload.bucket = guest
+	must(upload.complete())(t)
+	equal(t, "the ETag of the other bucket's file", *private.want("log", []byte("one")).ETag, *before)
+
+	private.native("POST", "log?append", []byte("secret")).Want(t, http.StatusOK)
+	guest.want("link", []byte("one"))
 }

@@ -61,3 +61,30 @@ func TestARelabelShowsAtOnceAndTakesEffectOnce(t *testing.T) {
 		t.Errorf("late commands made %v of %v", got, written)
 	}
 }
+
+// A completion supersedes the requests that were given up before it, whether or not it makes a new file.
+func TestALateRequestDoesNotUndoARelabel(t *testing.T) {
+	for _, verb := range []Verb{Verb_VERB_SET_TIER, Verb_VERB_SET_ATTRIBUTES, Verb_VERB_PUT, Verb_VERB_DELETE} {
+		h, upload := newHarness(time.Minute), entry.UploadName("b/a", "00000000000000000000000000000000")
+		for _, name := range []string{"b/a", upload} {
+			h.change(&Change{Verb: Verb_VERB_PUT, Target: &Target{Name: name}})
+		}
+		h.change(&Change{Verb: Verb_VERB_LINK, Target: &Target{Name: "b/a"}, Destination: "b/c"})
+		givenUpAt := h.now.UnixNano()
+		h.now = h.now.Add(time.Second)
+
+		id := h.do(&Command_Change{&Change{Verb: Verb_VERB_RENAME, Target: &Target{Name: upload}, Destination: "b/a", Key: h.key("")}}).Transaction.Id
+		pointer := h.do(&Command_Lock{&Lock{Transaction: id, Name: "b/a"}}).Pointer
+		frozen := h.do(&Command_Freeze{&Freeze{Transaction: id, Pointer: pointer}})
+		assembly := &Assembly{Verbatim: true, Inherited: frozen.Lifespan, Kept: frozen.Info}
+		h.do(&Command_Decide{&Decide{Transaction: id, Replaced: pointer, MayReplace: true, Assembly: assembly, BeganAt: h.now.UnixNano()}})
+		relabel := h.do(&Command_Resolve{&Resolve{Transaction: id}}).Transaction.Relabel
+		h.do(&Command_Thaw{&Thaw{Transaction: id, Pointer: pointer, Committed: true, Relabel: relabel}})
+		h.do(&Command_Unlock{&Unlock{Transaction: id, Name: "b/a"}})
+
+		late := &Change{Verb: verb, Target: &Target{Name: "b/a"}, BeganAt: givenUpAt, AwaitedAt: givenUpAt}
+		if got := h.change(late).Outcome; got != Outcome_OUTCOME_SUPERSEDED {
+			t.Errorf("a late %v ended with %v", verb, got)
+		}
+	}
+}

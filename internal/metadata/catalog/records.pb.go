@@ -1320,9 +1320,11 @@ func (x *Transaction) GetRelabel() *Relabel {
 type Relabel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the file that was frozen.
-	Version       uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Attributes    *entry.Attributes `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Tier          entry.Tier        `protobuf:"varint,3,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
+	Version    uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Attributes *entry.Attributes `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Tier       entry.Tier        `protobuf:"varint,3,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
+	// When the completion began. The file remembers that, as a new one would (see late.go).
+	BeganAt       int64 `protobuf:"varint,4,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1376,6 +1378,13 @@ func (x *Relabel) GetTier() entry.Tier {
 		return x.Tier
 	}
 	return entry.Tier(0)
+}
+
+func (x *Relabel) GetBeganAt() int64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
 }
 
 // Lease covers one process's writes and reads in one shard.
@@ -2345,13 +2354,14 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	" \x01(\x06R\vfingerprint\x12\x1c\n" +
 	"\tdisplaced\x18\v \x01(\x04R\tdisplaced\x12-\n" +
 	"\x12other_fingerprints\x18\f \x03(\x06R\x11otherFingerprints\x121\n" +
-	"\arelabel\x18\r \x01(\v2\x17.quarry.catalog.RelabelR\arelabel\"\x85\x01\n" +
+	"\arelabel\x18\r \x01(\v2\x17.quarry.catalog.RelabelR\arelabel\"\xa0\x01\n" +
 	"\aRelabel\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\n" +
 	"attributes\x18\x02 \x01(\v2\x18.quarry.entry.AttributesR\n" +
 	"attributes\x12&\n" +
-	"\x04tier\x18\x03 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\"\xf0\x01\n" +
+	"\x04tier\x18\x03 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12\x19\n" +
+	"\bbegan_at\x18\x04 \x01(\x03R\abeganAt\"\xf0\x01\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +

@@ -389,6 +389,7 @@ func (m *Relabel) CloneVT() *Relabel {
 	r := new(Relabel)
 	r.Version = m.Version
 	r.Tier = m.Tier
+	r.BeganAt = m.BeganAt
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -1241,6 +1242,9 @@ func (this *Relabel) EqualVT(that *Relabel) bool {
 		return false
 	}
 	if this.Tier != that.Tier {
+		return false
+	}
+	if this.BeganAt != that.BeganAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2727,6 +2731,11 @@ func (m *Relabel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeganAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganAt))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Tier != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tier))
 		i--
@@ -4003,6 +4012,9 @@ func (m *Relabel) SizeVT() (n int) {
 	}
 	if m.Tier != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tier))
+	}
+	if m.BeganAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeganAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7087,6 +7099,25 @@ func (m *Relabel) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Tier |= entry.Tier(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganAt", wireType)
+			}
+			m.BeganAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12012,6 +12043,25 @@ func (m *Relabel) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Tier |= entry.Tier(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganAt", wireType)
+			}
+			m.BeganAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -148,7 +148,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	}
 	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
 	if c.Assembly.GetKept() != nil {
-		return s.commitRelabel(t, e, source, c.Assembly)
+		return s.commitRelabel(t, e, source, c)
 	}
 	link := &entry.Link{Name: t.Destination, Generation: t.Id, Origin: t.Id, Guest: true, NamedAt: s.summary.Now}
 	if original := c.Assembly.GetInherited(); original != nil && c.Assembly.Verbatim { // The name's content is as it was.
@@ -184,8 +184,9 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 
 // commitRelabel ends an upload that has only copied the frozen file. To replace that file would part it from its other
 // names. So the upload goes, and the file gets its attributes and tier as it thaws. Nobody sees the file until then.
-func (s *Shard) commitRelabel(t *Transaction, upload *entry.Entry, link *entry.Link, a *Assembly) *Result {
-	t.Relabel = &Relabel{Version: a.Kept.Version, Attributes: a.Attributes, Tier: upload.Tier}
+func (s *Shard) commitRelabel(t *Transaction, upload *entry.Entry, link *entry.Link, c *Decide) *Result {
+	a := c.Assembly
+	t.Relabel = &Relabel{Version: a.Kept.Version, Attributes: a.Attributes, Tier: upload.Tier, BeganAt: s.dated(c.BeganAt)}
 	info := a.Kept.CloneVT()
 	info.Version, info.Tag, info.Tier = info.Version+1, a.Attributes.GetTag(), upload.Tier
 	info.NamedAt = a.Inherited.GetNamedAt()
@@ -201,7 +202,7 @@ func (s *Shard) relabel(e *entry.Entry, r *Relabel) {
 	if e.Version != r.Version { // A late copy of the Freeze has frozen it again.
 		return
 	}
-	e.Attributes = r.Attributes
+	e.Attributes, e.WriteBeganAt = r.Attributes, max(e.WriteBeganAt, s.dated(r.BeganAt))
 	s.alter(e, &Change{Verb: Verb_VERB_SET_ATTRIBUTES, Tier: r.Tier})
 }
 
