@@ -500,3 +500,37 @@ three to six runs, at a load average of 100 to 220, and for twelve of them one o
 All of `test/faults` ran once on 211e7cd, in 589 s, which is the time of the wide trial: the drills run beside it. Both long trials passed, with seed 1 and 75,654 and 247,094 operations, and only the upload failed, as said above.
 The pause of 16 minutes passed on that commit too, in 47,631 operations. On 0aa42dd the two drills that are expected to fail still did.
 That of the senders that leave passed on a trial build of 0aa42dd without session tickets; that of the leader has never been seen to pass.
+
+## The long tests on 9a0f7da
+
+`make test-long` ran once, at a load average of 60 to 180, and **failed** in three tests. All else passed, the drills included.
+
+| test | what failed |
+|---|---|
+| `TestPromisesHoldUnderFaults` | `repack unseen`, in 168 cases |
+| `TestPromisesHoldWhileTheClusterChanges` | `repack unseen`, in 100 cases |
+| `TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts` | its set-up ([replaced-tests.md](replaced-tests.md)) |
+
+The first two had one cause, which a fix had brought: a rename over a file moved the HTTP API's `Last-Modified`. d649649 undoes that.
+
+## The check of the promises on 8d8e331
+
+The same check and the same list as on 0742b95, after some ninety fixes. It ran once, with the new seed 528932, on 32 cores at a load average of 20 to 390.
+All eleven parts ran, and none found a wrong answer.
+
+| part | faults | appends saved | verdict |
+|---|--:|--:|---|
+| three replicas | 70 | 1,744,846 | held |
+| long faults: beyond the leases, no meta nodes, drains, changes of replicas, rot | 46 | 832,416 | held |
+| five replicas, nine stores in three racks | 45 | 1,886,917 | held |
+| old and empty disks in turn | 6 | 163,783 | held |
+| two meta disks 10 s old | 1 | 55,952 | held: the cluster stopped, and with the right folders back had lost nothing |
+| all meta disks 10 s old | 1 | 50,029 | held, in the same way |
+| all meta disks 1 s old | 1 | 29,119 | held, in the same way |
+| two meta disks 0.1 s old, beside one that lagged | 1 | 33,138 | held, in the same way; broken on 0742b95 |
+| all meta disks 10 s old, and no store had been told of those seconds | 1 | 49,815 | held, in the same way; broken on 0742b95 |
+| all meta disks and three stores 10 s old, and the other stores late | 1 | 49,929 | held, in the same way; broken on 0742b95 |
+| three stores of five empty | 1 | 71,365 | no wrong answer. 383 files could not be read, since ten slabs had no copy within reach, and the status and fsck said so |
+
+The check rolls back the nodes' folders, never their identities. So it says nothing of whole machines that go back, where `recent-meta-backup-loses-writes` is still open,
+nor of the promises that it does not exercise: among them those on clocks, certificates, recoveries, and most of the command line.
