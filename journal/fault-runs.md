@@ -534,3 +534,6 @@ All eleven parts ran, and none found a wrong answer.
 
 The check rolls back the nodes' folders, never their identities. So it says nothing of whole machines that go back, where `recent-meta-backup-loses-writes` is still open,
 nor of the promises that it does not exercise: among them those on clocks, certificates, recoveries, and most of the command line.
+
+Twelve commits later, on e15ab26, the part with three replicas ran once more, for two minutes, with the new seed 676930 and at a load average of 24 to 170.
+It held: 56 faults, and 1,483,679 appends saved. Seven reads of a retired layout broke off during faults, which the check allows and does not judge.
