@@ -31,6 +31,7 @@ func recoverOnce(c *rig.Cluster) *roster.Roster {
 }
 
 func TestARecoveryKeepsOutWhatWasEndedSinceTheBackup(t *testing.T) {
+	t.Parallel()
 	for name, knower := range map[string]string{"the meta nodes' identities know": "metas", "the gateway knows": "gateway", "the restarted stores know": "stores"} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
@@ -90,6 +91,7 @@ func TestARecoveryKeepsOutWhatWasEndedSinceTheBackup(t *testing.T) {
 }
 
 func TestOneStoreDecidesNothingAboutAccessInARecovery(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
 		addBareKey(c, "kept")
 		backup := backUp(c, allMetas)

@@ -17,6 +17,7 @@ import (
 
 // In each story one flipped bit on store-1 is the only difference from the control. The meta nodes' identities go back too.
 func TestAStoreWithADamagedWitnessFileVouchesForNothing(t *testing.T) {
+	t.Parallel()
 	ctx, shape := context.Background(), rig.Shape{Metas: 3, Replicas: 3}
 	for _, rot := range []bool{false, true} {
 		// Only one store of three has missed the change.
@@ -82,6 +83,7 @@ func TestAStoreWithADamagedWitnessFileVouchesForNothing(t *testing.T) {
 }
 
 func TestAStoreThatHasLostBothRecordsCountsAsAbsent(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
 		c.Must(c.Append("default/draft", []byte("kept")))
 		backup := backUpMachines(c, allMetas)

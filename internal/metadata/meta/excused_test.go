@@ -33,6 +33,7 @@ func wantNoStart(c *rig.Cluster, why string) {
 }
 
 func TestHalfOfTheStoresThatDiedAtOnceLongAgoHoldUpNoRestart(t *testing.T) {
+	t.Parallel()
 	for stores, dead := range map[int][]string{4: allStores[:2], 6: allStores} {
 		rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: stores}, func(c *rig.Cluster) {
 			c.Must(c.Write(catalog.Verb_VERB_PUT, "default/file", 0, nil))
@@ -46,6 +47,7 @@ func TestHalfOfTheStoresThatDiedAtOnceLongAgoHoldUpNoRestart(t *testing.T) {
 
 // Whole machines go back each time, and the gateway knows no better.
 func TestExcusedWitnessesLetNoOldMetadataStart(t *testing.T) {
+	t.Parallel()
 	const tooFew, old = "no majority of the stores", "an old copy"
 	for name, script := range map[string]func(c *rig.Cluster){
 		"the dead ones return with a backup of their time": func(c *rig.Cluster) {

@@ -14,6 +14,7 @@ import (
 
 // The times are simulated, and so the same on every machine.
 func TestALeaderThatFallsSilentPausesWritesBriefly(t *testing.T) {
+	t.Parallel()
 	const rounds, shards, longest = 40, 6, 2700 * time.Millisecond
 	for name, cut := range map[string]func(c *rig.Cluster, victim, other string){
 		"cut off": func(c *rig.Cluster, victim, other string) {

@@ -21,6 +21,7 @@ func skewMetas(c *rig.Cluster, skew time.Duration) {
 
 // The meta nodes restart once after the backup, and the clocks are wrong then, or at the recovery.
 func TestARecoveryPassesTheLostFloorsWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
 	const month = 30 * 24 * time.Hour
 	for _, skews := range [][2]time.Duration{{month, 0}, {0, -month}, {80 * 12 * month, 0}} {
 		t.Run(fmt.Sprint(skews), func(t *testing.T) {
@@ -55,6 +56,7 @@ func TestARecoveryPassesTheLostFloorsWhateverTheClocksSay(t *testing.T) {
 }
 
 func TestAnETagIsNotIssuedAgainAfterAnUnnoticedRollback(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
 		c.Must(c.Append("default/log", []byte("old ")))
 		var lost string
@@ -71,6 +73,7 @@ func TestAnETagIsNotIssuedAgainAfterAnUnnoticedRollback(t *testing.T) {
 }
 
 func TestOneBackupCanBeRecoveredFromTwice(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		ctx, lastID := context.Background(), uint64(0)
 		c.Must(c.Repacker.Pause(ctx))
@@ -99,6 +102,7 @@ func TestOneBackupCanBeRecoveredFromTwice(t *testing.T) {
 // The gateway could not be asked when the old machines started, and has changed nothing in that shard since.
 // Only one entry is lost, whose index the new leader's first entry has taken.
 func TestRestartingAGatewayEndsItsLateObjection(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		unnoticed(c, quietBackup(c), func() { c.Must(c.Write(catalog.Verb_VERB_PUT, c.NameIn(2), 0, nil)) })
 		c.Until("health", time.Minute, c.Healthy)

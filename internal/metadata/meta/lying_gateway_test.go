@@ -26,6 +26,7 @@ func lieAboutAccess(c *rig.Cluster, name string, lie *roster.Roster) (asked *boo
 
 // Whole machines go back, so the meta nodes take the stolen gateway for a member.
 func TestARemovedGatewayDecidesNothingAboutAccessInARecovery(t *testing.T) {
+	t.Parallel()
 	for name, onlyStoresKnow := range map[string]bool{"the other gateway knows": false, "the stores know": true} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, replicated, func(c *rig.Cluster) {
@@ -64,6 +65,7 @@ func TestARemovedGatewayDecidesNothingAboutAccessInARecovery(t *testing.T) {
 
 // An admin's key cannot do that either, and nothing would bring the metadata back.
 func TestAGatewayShutsOutNoMetaNodeInARecovery(t *testing.T) {
+	t.Parallel()
 	for _, way := range []string{"removed", "revived"} {
 		t.Run(way, func(t *testing.T) {
 			rig.Play(t, replicated, func(c *rig.Cluster) {

@@ -25,6 +25,7 @@ func wantStandstillUntil(c *rig.Cluster, right folders, name, want string) {
 }
 
 func TestOldFoldersStopThoughNoStoreWasToldOfTheLaterWrites(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		c.GatewayForgets = true
 		c.Must(c.Append("default/log", []byte("old")))
@@ -44,6 +45,7 @@ func TestOldFoldersStopThoughNoStoreWasToldOfTheLaterWrites(t *testing.T) {
 }
 
 func TestOldFoldersStopThoughMostStoresAreAsOldAndTheRestAreDown(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 5}, func(c *rig.Cluster) {
 		c.GatewayForgets = true
 		old := slices.Concat(allMetas, allStores)
@@ -62,6 +64,7 @@ func TestOldFoldersStopThoughMostStoresAreAsOldAndTheRestAreDown(t *testing.T) {
 }
 
 func TestTwoOldFoldersCatchUpUnlessTheThirdLags(t *testing.T) {
+	t.Parallel()
 	for _, lags := range []bool{false, true} {
 		t.Run(fmt.Sprint("lags=", lags), func(t *testing.T) {
 			rig.Play(t, replicated, func(c *rig.Cluster) {
@@ -86,6 +89,7 @@ func TestTwoOldFoldersCatchUpUnlessTheThirdLags(t *testing.T) {
 }
 
 func TestRecoverOverridesTheMarks(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		c.Must(c.Append("default/log", []byte("old")))
 		backup := backUp(c, allMetas)
@@ -101,6 +105,7 @@ func TestRecoverOverridesTheMarks(t *testing.T) {
 }
 
 func TestMarksThatAreOldOrDamagedStopNoCurrentFolder(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		identities := backUpIdentities(c, allMetas)
 		c.Must(c.Append("default/log", []byte("saved")))

@@ -43,6 +43,7 @@ func resizeGroups(count int) func(*rig.Cluster) {
 }
 
 func TestOneRecoveryStartsABackupWhereverTheReplicasHaveMovedSince(t *testing.T) {
+	t.Parallel()
 	for name, of := range map[string]struct {
 		shape rig.Shape
 		move  func(*rig.Cluster)
@@ -90,6 +91,7 @@ func TestOneRecoveryStartsABackupWhereverTheReplicasHaveMovedSince(t *testing.T)
 
 // With five replicas, the groups have a quorum without it.
 func TestAMetaNodeThatWasRemovedSinceTheBackupStaysOut(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 6, Replicas: 5, Shards: 2}, func(c *rig.Cluster) {
 		others := []string{"meta-2", "meta-3", "meta-4", "meta-5", "meta-6"}
 		c.Must(c.Append("default/log", []byte("kept")))

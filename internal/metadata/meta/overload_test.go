@@ -52,6 +52,7 @@ func makeFiles(c *rig.Cluster, client *meta.Client, prefix string, count int) er
 }
 
 func TestAnEntryThatTakesLongIsProposedOnceAndReadsOutwaitIt(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, oneShard, func(c *rig.Cluster) {
 		count := int(15 * time.Second / starve(c))
 		task.All(c.Runtime, func() {
@@ -68,6 +69,7 @@ func TestAnEntryThatTakesLongIsProposedOnceAndReadsOutwaitIt(t *testing.T) {
 }
 
 func TestAStarvedShardWorksAtItsOwnSpeedAndShedsTheRest(t *testing.T) {
+	t.Parallel()
 	const lasts, overload = time.Minute, 10
 	rig.Play(t, oneShard, func(c *rig.Cluster) {
 		perFile := starve(c)
@@ -110,6 +112,7 @@ func countFiles(c *rig.Cluster) int64 {
 
 // No client has a queue here, so only the leader can see that there is too much.
 func TestALeaderShedsTheLoadOfManyClientsButRenewsTheirLeases(t *testing.T) {
+	t.Parallel()
 	const clients = 100
 	rig.Play(t, oneShard, func(c *rig.Cluster) {
 		count := int(time.Second / starve(c))
@@ -130,6 +133,7 @@ func TestALeaderShedsTheLoadOfManyClientsButRenewsTheirLeases(t *testing.T) {
 }
 
 func TestALeaderThatDiesDuringALongEntryIsGivenUpAsSoonAsAnyOther(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, oneShard, func(c *rig.Cluster) {
 		count := int(20 * time.Second / starve(c))
 		making := task.Start(c.Runtime, func() (any, error) { return nil, makeFiles(c, c.Meta, "default/long", count) })
@@ -144,6 +148,7 @@ func TestALeaderThatDiesDuringALongEntryIsGivenUpAsSoonAsAnyOther(t *testing.T) 
 }
 
 func TestListingsTakeTurnsAndDelayNothingElse(t *testing.T) {
+	t.Parallel()
 	const shards, scanTime = 64, 100 * time.Millisecond
 	rig.Play(t, rig.Shape{Shards: shards}, func(c *rig.Cluster) {
 		c.Scatter("default/long", 1000)
@@ -172,6 +177,7 @@ func TestListingsTakeTurnsAndDelayNothingElse(t *testing.T) {
 
 // The pause makes the leader miss a probe. It is the only replica, and so stays the leader.
 func TestARequestThatComesAgainIsNotDoneAgain(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const takes, count = 12 * time.Second, 1000
 		c.Must(c.Append("default/first", []byte{1}))
@@ -194,6 +200,7 @@ func TestARequestThatComesAgainIsNotDoneAgain(t *testing.T) {
 }
 
 func TestBatchesThatArriveTogetherMakeEntriesOfBoundedLength(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		var longest uint32
 		c.Overhear = func(_ string, request, _ rpc.Message) {

@@ -14,6 +14,7 @@ import (
 
 // One node leads six shards and the others five, so the whole queue forms there.
 func TestThreeSoundNodesKeepTheirGroupsAtTheirPeak(t *testing.T) {
+	t.Parallel()
 	const shards, clients = 16, 192
 	for name, readsPerAppend := range map[string]int{"appends": 0, "mostly reads": 9} {
 		t.Run(name, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestNoFaultOfARelayLooksLikeTheDeathOfItsNodes(t *testing.T) {
+	t.Parallel()
 	cutFrom := func(prefix string) func(*rig.Cluster, string) func() {
 		return func(c *rig.Cluster, relay string) func() {
 			for other := range c.Processes {
@@ -56,6 +57,7 @@ func TestNoFaultOfARelayLooksLikeTheDeathOfItsNodes(t *testing.T) {
 }
 
 func TestANodeThatCannotReachTheLeaderAloneIsNotTakenForDown(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 12}, func(c *rig.Cluster) {
 		for i := range 3 { // One of them leads.
 			for store := range 12 {
@@ -74,6 +76,7 @@ func TestANodeThatCannotReachTheLeaderAloneIsNotTakenForDown(t *testing.T) {
 }
 
 func TestRelayedNodesAreMissedAndHearOfChanges(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 6}, func(c *rig.Cluster) {
 		for i := range 6 {
 			name := fmt.Sprint("store-", i+1)
@@ -86,6 +89,7 @@ func TestRelayedNodesAreMissedAndHearOfChanges(t *testing.T) {
 }
 
 func TestHeartbeatsReachTheLeaderInFewBatches(t *testing.T) {
+	t.Parallel()
 	const metas, stores, seconds = 3, 90, 20
 	rig.Play(t, rig.Shape{Metas: metas, Replicas: 3, Stores: stores}, func(c *rig.Cluster) {
 		direct, batches := 0, map[string]int{}

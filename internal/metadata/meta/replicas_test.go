@@ -14,6 +14,7 @@ import (
 // power the moment its replica is gone, and the third loses its disk. If both then
 // vote, all the old members agree on the one that missed the latest write.
 func TestANodeThatDiesAsItDropsAReplicaDoesNotReviveTheOldGroup(t *testing.T) {
+	t.Parallel()
 	const shard, name = 1, "default/log"
 	// The one that leaves has no replica of the root group, which would remind it.
 	const heir, wiped, sleeper, former = "meta-1", "meta-2", "meta-3", "meta-4"
@@ -55,6 +56,7 @@ func TestANodeThatDiesAsItDropsAReplicaDoesNotReviveTheOldGroup(t *testing.T) {
 // that plan is called off, the replica is dropped, and the plan is made again. If the node
 // is then admitted for what the leader saw before, its empty replica has a vote.
 func TestAReplicaThatWasDroppedSinceItCaughtUpIsNotAdmitted(t *testing.T) {
+	t.Parallel()
 	const shard = 3
 	const wiped, sleeper, former, heir = "meta-4", "meta-5", "meta-6", "meta-7"
 	root := []string{"meta-1", "meta-2", "meta-3"}

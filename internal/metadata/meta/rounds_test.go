@@ -33,6 +33,7 @@ func timeReplies(c *rig.Cluster, all []meta.ShardCommands) ([]meta.Reply[*catalo
 }
 
 func TestASlowShardHoldsUpNeitherItsRoundNorItsOwnAnswer(t *testing.T) {
+	t.Parallel()
 	const files = 500
 	rig.Play(t, rig.Shape{Shards: 4}, func(c *rig.Cluster) {
 		c.WriteCost = 5 * time.Millisecond
@@ -48,6 +49,7 @@ func TestASlowShardHoldsUpNeitherItsRoundNorItsOwnAnswer(t *testing.T) {
 }
 
 func TestARoundToAFrozenLeaderIsFinishedElsewhereAndCalledUncertain(t *testing.T) {
+	t.Parallel()
 	const shards = 9
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: shards}, func(c *rig.Cluster) {
 		c.Sleep(5 * time.Second) // Each shard gets the leader that the roster names.
@@ -65,6 +67,7 @@ func TestARoundToAFrozenLeaderIsFinishedElsewhereAndCalledUncertain(t *testing.T
 
 // Pacing would keep a writer that waits for each answer to one append every few milliseconds.
 func TestBatchesArePacedUnderLoadButNotForALoneWriter(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		for _, disk := range c.Disks {
 			disk.ShortestSync, disk.LongestSync = time.Microsecond, 2*time.Microsecond

@@ -33,6 +33,7 @@ func wantPromptAppends(c *rig.Cluster) {
 }
 
 func TestAnElectionWaitsForASlowVoteThatItNeeds(t *testing.T) {
+	t.Parallel()
 	for _, fsync := range []time.Duration{1300 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
 		t.Run(fmt.Sprint("a power cut/", fsync), func(t *testing.T) {
 			rig.Play(t, threeShards, func(c *rig.Cluster) {
@@ -56,6 +57,7 @@ func TestAnElectionWaitsForASlowVoteThatItNeeds(t *testing.T) {
 }
 
 func TestANodeWithASlowLogIsNotHandedTheLead(t *testing.T) {
+	t.Parallel()
 	for _, fsync := range []time.Duration{1500 * time.Millisecond, 4 * time.Second, 30 * time.Second} {
 		t.Run(fmt.Sprint(fsync), func(t *testing.T) {
 			rig.Play(t, threeShards, func(c *rig.Cluster) {
@@ -70,6 +72,7 @@ func TestANodeWithASlowLogIsNotHandedTheLead(t *testing.T) {
 }
 
 func TestANodeWhoseStateHangsGivesUpTheLeadAndIsNamed(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, threeShards, func(c *rig.Cluster) {
 		c.Sleep(5 * time.Second)
 		c.HungState = "meta-1"

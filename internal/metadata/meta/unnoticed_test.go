@@ -34,6 +34,7 @@ func quietBackup(c *rig.Cluster) machines {
 }
 
 func TestAnUnnoticedRollbackSpoilsNoLaterWrite(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
 		var lost uint64
 		var slabs []string
@@ -61,6 +62,7 @@ func TestAnUnnoticedRollbackSpoilsNoLaterWrite(t *testing.T) {
 }
 
 func TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollback(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		addKey := func(id string) {
 			c.Until("the key "+id, 20*time.Second, func() bool {
@@ -84,6 +86,7 @@ func TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollback(t *testing.T) {
 }
 
 func TestARestartSuspendsTheWritersAndKeepsTheReadersPins(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
 		ctx := context.Background()
 		renew := func(ticket *uint64, sequence uint64) *catalog.Result {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAGatewayStopsWholeMachinesThatGoBackByAMoment(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		c.Must(c.Append("default/old", []byte("old")))
 		c.Sleep(5 * time.Second)

@@ -94,6 +94,7 @@ func says(c *rig.Cluster, text string) func() bool {
 }
 
 func TestGoingOnFromOldMetadataTakesTheOperatorsWord(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		ctx := context.Background()
 		c.Must(c.Repacker.Pause(ctx))
@@ -132,6 +133,7 @@ func TestGoingOnFromOldMetadataTakesTheOperatorsWord(t *testing.T) {
 
 // With old identities and empty stores, nobody is left to object, and the old metadata overtakes the right one.
 func TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		backup := backUpMachines(c, allMetas)
 		c.Must(c.Append("default/kept", []byte("kept")))
@@ -178,6 +180,7 @@ func TestAStoreKeepsItsCopiesFromMetadataThatStartedWithoutIt(t *testing.T) {
 }
 
 func TestAStoreTakesNoOrderFromAnotherTimeline(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		ctx, slab := context.Background(), c.PlantSlabs(1, allStores...)[0]
 		held, stores := slab.Copies[0], c.Inspector.Stores
@@ -195,6 +198,7 @@ func TestAStoreTakesNoOrderFromAnotherTimeline(t *testing.T) {
 }
 
 func TestRestartedMetaNodesWaitForMostStoresButAFailoverDoesNot(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		c.Must(c.Append("default/file", []byte("bytes")))
 		c.CutPower("store-2")
@@ -214,6 +218,7 @@ func TestRestartedMetaNodesWaitForMostStoresButAFailoverDoesNot(t *testing.T) {
 
 // The stores that know of the change are down when the old folders start, and the others were down when it was made.
 func TestHalfOfTheStoresCannotVouchForOldMetadata(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 6}, func(c *rig.Cluster) {
 		backup := backUpMachines(c, allMetas)
 		for _, name := range allStores {
@@ -241,6 +246,7 @@ func TestHalfOfTheStoresCannotVouchForOldMetadata(t *testing.T) {
 }
 
 func TestEmptyFoldersAreNamedAndNeverRecoveredFrom(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		for _, name := range allMetas {
 			c.CutPower(name)
@@ -265,6 +271,7 @@ func TestEmptyFoldersAreNamedAndNeverRecoveredFrom(t *testing.T) {
 }
 
 func TestStoppingAStoreWithAWrongFolderLetsTheClusterGoOn(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
 		everyone := slices.Concat(allMetas, allStores, []string{"store-4"})
 		backup := backUpMachines(c, everyone)
