@@ -22,7 +22,7 @@ Three other rules fell to that history, on paper:
 | A replica that is not behind its own marks merely lags | Marks go back with the machine. |
 | Each meta node keeps the stores' points of all groups, to show that its folder is later than the write | A busy shard always has a write that the stores know of and those nodes do not yet. If any point that the replica lacks will do, a copy taken while it lagged passes. |
 
-So the cluster waits. The status says why and advises starting the meta nodes that are down, one of which is enough. docs/guarantees.md now lists the case.
+So the cluster waits. The status says why and advises starting the meta nodes that are down, one of which is enough.
 
 **Tests.** `TestAWholeShardRestartsBesideOneWhoseLastReplicaLags` is expected to fail. Its control passes.
 
