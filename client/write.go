@@ -17,8 +17,6 @@ const MaxAppendBytes = 64 << 20
 //
 // Content of any size is streamed. Beyond 16 MiB, a Put that fails half way is
 // repeated only if content is an [io.ReaderAt] that can seek, as a file is.
-// A repeat that takes ten minutes to upload outlasts its idempotency key; an If
-// option keeps such a Put from replacing the content twice.
 func (f File) Put(ctx context.Context, content io.Reader, options ...WriteOption) (Info, error) {
 	body, err := readerPayload(content)
 	if err != nil {

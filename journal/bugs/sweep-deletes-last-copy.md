@@ -23,3 +23,8 @@ two seconds more on each page that has unreadable slabs.
 **What remains.** The sweep does not read the listed copies, so it does not know of rot that nobody has reported yet.
 
 **Review.** An independent review put real disks back in stages, and after drains and repacks. What it found lay with [repacks and moves](unmounted-store-disks-lose-old-data.md), and nothing with the sweep.
+
+**A bug of the fix.** `TestStripesOutliveThreeStoresAndAreRepaired` failed once. A store that had just restarted kept a rotten fragment that was
+replaced on that same store, and the sweep then spared it for as long as another store was down. The test waited five minutes for the rot to go, by when the
+stripes had been narrowed. A replaced copy now goes regardless if its successor lies whole on the same store
+(`TestAReplacedCopyGoesBesideItsSuccessorThoughItsSlabLacksAnother`).
