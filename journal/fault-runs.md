@@ -537,3 +537,8 @@ nor of the promises that it does not exercise: among them those on clocks, certi
 
 Twelve commits later, on e15ab26, the part with three replicas ran once more, for two minutes, with the new seed 676930 and at a load average of 24 to 170.
 It held: 56 faults, and 1,483,679 appends saved. Seven reads of a retired layout broke off during faults, which the check allows and does not judge.
+
+## The CI on e15ab26
+
+`.ci/run` passed lint, the models and `make test`, and **failed** in `make test-long`, in `TestStripesOutliveThreeStoresAndAreRepaired` alone.
+The cause was [a bug of a fix](bugs/sweep-deletes-last-copy.md). Both long fault trials and the drills passed.
