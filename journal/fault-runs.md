@@ -542,3 +542,9 @@ It held: 56 faults, and 1,483,679 appends saved. Seven reads of a retired layout
 
 `.ci/run` passed lint, the models and `make test`, and **failed** in `make test-long`, in `TestStripesOutliveThreeStoresAndAreRepaired` alone.
 The cause was [a bug of a fix](bugs/sweep-deletes-last-copy.md). Both long fault trials and the drills passed.
+
+## New seeds of the simulations on e3737be
+
+From seed 7310000, 2,000 seeds of `TestSeeds` and 1,000 of `TestWrongMetadata` passed. Of 1,000 of `TestReshaping`, one **failed**: in seed 7310367,
+[a lead that went to and fro made sound nodes look down](bugs/bouncing-lead-takes-nodes-for-down.md).
+With the fix, the same 1,000 seeds of `TestReshaping` passed, and so did 300 of each of the others, from seed 7320000.

@@ -21,6 +21,7 @@ const (
 // Only changes of a node's state are committed.
 type failureDetector struct {
 	mu     sync.Mutex
+	term   uint64 // of the last check
 	checks map[uint64]int
 }
 
@@ -32,10 +33,14 @@ func (d *failureDetector) heard(nodes ...uint64) {
 	}
 }
 
-// check returns the nodes that have just been silent for too long.
-func (d *failureDetector) check(nodes []*roster.Node) (silent []*roster.Node) {
+// check returns the nodes that have just been silent for too long. Each term counts afresh,
+// since the heartbeats may have gone to another leader in between.
+func (d *failureDetector) check(term uint64, nodes []*roster.Node) (silent []*roster.Node) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if term != d.term {
+		d.term, d.checks = term, nil
+	}
 	checks := map[uint64]int{}
 	for _, node := range nodes {
 		if checks[node.Id] = d.checks[node.Id] + 1; checks[node.Id] > silentChecks && !node.Down {
@@ -48,12 +53,13 @@ func (d *failureDetector) check(nodes []*roster.Node) (silent []*roster.Node) {
 
 func (s *Server) markSilentNodes(ctx context.Context) {
 	var nodes []*roster.Node
-	if _, leading := s.host.Leading(roster.RootGroup); leading {
+	term, leading := s.host.Leading(roster.RootGroup)
+	if leading {
 		nodes = s.applied.Load().Nodes
 	}
 	ctx, cancel := s.rt.WithTimeout(ctx, heartbeatPause)
 	defer cancel()
-	silent := s.detector.check(nodes)
+	silent := s.detector.check(term, nodes)
 	task.Each(s.rt, len(silent), 64, func(i int) {
 		node := silent[i].CloneVT()
 		node.Down = true

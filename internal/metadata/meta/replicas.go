@@ -116,6 +116,13 @@ func settled(status raftgroup.GroupStatus, g *roster.Group) bool {
 	return !g.Moving && len(status.Learners) == 0 && slices.Equal(status.Voters, slices.Sorted(slices.Values(g.Replicas)))
 }
 
+func (s *Server) plannedReplicas(group uint32) []uint64 {
+	if groups := s.client.Roster().Groups; int(group) < len(groups) {
+		return groups[group].Replicas
+	}
+	return nil
+}
+
 // mayVote keeps a node that has left a group, or has yet to join it, from counting
 // there as a member whose disk is old or empty.
 //

@@ -105,7 +105,7 @@ func Open(c Config) (*Server, error) {
 	s.host, err = raftgroup.Open(raftgroup.Config{
 		ID: s.id, Runtime: c.Runtime, Network: c.Network, Dir: c.Log, Identity: c.Identity, Store: c.Store, Logger: c.Logger,
 		Address: s.address, Name: s.client.name, NewMachine: s.newMachine, Founding: founding, MayVote: s.mayVote,
-		CheckCommand: checkCommand, CheckRecord: checkRecord, AskWitnesses: s.askWitnesses,
+		CheckCommand: checkCommand, CheckRecord: checkRecord, AskWitnesses: s.askWitnesses, Planned: s.plannedReplicas,
 		SegmentBytes: c.SegmentBytes, RetainBytes: c.RetainBytes,
 	})
 	return s, err

@@ -18,8 +18,9 @@ func (g *group) proposeChange(change Change) (*answer, error) {
 	return a, nil
 }
 
+// handOver turns to a slow voter last, as the group takes no commands while it waits for that disk.
 func (g *group) handOver() error {
-	for _, node := range g.lead.caughtUp() {
+	for _, node := range slices.Concat(g.lead.fitToLead(), g.lead.caughtUp()) {
 		if node != g.self && slices.Contains(g.known.members.voters, node) {
 			g.node.TransferLeader(node)
 			return &NotLeaderError{Leader: node}

@@ -85,6 +85,9 @@ type Config struct {
 	// not depend on the replica's own disk, which may be old. It is asked only for a
 	// replica that is not confirmed, and must not block.
 	MayVote func(group uint32) bool
+	// Planned, if set, returns the members that a group should have. It only guides
+	// the choice of a leader, so it may be stale. It must not block.
+	Planned func(group uint32) []uint64
 	// AskWitnesses returns, in a bounded time, what others have seen of the groups' logs.
 	AskWitnesses func(context.Context) WitnessReport
 	// SegmentBytes is how far the log grows before the store is flushed and the

@@ -57,8 +57,21 @@ func (g *group) handOverIfSlow() {
 	if g.host.slowUntil.Load()-g.host.ticks.Load() < handOverTicks || g.node.BasicStatus().LeadTransferee != 0 {
 		return
 	}
-	fit := slices.DeleteFunc(g.lead.fitToLead(), func(node uint64) bool { return !slices.Contains(g.known.members.voters, node) })
+	fit := slices.DeleteFunc(g.lead.fitToLead(), func(node uint64) bool {
+		return !slices.Contains(g.known.members.voters, node) || g.awaitsRemoval(node)
+	})
 	if len(fit) > 0 {
 		g.node.TransferLeader(fit[int(g.id)%len(fit)])
 	}
+}
+
+// awaitsRemoval reports whether a voter is to leave, and all that are to stay have their votes.
+// As a leader it could only hand the lead back.
+func (g *group) awaitsRemoval(node uint64) bool {
+	if g.host.config.Planned == nil {
+		return false
+	}
+	planned := g.host.config.Planned(g.id)
+	return len(planned) > 0 && !slices.Contains(planned, node) &&
+		!slices.ContainsFunc(planned, func(member uint64) bool { return !slices.Contains(g.known.members.voters, member) })
 }
