@@ -26,9 +26,10 @@ two seconds more on each page that has unreadable slabs.
 
 **A bug of the fix.** `TestStripesOutliveThreeStoresAndAreRepaired` failed once. A store that had just restarted kept a rotten fragment that was
 replaced on that same store, and the sweep then spared it for as long as another store was down. The test waited five minutes for the rot to go, by when the
-stripes had been narrowed. A replaced copy now goes regardless if its successor lies whole on the same store
+stripes had been narrowed. A replaced copy now goes regardless if its successor lies on the same store
 (`TestAReplacedCopyGoesBesideItsSuccessorThoughItsSlabLacksAnother`).
 
 **Review of that fix.** An independent review broke it as it stood on e59de24, where "whole" means only of full length. In the simulation, a store had a sound replaced
 copy beside a rotten successor, while the other two stores were away. The sweep deleted the sound one, even when the slab was a suspect, and when the others came back
 empty the slab was lost. The sweep of 87bb3d4 kept the copy, and repair saved the slab. With the other stores up, and their copies lost or rotten, both saved it.
+So the store now reads every frame of the successor first, and keeps the replaced copy unless all are sound (`TestAReplacedCopyOutlivesARottenSuccessor`).

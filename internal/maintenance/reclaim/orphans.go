@@ -112,11 +112,9 @@ func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
 	defer cancel()
 	records, err := s.Meta.Slabs(asking, slabsOf(copies))
 	orphans := slices.DeleteFunc(copies, func(held slab.ID) bool { return !records.Disowns(held.Slab, held.Copy) })
-	needy, here := s.lackingCopies(asking, records, slabsOf(orphans))
+	needy := s.lackingCopies(asking, records, slabsOf(orphans))
 	orphans = slices.DeleteFunc(orphans, func(held slab.ID) bool {
-		// A copy whose successor lies on the same disk is of no use to repair, which would have deleted it at once.
-		successor, listed := here[held.Slab]
-		return needy[held.Slab] && (!listed || entry.FragmentOf(successor) != entry.FragmentOf(held.Copy))
+		return needy[held.Slab] && !s.hasSoundSuccessor(ctx, records.Found[held.Slab], held)
 	})
 	if len(orphans) == 0 {
 		return err
@@ -134,8 +132,7 @@ func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
 
 // lackingCopies tells which live slabs are not seen to have all their listed copies. A copy of
 // such a slab that was replaced while this store was away may be the last, and repair will look for it.
-// It also returns the listed copies that this store has whole.
-func (s StoreSweeper) lackingCopies(ctx context.Context, records meta.SlabRecords, ids []uint64) (lacking map[uint64]bool, here map[uint64]uint32) {
+func (s StoreSweeper) lackingCopies(ctx context.Context, records meta.SlabRecords, ids []uint64) map[uint64]bool {
 	var live []*catalog.Slab
 	for _, id := range slices.Compact(ids) {
 		if records.Found[id].Final() {
@@ -143,27 +140,26 @@ func (s StoreSweeper) lackingCopies(ctx context.Context, records meta.SlabRecord
 		}
 	}
 	if len(live) == 0 {
-		return nil, nil
+		return nil
 	}
-	lacking, here = map[uint64]bool{}, map[uint64]uint32{}
-	full := s.Inventory.Usage().Full
+	lacking, full := map[uint64]bool{}, s.Inventory.Usage().Full
 	for i, infos := range (inventory.Checker{Runtime: s.Runtime, Meta: s.Meta, Stores: s.Stores}).Copies(ctx, live) {
 		record, wanted := live[i], len(infos)
 		if full { // Repair may need the room here, so a slab that can spare a listed copy has enough.
 			wanted = record.Code.Needed() + 1
 		}
-		whole := 0
-		for j, info := range infos {
-			if !info.GetPresent() || info.SizeBytes < record.Length {
-				continue
-			}
-			if whole++; record.Copies[j].Store == s.Name {
-				here[record.Id] = record.Copies[j].Id
-			}
-		}
-		lacking[record.Id] = whole < wanted || records.Suspect[record.Id]
+		whole := slices.DeleteFunc(infos, func(info *store.CopyInfo) bool { return !info.GetPresent() || info.SizeBytes < record.Length })
+		lacking[record.Id] = len(whole) < wanted || records.Suspect[record.Id]
 	}
-	return lacking, here
+	return lacking
+}
+
+// hasSoundSuccessor reports whether this store has a listed copy with the same bytes as a replaced one, which then adds nothing.
+func (s StoreSweeper) hasSoundSuccessor(ctx context.Context, record *catalog.Slab, replaced slab.ID) bool {
+	return slices.ContainsFunc(record.Copies, func(listed *catalog.Copy) bool {
+		return listed.Store == s.Name && entry.FragmentOf(listed.Id) == entry.FragmentOf(replaced.Copy) &&
+			s.Inventory.IsSound(ctx, inventory.Shape(record, listed))
+	})
 }
 
 func slabsOf(copies []slab.ID) []uint64 {

@@ -24,6 +24,8 @@ type Inventory interface {
 	Copies() iter.Seq[slab.ID]
 	// Delete carries out a verdict from a timeline of the copies' home shard.
 	Delete(ctx context.Context, timeline uint64, ids []slab.ID) error
+	// IsSound reads every frame of a copy.
+	IsSound(ctx context.Context, request *ShapeRequest) bool
 	Usage() Usage
 	RestoreReservation(id slab.ID)
 	EndSearch(home uint32)
@@ -35,6 +37,11 @@ func (s *Server) Inventory() Inventory { return localInventory{s.engine, s.witne
 type localInventory struct {
 	*slab.Engine
 	witness *witness
+}
+
+func (i localInventory) IsSound(ctx context.Context, request *ShapeRequest) bool {
+	id, shape, err := parseShaped(request.Id, request.Shape)
+	return err == nil && i.Verify(ctx, id, shape, func(int64) error { return ctx.Err() }) == nil
 }
 
 func (i localInventory) Delete(ctx context.Context, timeline uint64, ids []slab.ID) error {
