@@ -548,3 +548,24 @@ The cause was [a bug of a fix](bugs/sweep-deletes-last-copy.md). Both long fault
 From seed 7310000, 2,000 seeds of `TestSeeds` and 1,000 of `TestWrongMetadata` passed. Of 1,000 of `TestReshaping`, one **failed**: in seed 7310367,
 [a lead that went to and fro made sound nodes look down](bugs/bouncing-lead-takes-nodes-for-down.md).
 With the fix, the same 1,000 seeds of `TestReshaping` passed, and so did 300 of each of the others, from seed 7320000.
+
+## The check of the promises on e59de24
+
+The same check and the same list. It ran once, with the new seed 627267, on 32 cores that were busy with other work. All eleven parts ran, and held: nothing was lost, and no file was unreadable.
+
+| part | faults | appends saved | verdict |
+|---|--:|--:|---|
+| three replicas | 69 | 3,007,912 | held |
+| long faults | 32 | 961,386 | held |
+| five replicas, nine stores in three racks | 40 | 2,398,531 | held |
+| old and empty disks in turn | 6 | 189,355 | held |
+| two meta disks 10 s old | 1 | 53,336 | held: the cluster stopped, and with the right folders back had lost nothing |
+| all meta disks 10 s old | 1 | 46,844 | held, in the same way |
+| all meta disks 1 s old | 1 | 26,561 | held, in the same way |
+| two meta disks 0.1 s old, beside one that lagged | 1 | 30,247 | held, in the same way |
+| all meta disks 10 s old, and no store had been told of those seconds | 1 | 46,467 | held, in the same way |
+| all meta disks and three stores 10 s old, and the other stores late | 1 | 46,878 | held, in the same way |
+| three stores of five empty | 1 | 66,872 | held |
+
+It has the same gaps as the run on 8d8e331. It did not meet [the sweep's bug](bugs/sweep-deletes-last-copy.md) that this commit had, and it came before a4d4cb2, which mends that,
+and before cd4da87, which changes how the lead is handed over.

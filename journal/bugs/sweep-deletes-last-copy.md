@@ -33,3 +33,5 @@ stripes had been narrowed. A replaced copy now goes regardless if its successor 
 copy beside a rotten successor, while the other two stores were away. The sweep deleted the sound one, even when the slab was a suspect, and when the others came back
 empty the slab was lost. The sweep of 87bb3d4 kept the copy, and repair saved the slab. With the other stores up, and their copies lost or rotten, both saved it.
 So the store now reads every frame of the successor first, and keeps the replaced copy unless all are sound (`TestAReplacedCopyOutlivesARottenSuccessor`).
+The review then tried seven kinds of damage to the successor of a 3 MiB file's copy: a bit in the middle or in the last byte, a short or an empty file, zeros, misplaced frames
+and a bad sector. Each time repair made a new copy from the replaced one, and nothing was lost; with the sweep of e59de24, five of them lost the file. Fragments of stripes were not tried.
