@@ -18,7 +18,7 @@ When the listed copies on serving stores do not suffice, repair asks every store
 
 **Cost.** Replaced copies take room for as long as their slabs lack a copy. A new call, `store.Find`, and a field
 `suspects` in a shard's answer. Stores may call `store.Stat`, which tells them the lengths of copies. A scan spends up to
-two seconds more on each page that has unreadable slabs.
+two seconds more on each page that has unreadable slabs. While a replaced copy lies beside its successor, each round of the sweep reads that successor, without pacing.
 
 **What remains.** The sweep does not read the listed copies, so it does not know of rot that nobody has reported yet.
 
