@@ -569,3 +569,8 @@ The same check and the same list. It ran once, with the new seed 627267, on 32 c
 
 It has the same gaps as the run on 8d8e331. It did not meet [the sweep's bug](bugs/sweep-deletes-last-copy.md) that this commit had, and it came before a4d4cb2, which mends that,
 and before cd4da87, which changes how the lead is handed over.
+
+## New seeds of the simulations on cd4da87 and a4d4cb2
+
+1,000 seeds each of `TestSeeds`, `TestReshaping` and `TestWrongMetadata` ran once on cd4da87, from seed 8451000, and as many once on a4d4cb2,
+which changes the sweep, from seed 8461000. All 6,000 passed, in 345 simulated hours.

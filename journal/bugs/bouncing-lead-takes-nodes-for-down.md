@@ -24,3 +24,13 @@ The failure detector counts afresh in each term.
 again within a second of losing the lead needs the full six checks to find a dead node, like any new leader. No format or protocol changes.
 
 **What remains.** A slow leader goes by its own copy of the roster, so it may still hand back until it has heard of the move.
+
+**Review.** An independent review drained the root group's leader in 60 simulated cases, with and without the fix. At six moments of the move a successor hung,
+died or was cut off from the new member, or a store died, mostly after stalls of the other meta disks. No drain was slower with the fix, no sound node was taken for down, and a
+dead store was found within about 6 s. A successor that hung just as it took the lead paused the group for 2.7 s, as before. Each rule's tests fail without it, and
+the four pass under the race detector. Nothing was tried on real processes.
+
+It found one older flaw, which is **open** and has no test yet. If every successor counts as slow, a leader that leaves tries the same one again and again, even if
+that one's disk hangs, and the group takes no commands during an attempt. With one successor hung and the two others just recovered from a stall, the root group took no command for
+59 to 112 s, and the drain ended after 114 s, when those two no longer counted as slow. Without the fix it had not ended after 150 s; the code of 0742b95 also always
+picks the first. Trying the successors in turn might mend it.
