@@ -62,6 +62,7 @@ func assembleStore(w World, path string, registry prometheus.Registerer) (*Node,
 	if err != nil {
 		return nil, err
 	}
+	w.DataMount = disk.MountPoint(filepath.Join(path, "slabs"))
 	return NewStore(w, metrics.MeasureDisk(registry, slabs))
 }
 

@@ -4,52 +4,89 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inspect"
+	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
 const (
-	// startedFile lies with a store's identity, which outlives its folder.
+	// startedFile lies with a store's identity, which outlives its folder. It names the mount point of the last folder that was trusted.
 	startedFile = "started"
 	// emptiedFile lies in the folder that was found empty. So it goes when the real disk is mounted, and comes back with that folder.
 	emptiedFile = store.WitnessFile + ".emptied"
 	// emptiedFor is how long an operator is given to notice that a store's disk is not mounted.
-	emptiedFor = time.Hour
+	emptiedFor   = time.Hour
+	emptiedPause = 10 * time.Second
 )
 
-// noteEmptied has a store that has lost its folder say so, until it has run on the new one for a
-// while. It comes before the store's first save of its record, which also makes the mark durable.
+// noteEmptied has a store that has lost its folder say so, until it can trust the new one.
+// It comes before the store's first save of its record, which also makes the mark durable.
 func (n *Node) noteEmptied(server *store.Server, slabs disk.Dir) {
-	_, unstarted := n.RosterCacheDir.Stat(startedFile)
+	formerMount, unstarted := disk.ReadFile(n.RosterCacheDir, startedFile)
 	_, unwitnessed := slabs.Stat(store.WitnessFile)
 	_, unmarked := slabs.Stat(emptiedFile)
-	var err error
-	emptied := unmarked == nil
-	if unstarted != nil {
-		err = disk.Replace(n.RosterCacheDir, startedFile, nil)
-	} else if errors.Is(unwitnessed, fs.ErrNotExist) && !emptied {
-		n.Logger.Warn("this store has run before, but its folder is empty; if its disk is not mounted, stop the store and mount it")
-		var mark disk.File
-		emptied = true
-		if mark, err = slabs.Create(emptiedFile); err == nil {
-			err = mark.Close()
+	if unmarked != nil && (errors.Is(unstarted, fs.ErrNotExist) || !errors.Is(unwitnessed, fs.ErrNotExist)) {
+		if unstarted != nil || string(formerMount) != n.DataMount {
+			n.trustFolder()
 		}
-	}
-	if err != nil {
-		n.Logger.Warn("the store's start could not be noted", "cause", err)
-	}
-	if !emptied {
 		return
 	}
+	if unmarked != nil {
+		n.Logger.Warn("this store has run before, but its folder is empty; if its disk is not mounted, stop the store and mount it")
+		var mark disk.File
+		if mark, unmarked = slabs.Create(emptiedFile); unmarked == nil {
+			_ = mark.Close() // It has no content to lose.
+		} else {
+			n.Logger.Warn("the store's empty folder could not be marked", "cause", unmarked)
+		}
+	}
+	var unconfirmed atomic.Bool
 	server.Emptied.Store(true)
 	n.emptied = server.Emptied.Load
+	n.reporters = append(n.reporters, func(report *inspect.Report) { report.UnconfirmedFolder = unconfirmed.Load() })
 	n.always(func(ctx context.Context) {
-		if task.Sleep(ctx, n.Runtime, emptiedFor) {
-			server.Emptied.Store(false)
-			_ = slabs.Remove(emptiedFile) // Or the next start waits for another hour.
+		for began := n.Runtime.Elapsed(); ; {
+			_, err := slabs.Stat(emptiedFile)
+			confirmed := unmarked == nil && errors.Is(err, fs.ErrNotExist) // The operator has deleted the mark.
+			waited := n.Runtime.Elapsed()-began >= emptiedFor
+			unmounted := liesAbove(n.DataMount, string(formerMount))
+			if confirmed || waited && !unmounted && n.isLikelyNewDisk(string(formerMount)) {
+				break
+			}
+			if unconfirmed.Store(waited || unmounted); !task.Sleep(ctx, n.Runtime, emptiedPause) {
+				return
+			}
 		}
+		n.trustFolder()
+		unconfirmed.Store(false)
+		server.Emptied.Store(false)
+		_ = slabs.Remove(emptiedFile) // Or the next start waits again.
 	})
+}
+
+func (n *Node) trustFolder() {
+	if err := disk.Replace(n.RosterCacheDir, startedFile, []byte(n.DataMount)); err != nil {
+		n.Logger.Warn("the store's start could not be noted", "cause", err)
+	}
+}
+
+// isLikelyNewDisk reports whether an empty folder may count without the operator's word. Either a disk is
+// mounted where the old one was, or so few stores are emptied that all their folders could go at once.
+func (n *Node) isLikelyNewDisk(formerMount string) bool {
+	if n.DataMount == formerMount && formerMount != "" && formerMount != "/" {
+		return true
+	}
+	return n.Meta.InTouch() && len(placement.Emptied(n.Meta.Roster())) <= entry.Code_CODE_COPIES.FailuresTolerated()
+}
+
+// liesAbove reports whether mounting a disk at the inner place would cover a part of the outer one.
+func liesAbove(outer, inner string) bool {
+	return outer != "" && outer != inner && strings.HasPrefix(inner, strings.TrimSuffix(outer, "/")+"/")
 }

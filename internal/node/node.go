@@ -31,6 +31,8 @@ type World struct {
 	Logger  *slog.Logger
 	// RosterCacheDir is a directory that outlives the node's data. A meta node also keeps the marks of its Raft log there.
 	RosterCacheDir disk.Dir
+	// DataMount is the mount point of a store's folder, or empty if that is not known.
+	DataMount string
 }
 
 // Node is an assembled node. Serve its Handlers, and Run it.

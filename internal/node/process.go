@@ -45,7 +45,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	network := rpc.NewClient(identity.PeerTLS())
 	defer network.Close()
 	registry := prometheus.NewRegistry()
-	n, handlers, err := assemble(World{c, task.System(), network, logger, memory}, identity, path, registry)
+	n, handlers, err := assemble(World{Config: c, Runtime: task.System(), Network: network, Logger: logger, RosterCacheDir: memory}, identity, path, registry)
 	if err != nil {
 		return err
 	}

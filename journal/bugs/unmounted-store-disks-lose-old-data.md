@@ -12,7 +12,7 @@ not used, and were swept.
 - The old copies are kept and used: see [sweep-deletes-last-copy](sweep-deletes-last-copy.md). That undoes any repair or move.
 - A repack cannot be undone, so it must not make a file depend on such stores alone. A store notes its first start with its
   identity. If it later finds its folder empty, it joins as ever, but marks that folder, and calls itself `emptied` in the roster
-  until it has run on it for an hour. A repack then puts enough copies on other stores to read the slab from those (`Picker.Anchor`), or
+  for at least an hour. A repack then puts enough copies on other stores to read the slab from those (`Picker.Anchor`), or
   waits. No move takes them away. While slabs are unreadable, the status names the emptied stores, and says to check their mounts.
 
 Pausing repacks while any slab is unreadable was the alternative. One lost slab would then stop them for good, and with
@@ -25,13 +25,21 @@ four of seven stores empty there may be no unreadable slab to go by.
 For an hour after three or more stores got new disks, the others take more than their share of repacked data. If they are too few,
 repacks (above all into stripes) and drains wait for the end of that hour.
 
-**What remains.** Throwing away three stores' folders at once is still the loss of three disks, for what only they hold. That is what
-users wrote meanwhile, and old data that was repacked onto them after the hour, or whose last real copy was repaired onto them after one more fault.
-The status and the runbook therefore say to keep those folders, and to move their `.slab` files into the real ones. A longer mark would only move the limit. A wrong
-folder cannot be told from a new disk, on which a store must be able to start, and a mark without an end would stop all stripes once three disks had been replaced.
-`TestOldFilesOutliveAnHourWithoutTheStoresDisks` shows it, and is expected to fail.
-
 **Review.** An independent review lost old files in six more ways, all within the hour. The files went cold, and the stripes found too few other stores.
 The last real store was down for a moment, or was drained. The repacker's roster lacked the mark. And since the mark lay with the identity, a real disk
 that was mounted before the others still had it, and a wrong folder that was left from an earlier time did not. Now the mark lies in the folder, a repack
 that cannot be anchored waits, all moves obey the rule, and an emptied store refuses a repack's slab whose writer does not know of the mark.
+
+**After the hour.** The mark used to end after an hour whatever the folder was, so a later repack could still lose old files. Now it ends by itself
+only if that is harmless or the disk is plainly new. The file `started` names the mount point of the last trusted folder.
+
+- If the empty folder lies on a mount above that one, the disk is missing. The mark stays, and the status says so at once.
+- If it lies on the same mount point, other than `/`, a new disk is in the old one's place. The mark ends after the hour.
+- Otherwise the store cannot tell. The mark ends after the hour if at most two stores are marked, as every slab outlives two.
+
+A mark that stays ends when the operator deletes `WITNESS.emptied`, which the status asks for. The store joins and is refilled as ever.
+Tests: `TestOldFilesOutliveAnHourWithoutTheStoresDisks`, `TestAStoreTellsAMissingMountFromANewDisk`. Cost: a field in a node's report, and the operator's
+word after three stores without mounts of their own have lost their folders within an hour.
+
+**What remains.** Throwing away three stores' folders at once is still the loss of three disks, for what users wrote to them meanwhile. The status and the
+runbook therefore say to move their `.slab` files into the real ones. The same holds for wrong folders that no mount betrays, and that came into use hours apart.

@@ -34,6 +34,8 @@ type Cluster struct {
 	// Processes and Disks are by node name, such as "store-1".
 	Processes map[string]*sim.Process
 	Disks     map[string]*sim.Disk
+	// Mounts has the mount points that stores find for their folders when they start. It may be nil.
+	Mounts map[string]string
 	// Overhear, if set, sees each call that got an answer.
 	Overhear func(from string, request, response rpc.Message)
 	// CommitDelay holds back the answer to each proposal. Unlike a slow disk, it makes none queue behind another.

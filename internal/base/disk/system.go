@@ -53,6 +53,26 @@ func Descriptors(most int) int {
 	return int(min(limit.Cur, uint64(most)))
 }
 
+// MountPoint returns the topmost directory above path that is on the same device, or "" if it cannot tell.
+func MountPoint(path string) string {
+	path, err := filepath.Abs(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	var own, above syscall.Stat_t
+	if err != nil || syscall.Stat(path, &own) != nil {
+		return ""
+	}
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		if syscall.Stat(filepath.Dir(path), &above) != nil {
+			return ""
+		} else if above.Dev != own.Dev {
+			break
+		}
+	}
+	return path
+}
+
 func makeDirectory(path string) error {
 	info, err := os.Stat(path)
 	if err == nil && !info.IsDir() {

@@ -75,9 +75,11 @@ type Report struct {
 	// The shards for which some of its requests were shed in the last few seconds.
 	OverloadedShards []uint32 `protobuf:"varint,50,rep,packed,name=overloaded_shards,json=overloadedShards,proto3" json:"overloaded_shards,omitempty"`
 	// The nodes that it has lately found to speak another version of the protocol.
-	Mismatches    []*Mismatch `protobuf:"bytes,30,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mismatches []*Mismatch `protobuf:"bytes,30,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	// A store runs on an empty folder that may be a wrong one, and waits for the operator's word.
+	UnconfirmedFolder bool `protobuf:"varint,70,opt,name=unconfirmed_folder,json=unconfirmedFolder,proto3" json:"unconfirmed_folder,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -185,6 +187,13 @@ func (x *Report) GetMismatches() []*Mismatch {
 		return x.Mismatches
 	}
 	return nil
+}
+
+func (x *Report) GetUnconfirmedFolder() bool {
+	if x != nil {
+		return x.UnconfirmedFolder
+	}
+	return false
 }
 
 // Mismatch is a node that the reporter cannot work with.
@@ -597,7 +606,7 @@ var File_internal_maintenance_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"*internal/maintenance/inspect/inspect.proto\x12\x0equarry.inspect\x1a%internal/base/timeline/timeline.proto\"\x0f\n" +
-	"\rReportRequest\"\xb8\x03\n" +
+	"\rReportRequest\"\xe7\x03\n" +
 	"\x06Report\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -614,7 +623,8 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\x11overloaded_shards\x182 \x03(\rR\x10overloadedShards\x128\n" +
 	"\n" +
 	"mismatches\x18\x1e \x03(\v2\x18.quarry.inspect.MismatchR\n" +
-	"mismatches\"8\n" +
+	"mismatches\x12-\n" +
+	"\x12unconfirmed_folder\x18F \x01(\bR\x11unconfirmedFolder\"8\n" +
 	"\bMismatch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\"|\n" +

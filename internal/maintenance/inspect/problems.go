@@ -57,6 +57,10 @@ func (o observation) problems() []Problem {
 			problems = append(problems, badDisk(node.Name+"'s disk cannot be used: it is read-only, gone, or fails its calls."))
 		case node.Disk == roster.Disk_DISK_STALLED:
 			problems = append(problems, badDisk(node.Name+"'s disk has stopped answering."))
+		case report.UnconfirmedFolder:
+			problems = append(problems, Problem{node.Name + " started on an empty folder, and its disk may not be mounted.",
+				"It serves, but no repack or drain leaves data to such stores alone, so both may wait.",
+				`If its disk is not mounted, stop it, mount the disk, move the *.slab and *.padded files from the wrong folder into the right one, and start it. If the folder is the right one, delete "slabs/WITNESS.emptied" in it.`})
 		case node.Disk == roster.Disk_DISK_FULL:
 			problems = append(problems, Problem{node.Name + " is full.",
 				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", "Delete files, or add stores."})

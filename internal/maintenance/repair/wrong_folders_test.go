@@ -15,7 +15,6 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -146,10 +145,13 @@ func TestNoOldFileComesToRestOnWrongFolders(t *testing.T) {
 }
 
 func TestOldFilesOutliveAnHourWithoutTheStoresDisks(t *testing.T) {
-	knownbug.Open(t, "unmounted-store-disks-lose-old-data")
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
 	playWithMounts(t, rig.Shape{Stores: 6, Lasts: 2 * time.Hour}, func(m mounts) {
 		m.unmountUpTo(3)
 		m.Sleep(61 * time.Minute)
+		m.Check(len(askedAboutFolders(m.Cluster)) == 3, "the status asks about the folders of %v", askedAboutFolders(m.Cluster))
 		m.goCold()
 		m.repack("store-6")
 		m.Sleep(2 * time.Minute)

@@ -630,7 +630,7 @@ type Node struct {
 	RevivedAt int64  `protobuf:"varint,21,opt,name=revived_at,json=revivedAt,proto3" json:"revived_at,omitempty"`
 	// Only an old copy of the authority needs this, to learn where the node serves.
 	HttpListen string `protobuf:"bytes,22,opt,name=http_listen,json=httpListen,proto3" json:"http_listen,omitempty"`
-	// A store that has run before, and started on an empty folder within the last hour. Its real disk may yet come back.
+	// A store that has run before, and does not yet trust the empty folder that it started on. Its real disk may yet come back.
 	Emptied bool `protobuf:"varint,60,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	// How long a slab may get on a store with a small disk. Zero for any other.
 	SlabLimitBytes int64 `protobuf:"varint,50,opt,name=slab_limit_bytes,json=slabLimitBytes,proto3" json:"slab_limit_bytes,omitempty"`
