@@ -68,6 +68,8 @@ type groupClient struct {
 	leader atomic.Uint64
 	// missedAt is when the first attempt since the last answer failed, or zero.
 	missedAt atomic.Int64
+	// lastMissedAt is when the latest attempt failed.
+	lastMissedAt atomic.Int64
 	// foundAt is when the group last answered after such a failure.
 	foundAt atomic.Int64
 	// refusedAt is when a request was last turned away for overload, or zero.
@@ -191,7 +193,11 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		case response.Leader != 0 && c.address(response.Leader) == "":
 			c.borrowRoster(ctx, c.address(node)) // Whoever names a leader knows where it is.
 		}
-		c.groups[group].missedAt.CompareAndSwap(0, int64(c.rt.Elapsed()))
+		// A caller that has left says nothing about a shard. Heartbeats give up sooner than an
+		// attempt does, and must still count against the root group; the next one clears that.
+		if ctx.Err() == nil || group == roster.RootGroup {
+			c.groups[group].noteMiss(c.rt.Elapsed())
+		}
 		if c.IsDown(group) {
 			backoff.Longest = outagePause
 		}
@@ -201,6 +207,11 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		backoff.Sleep(ctx, c.rt)
 	}
 	return nil, repeated, unavailable(group)
+}
+
+func (g *groupClient) noteMiss(now time.Duration) {
+	g.lastMissedAt.Store(int64(now))
+	g.missedAt.CompareAndSwap(0, int64(now))
 }
 
 // found notes that a node has answered as a group's leader.
@@ -245,7 +256,20 @@ func (c *Client) missedFor(group uint32) time.Duration {
 	return 0
 }
 
-// IsDown reports whether a shard has not answered this process for longer than any election takes.
-func (c *Client) IsDown(shard uint32) bool { return c.missedFor(shard) > longOutage }
+// IsDown reports whether this process's attempts at a shard have gone on failing for longer than
+// any election takes. A failure after which nobody has asked again does not show that.
+func (c *Client) IsDown(shard uint32) bool {
+	g := &c.groups[shard]
+	first := g.missedAt.Load()
+	return first != 0 && time.Duration(g.lastMissedAt.Load()-first) > longOutage
+}
+
+// CheckUp returns an ErrUnavailable for a shard that is down.
+func (c *Client) CheckUp(shard uint32) error {
+	if c.IsDown(shard) {
+		return unavailable(shard)
+	}
+	return nil
+}
 
 func unavailable(group uint32) error { return fmt.Errorf("%w for shard %d", ErrUnavailable, group) }
