@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
@@ -20,6 +22,8 @@ const (
 	// After this many stores have had no room for a batch, none will. A store does
 	// not call itself full while smaller batches still fit.
 	mostFullRefusals = 16
+	// The metadata is not to blame if a write's time runs out less than this after it has asked for a slab.
+	fairOpening = 2 * time.Second
 )
 
 // hedgedWrite is one write of a slab writer. It starts with an attempt to the current slab, and
@@ -71,7 +75,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		if ended != nil && errors.Is(w.failure, store.ErrFull) {
 			return nil, ErrNoSpace
 		} else if ended != nil {
-			return nil, fmt.Errorf("%w to a write: %w", ErrUnavailable, errors.Join(w.failure, ended))
+			return nil, fmt.Errorf("%w to a write%s: %w", ErrUnavailable, lostRacks(c.meta.Roster()), errors.Join(w.failure, ended))
 		}
 		w.dropFailed()
 		stores, err := w.pickStores(ctx)
@@ -87,17 +91,34 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		if stores == nil || !w.mayAdd(stores) {
 			continue
 		}
+		began := c.rt.Elapsed()
 		if to, err := w.open(ctx, stores); err == nil {
 			to.expectedBytes = w.lastBytes
 			if w.kind == catalog.SlabKind_SLAB_KIND_PACK {
 				to.anchors = slices.DeleteFunc(stores, func(name string) bool { return nodes.Node(name).GetEmptied() })
 			}
 			w.attempts = append(w.attempts, c.launch(ctx, to, w.payloads, w.pace, over))
-		} else {
+		} else if ctx.Err() == nil || c.rt.Elapsed()-began > fairOpening {
 			w.failure = err
 			w.backoff.Sleep(ctx, c.rt)
 		}
 	}
+}
+
+// lostRacks names the racks in which no store is up, for an error.
+func lostRacks(nodes *roster.Roster) string {
+	stores := nodes.WithRole(config.Store)
+	var lost []string
+	for _, n := range stores {
+		up := func(other *roster.Node) bool { return other.Rack == n.Rack && other.Serving() }
+		if n.Rack != "" && !slices.Contains(lost, n.Rack) && !slices.ContainsFunc(stores, up) {
+			lost = append(lost, n.Rack)
+		}
+	}
+	if lost == nil {
+		return ""
+	}
+	return fmt.Sprintf(" (no store is up in the racks %q)", lost)
 }
 
 func (w *hedgedWrite) takeFinished() *attempt {
