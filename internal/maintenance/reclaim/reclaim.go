@@ -82,8 +82,8 @@ type shardGC struct {
 	timers leaseTimers
 	// after pages through the slabs, so that those which are stuck starve no others.
 	after uint64
-	// afterDeadHold does the same for the holds that wait to be released.
-	afterDeadHold uint64
+	// These do the same for the holds that wait to be released, and for the transactions.
+	afterDeadHold, afterTransaction uint64
 	// sweepsBehind counts the passes in a row whose sweeps left work undone.
 	sweepsBehind int
 	// skips is how many more times the shard is passed over.
@@ -105,14 +105,15 @@ func (s *shardGC) look() *workList {
 	if !leading {
 		return nil
 	}
-	answer, leading := s.Local.Peek(s.shard, &catalog.Query{Kind: &catalog.Query_PendingGc{PendingGc: &catalog.Page{After: s.after, AfterHold: s.afterDeadHold}}})
+	page := &catalog.Page{After: s.after, AfterHold: s.afterDeadHold, AfterTransaction: s.afterTransaction}
+	answer, leading := s.Local.Peek(s.shard, &catalog.Query{Kind: &catalog.Query_PendingGc{PendingGc: page}})
 	if !leading {
 		return nil
 	}
 	if s.after = 0; answer.More {
 		s.after = answer.LastId
 	}
-	s.afterDeadHold = answer.PendingGc.LastHold
+	s.afterDeadHold, s.afterTransaction = answer.PendingGc.LastHold, answer.PendingGc.LastTransaction
 	a := &workList{PendingGC: answer.PendingGc, slabs: answer.Slabs, localWork: s.localWork(term, answer.PendingGc)}
 	if !a.Sweep {
 		s.sweepsBehind = 0
@@ -192,7 +193,8 @@ func (s *shardGC) deliver(ctx context.Context, messages []*catalog.OutboxMessage
 
 func (s *shardGC) finish(ctx context.Context, transactions []uint64) error {
 	errs := make([]error, len(transactions))
-	task.Each(s.Runtime, len(transactions), 16, func(i int) {
+	// All at once, or those that wait for a stopped shard would use up the time of the others.
+	task.Each(s.Runtime, len(transactions), len(transactions), func(i int) {
 		errs[i] = s.Meta.Unblock(ctx, &catalog.Blocker{Transaction: transactions[i]})
 	})
 	return errors.Join(errs...)

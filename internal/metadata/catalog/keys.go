@@ -11,7 +11,7 @@ type space byte
 const (
 	// The shard as a whole.
 	summarySpace space = 'A' //                        → Summary
-	outboxQueue  space = 'N' // message                → OutboxMessage
+	outboxQueue  space = 'N' // outboxID               → OutboxMessage
 	// nameTable.
 	bindingSpace       space = 'n' // name                   → Binding
 	previousShardQueue space = 'F' // time, name               previous shards to forget

@@ -1,9 +1,19 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
 
-// pendingGCPage bounds each kind of work in one answer.
-const pendingGCPage = 1024
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+const (
+	// pendingGCPage bounds each kind of work in one answer.
+	pendingGCPage = 1024
+	// outboxCountBits is what a shard's number leaves of an id.
+	outboxCountBits = 52
+
+	_ = uint64(entry.MaxShards<<outboxCountBits + (1<<outboxCountBits - 1)) // Asserts that both fit.
+)
 
 // pendingGC lists what reclamation could do now. It is advice: each command that
 // follows from it is checked again as it is applied.
@@ -26,18 +36,55 @@ func (v *View) pendingGC(page *Page) *Answer {
 	if len(dead) == pendingGCPage {
 		pendingGC.LastHold = number(dead[pendingGCPage-1], 0)
 	}
-	v.r.Scan(outboxQueue.key(), outboxQueue.end(), func(key, value []byte) bool {
-		pendingGC.OutboxMessages = append(pendingGC.OutboxMessages, decode[OutboxMessage](key, value))
-		return len(pendingGC.OutboxMessages) < pendingGCPage
-	})
-	v.r.Scan(transactionSpace.key(), transactionSpace.end(), func(key, value []byte) bool {
+	pendingGC.OutboxMessages = v.nextMessages()
+	pendingGC.StalledTransactions, pendingGC.LastTransaction = v.stalledTransactions(page.GetAfterTransaction())
+	a.PendingGc = pendingGC
+	return a
+}
+
+// outboxID numbers a message so that those for one shard lie together, in the order of their unique ids.
+func outboxID(shard uint32, unique uint64) uint64 {
+	return uint64(shard)<<outboxCountBits | unique/(entry.MaxShards+1)
+}
+
+// nextMessages gives each shard that has messages an equal share of a page, so that
+// those for a stopped shard hold up no others.
+func (v *View) nextMessages() (messages []*OutboxMessage) {
+	var starts []uint64
+	for shard := uint64(0); shard <= entry.MaxShards; shard++ {
+		next := firstKeys(v.r, outboxQueue.key(shard<<outboxCountBits), outboxQueue.end(), 1)
+		if len(next) == 0 {
+			break
+		}
+		starts = append(starts, number(next[0], 0))
+		shard = number(next[0], 0) >> outboxCountBits
+	}
+	for _, start := range starts {
+		left := max(pendingGCPage/len(starts), 1)
+		v.r.Scan(outboxQueue.key(start), outboxQueue.end(), func(key, value []byte) bool {
+			if number(key, 0)>>outboxCountBits != start>>outboxCountBits {
+				return false
+			}
+			messages, left = append(messages, decode[OutboxMessage](key, value)), left-1
+			return left > 0
+		})
+	}
+	return messages
+}
+
+// stalledTransactions looks at a page of transactions. It also returns the last of them, or zero if none is left.
+func (v *View) stalledTransactions(after uint64) (stalled []uint64, last uint64) {
+	seen := 0
+	v.r.Scan(transactionSpace.key(after+1), transactionSpace.end(), func(key, value []byte) bool {
 		t := decode[Transaction](key, value)
 		if !t.stalled(v.now) {
 			return false // The rest began later.
 		}
-		pendingGC.StalledTransactions = append(pendingGC.StalledTransactions, t.Id)
-		return len(pendingGC.StalledTransactions) < pendingGCPage
+		stalled = append(stalled, t.Id)
+		if seen++; seen == pendingGCPage {
+			last = t.Id
+		}
+		return last == 0
 	})
-	a.PendingGc = pendingGC
-	return a
+	return stalled, last
 }

@@ -705,9 +705,11 @@ type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// For pending_gc: the PendingGC.last_hold of the page before.
-	AfterHold     uint64 `protobuf:"varint,2,opt,name=after_hold,json=afterHold,proto3" json:"after_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterHold uint64 `protobuf:"varint,2,opt,name=after_hold,json=afterHold,proto3" json:"after_hold,omitempty"`
+	// And its last_transaction.
+	AfterTransaction uint64 `protobuf:"varint,80,opt,name=after_transaction,json=afterTransaction,proto3" json:"after_transaction,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
@@ -750,6 +752,13 @@ func (x *Page) GetAfter() uint64 {
 func (x *Page) GetAfterHold() uint64 {
 	if x != nil {
 		return x.AfterHold
+	}
+	return 0
+}
+
+func (x *Page) GetAfterTransaction() uint64 {
+	if x != nil {
+		return x.AfterTransaction
 	}
 	return 0
 }
@@ -1207,9 +1216,11 @@ type PendingGC struct {
 	// The revision of the shard's rule set.
 	RulesRevision uint64 `protobuf:"varint,7,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
 	// The last hold that was looked at for a release, or zero if none is left.
-	LastHold      uint64 `protobuf:"varint,10,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastHold uint64 `protobuf:"varint,10,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`
+	// The same for transactions.
+	LastTransaction uint64 `protobuf:"varint,80,opt,name=last_transaction,json=lastTransaction,proto3" json:"last_transaction,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PendingGC) Reset() {
@@ -1294,6 +1305,13 @@ func (x *PendingGC) GetRulesRevision() uint64 {
 func (x *PendingGC) GetLastHold() uint64 {
 	if x != nil {
 		return x.LastHold
+	}
+	return 0
+}
+
+func (x *PendingGC) GetLastTransaction() uint64 {
+	if x != nil {
+		return x.LastTransaction
 	}
 	return 0
 }
@@ -1422,11 +1440,12 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\aSlabsOn\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04bins\x18\x02 \x03(\bR\x04bins\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\";\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"h\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
-	"after_hold\x18\x02 \x01(\x04R\tafterHold\"5\n" +
+	"after_hold\x18\x02 \x01(\x04R\tafterHold\x12+\n" +
+	"\x11after_transaction\x18P \x01(\x04R\x10afterTransaction\"5\n" +
 	"\tResidents\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"3\n" +
@@ -1469,7 +1488,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x10inventory_digest\x18\x1e \x01(\v2\x1f.quarry.catalog.InventoryDigestR\x0finventoryDigest\"F\n" +
 	"\x06Listed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
-	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\xf1\x02\n" +
+	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\x9c\x03\n" +
 	"\tPendingGC\x12\x14\n" +
 	"\x05sweep\x18\x01 \x01(\bR\x05sweep\x12-\n" +
 	"\x06leases\x18\x02 \x03(\v2\x15.quarry.catalog.LeaseR\x06leases\x12)\n" +
@@ -1479,7 +1498,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\fawaited_code\x18\x06 \x01(\x0e2\x12.quarry.entry.CodeR\vawaitedCode\x12%\n" +
 	"\x0erules_revision\x18\a \x01(\x04R\rrulesRevision\x12\x1b\n" +
 	"\tlast_hold\x18\n" +
-	" \x01(\x04R\blastHold\"j\n" +
+	" \x01(\x04R\blastHold\x12)\n" +
+	"\x10last_transaction\x18P \x01(\x04R\x0flastTransaction\"j\n" +
 	"\x03Use\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x18\n" +
 	"\aextents\x18\x02 \x01(\x03R\aextents\x12\x14\n" +

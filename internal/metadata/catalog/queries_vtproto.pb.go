@@ -309,6 +309,7 @@ func (m *Page) CloneVT() *Page {
 	r := new(Page)
 	r.After = m.After
 	r.AfterHold = m.AfterHold
+	r.AfterTransaction = m.AfterTransaction
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -504,6 +505,7 @@ func (m *PendingGC) CloneVT() *PendingGC {
 	r.AwaitedCode = m.AwaitedCode
 	r.RulesRevision = m.RulesRevision
 	r.LastHold = m.LastHold
+	r.LastTransaction = m.LastTransaction
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*Lease, len(rhs))
 		for k, v := range rhs {
@@ -1144,6 +1146,9 @@ func (this *Page) EqualVT(that *Page) bool {
 	if this.AfterHold != that.AfterHold {
 		return false
 	}
+	if this.AfterTransaction != that.AfterTransaction {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1527,6 +1532,9 @@ func (this *PendingGC) EqualVT(that *PendingGC) bool {
 		return false
 	}
 	if this.LastHold != that.LastHold {
+		return false
+	}
+	if this.LastTransaction != that.LastTransaction {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2339,6 +2347,13 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterTransaction != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterTransaction))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.AfterHold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterHold))
 		i--
@@ -2898,6 +2913,13 @@ func (m *PendingGC) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastTransaction != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTransaction))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LastHold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHold))
 		i--
@@ -3413,6 +3435,9 @@ func (m *Page) SizeVT() (n int) {
 	if m.AfterHold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterHold))
 	}
+	if m.AfterTransaction != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterTransaction))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3666,6 +3691,9 @@ func (m *PendingGC) SizeVT() (n int) {
 	}
 	if m.LastHold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastHold))
+	}
+	if m.LastTransaction != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastTransaction))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5331,6 +5359,25 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterHold |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterTransaction", wireType)
+			}
+			m.AfterTransaction = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterTransaction |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7023,6 +7070,25 @@ func (m *PendingGC) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastHold |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTransaction", wireType)
+			}
+			m.LastTransaction = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTransaction |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8836,6 +8902,25 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterTransaction", wireType)
+			}
+			m.AfterTransaction = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterTransaction |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10533,6 +10618,25 @@ func (m *PendingGC) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastHold |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTransaction", wireType)
+			}
+			m.LastTransaction = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTransaction |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -216,6 +216,6 @@ func (s *Shard) notify(shard uint32, command *Command) {
 	if shard == 0 || int(shard) > s.Shards {
 		return // A writer has made up an id. Nobody could deliver this.
 	}
-	id := s.newID()
+	id := outboxID(shard, s.newID())
 	save(s.w, outboxQueue.key(id), &OutboxMessage{Id: id, Shard: shard, Command: command})
 }
