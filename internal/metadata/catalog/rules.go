@@ -44,7 +44,11 @@ func (t *ruleTable) adopt(rules *entry.RuleSet) {
 	if rules.GetRevision() <= t.current().GetRevision() {
 		return
 	}
-	t.queueChanged(rules, t.current())
+	before := t.current()
+	if rules.GetRevision() > before.GetRevision()+1 {
+		before = &entry.RuleSet{} // Other shards may have gone without any of these rules meanwhile.
+	}
+	t.queueChanged(rules, before)
 	t.queueChanged(t.current(), rules)
 	t.ruleSet = rules.CloneVT()
 	save(t.w, ruleSetSpace.key(), rules)
