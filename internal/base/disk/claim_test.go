@@ -14,13 +14,13 @@ import (
 
 func TestClaimRefusesWhatIsNotItsOwn(t *testing.T) {
 	for format, want := range map[string]error{
-		`{"version":6,"kind":"store","cluster":"c","node":"n"}`: nil,
-		`{"version":6,"kind":"meta","cluster":"c","node":"n"}`:  disk.ErrForeign,
-		`{"version":6,"kind":"store","cluster":"x","node":"n"}`: disk.ErrForeign,
-		`{"version":6,"kind":"store","cluster":"c","node":"x"}`: disk.ErrForeign,
+		`{"version":7,"kind":"store","cluster":"c","node":"n"}`: nil,
+		`{"version":7,"kind":"meta","cluster":"c","node":"n"}`:  disk.ErrForeign,
+		`{"version":7,"kind":"store","cluster":"x","node":"n"}`: disk.ErrForeign,
+		`{"version":7,"kind":"store","cluster":"c","node":"x"}`: disk.ErrForeign,
 		`{"version":5,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
 		`{"some":"thing"}`:             disk.ErrForeign,
-		`{"version":7,"novelty":true}`: disk.ErrNewerFormat,
+		`{"version":8,"novelty":true}`: disk.ErrNewerFormat,
 	} {
 		path := t.TempDir()
 		dir, err := disk.Open(path)
