@@ -527,3 +527,8 @@ one check more. The rest is unchanged.
 
 An independent review accepts this as stricter than before. Its workload, limits and last check are the same, and the wait fails the test if it runs out. With the charge
 for an unfinished head taken out, it fails over HTTP and HTTPS. With it, 100 runs under the race detector passed on a busy machine.
+
+## `TestRenamingOneOfTwoNamesLeavesNoBackDoor`
+
+Its last step demanded the bug `planted-link-leaks-deleted-file`: that deleting a file's last own name opens it to a guest link's bucket. It now demands 403 there.
+`TestOnlyARenameIntoABucketMovesAFileThere` checks that such a file is still whole, and how it does move.

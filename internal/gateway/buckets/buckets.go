@@ -108,6 +108,11 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	receipt := keyring.NewReceipt(ctx, s.rt, fmt.Sprintf("put %s %d", call.Bucket, expected), call.IdempotencyKey, rpc.Marshal(put))
 	command := &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt, Subject: call.subject()}
 	then, first, err := s.meta.ChangeRosterOnce(ctx, command)
+	for err == nil && first == nil && expected != roster.Expected_EXPECTED_PRESENT && then.LeftoversOf(call.Bucket) != nil {
+		if err = s.discardLeftovers(ctx, then.LeftoversOf(call.Bucket)); err == nil {
+			then, first, err = s.meta.ChangeRosterOnce(ctx, command)
+		}
+	}
 	switch {
 	case err != nil, first != nil && rules == nil:
 		return err

@@ -152,3 +152,36 @@ func TestOnlyASuccessUsesUpTheKeyOfACallAndNotForEver(t *testing.T) {
 		c.Must(c.Buckets.SetRules(ctx, keyed, nil))
 	})
 }
+
+// The deletion is interrupted after each of its exchanges in turn. Its uploads go with the bucket, or stay with it.
+func TestUnfinishedUploadsShareTheFateOfTheirBucket(t *testing.T) {
+	for stopAt, stopped := 1, true; stopped; stopAt++ {
+		rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+			c.Must(putLogs(c))
+			upload, err := c.Files.BeginUpload(t.Context(), "logs/big", "", &entry.Attributes{}, entry.Tier_TIER_HOT)
+			c.Must(err)
+			ctx, stop := c.Runtime.WithTimeout(t.Context(), time.Hour)
+			defer stop()
+			exchanges := 0
+			stopped, c.Overhear = false, func(from string, request, _ rpc.Message) {
+				if from == "gateway-1" && asksRoot(request) {
+					if exchanges++; exchanges == stopAt {
+						stopped = true
+						stop()
+					}
+				}
+			}
+			_ = c.Buckets.Delete(ctx, logs)
+			c.Overhear = nil
+			c.Sleep(time.Minute)
+
+			want := files.ErrNoSuchUpload
+			if c.Buckets.Find(t.Context(), "logs") == nil {
+				want = nil
+			}
+			c.Must(putLogs(c))
+			_, err = c.Files.FindUpload(t.Context(), "logs/big", upload, 0, 1)
+			c.Check(errors.Is(err, want), "after exchange %d the upload gives %v, not %v", stopAt, err, want)
+		})
+	}
+}

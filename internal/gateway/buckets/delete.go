@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -24,6 +23,9 @@ import (
 //
 // A writer that meets the intent cancels it (files/names.go). So writers win, and a deletion
 // that breaks off at any step leaves nothing in their way.
+//
+// Unfinished uploads are discarded after the commit. Until that is done the roster lists them as
+// leftovers, and whoever wants to use the name again must do it first.
 
 // Delete removes a bucket that has no file, with its rules and its unfinished uploads.
 func (s *Service) Delete(ctx context.Context, call Call) error {
@@ -37,7 +39,7 @@ func (s *Service) Delete(ctx context.Context, call Call) error {
 	defer permit.Release()
 	command := &roster.Command{Receipt: keyring.NewReceipt(ctx, s.rt, "delete "+call.Bucket, call.IdempotencyKey, nil), Subject: call.subject()}
 	command.Receipt.Note = binary.LittleEndian.AppendUint64(nil, s.rt.Random()) // Tells this attempt from others.
-	intent, uploads, obstacle := s.prepareDelete(ctx, call.Bucket)
+	intent, obstacle := s.prepareDelete(ctx, call.Bucket)
 	switch {
 	case obstacle == nil:
 		command.Kind = &roster.Command_DeleteBucket{DeleteBucket: intent}
@@ -53,40 +55,57 @@ func (s *Service) Delete(ctx context.Context, call Call) error {
 		return noSuchBucket(call.Bucket)
 	case first == nil:
 		return cmp.Or(obstacle, ErrNotEmpty)
-	case first.EqualVT(command.Receipt): // Otherwise the uploads may be those of a new bucket.
-		task.Each(s.rt, len(uploads), 64, func(i int) {
-			_ = s.files.DiscardUpload(ctx, call.Bucket+"/"+uploads[i].Key, uploads[i].Upload) // One that this misses expires.
-		})
+	}
+	if deletion := then.LeftoversOf(call.Bucket); deletion != nil {
+		_ = s.discardLeftovers(ctx, deletion) // The bucket is gone all the same. What this misses expires.
 	}
 	return s.announceRules(ctx, then)
 }
 
-// prepareDelete is the first phase. It returns the intent, and the bucket's unfinished uploads.
-func (s *Service) prepareDelete(ctx context.Context, bucket string) (*roster.DeleteIntent, []files.Listed, error) {
+// discardLeftovers ends the unfinished uploads of a deleted bucket, and so frees its name.
+func (s *Service) discardLeftovers(ctx context.Context, deletion *roster.DeleteIntent) error {
+	uploads, _, err := s.files.UploadsIn(ctx, deletion.Bucket) // With more than these it would not have been deleted.
+	if err != nil {
+		return err
+	}
+	// If someone else has freed the name, the uploads may be those of a new bucket.
+	current, err := s.meta.RefreshRosterFor(ctx, keyring.From(ctx).FlowKey())
+	if err != nil || !deletion.EqualVT(current.LeftoversOf(deletion.Bucket)) {
+		return err
+	}
+	if err := s.files.DiscardUploads(ctx, deletion.Bucket, uploads); err != nil {
+		return err
+	}
+	_, err = s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_ForgetLeftovers{ForgetLeftovers: deletion}})
+	return err
+}
+
+// prepareDelete is the first phase. It returns the intent.
+func (s *Service) prepareDelete(ctx context.Context, bucket string) (*roster.DeleteIntent, error) {
 	if err := cmp.Or(s.Find(ctx, bucket), s.checkEmpty(ctx, bucket)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	current, err := s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_BeginDeleteBucket{BeginDeleteBucket: bucket}})
 	intent := current.DeleteIntentOf(bucket)
 	switch {
 	case err != nil:
-		return nil, nil, err
+		return nil, err
 	case !current.HasBucket(bucket):
-		return nil, nil, noSuchBucket(bucket)
+		return nil, noSuchBucket(bucket)
 	case intent == nil:
-		return nil, nil, ErrNotEmpty
+		return nil, ErrNotEmpty
 	}
 	if err := s.meta.DoEverywhere(ctx, &catalog.Command{Kind: &catalog.Command_RequireRoster{RequireRoster: intent.Version}}); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := s.checkEmpty(ctx, bucket); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	uploads, more, err := s.files.BrowseUploads(ctx, files.Listing{Bucket: bucket, Limit: files.MaxListed}, "")
+	uploads, more, err := s.files.UploadsIn(ctx, bucket)
 	if more {
 		err = fmt.Errorf("%w: it has more than %d unfinished uploads", ErrNotEmpty, files.MaxListed)
 	}
-	return intent, uploads, err
+	return &roster.DeleteIntent{Bucket: bucket, Version: intent.Version, HasUploads: len(uploads) > 0}, err
 }
 
 func (s *Service) checkEmpty(ctx context.Context, bucket string) error {

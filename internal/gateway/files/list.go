@@ -71,7 +71,8 @@ func (ls *lister) list(ctx context.Context, l Listing, root, after string) (list
 	}
 	defer permit.Release()
 	limit, query := min(l.Limit, MaxListed), &catalog.List{Prefix: root + l.Prefix, Delimiter: l.Delimiter}
-	ctx = keyring.Without(ctx) // A link to a file of another bucket is listed like any name.
+	confined := keyring.From(ctx).Scoped()
+	ctx = keyring.Without(ctx) // A link to a file of another bucket is listed too.
 	// Each round that finds dead candidates asks for more extra ones, so that a long run of them costs few rounds.
 	for cursor, extra := query.Past(after), 0; len(listed) <= limit; extra = min(2*extra+8, catalog.MaxListPage) {
 		wanted := limit + 1 - len(listed) + extra
@@ -83,6 +84,9 @@ func (ls *lister) list(ctx context.Context, l Listing, root, after string) (list
 			return nil, false, err
 		}
 		for _, c := range candidates {
+			if confined {
+				c.info = c.info.Confined()
+			}
 			if cursor = c.end; c.live {
 				listed = append(listed, c.describe(root))
 			}

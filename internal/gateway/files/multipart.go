@@ -54,10 +54,19 @@ func (s *Service) AbortUpload(ctx context.Context, request Request, id string) e
 	return err
 }
 
-// DiscardUpload is AbortUpload for an upload whose bucket has been deleted.
-func (s *Service) DiscardUpload(ctx context.Context, name, id string) error {
-	_, err := s.change(ctx, &Request{Verb: catalog.Verb_VERB_DELETE, Name: entry.UploadName(name, id)})
-	return err
+// DiscardUploads ends uploads whose bucket has been deleted, unless they have ended.
+func (s *Service) DiscardUploads(ctx context.Context, bucket string, uploads []Listed) error {
+	return s.lister.eachUntilError(len(uploads), func(i int) error {
+		name := entry.UploadName(bucket+"/"+uploads[i].Key, uploads[i].Upload)
+		_, err := s.change(ctx, &Request{Verb: catalog.Verb_VERB_DELETE, Name: name, MayBeMissing: true})
+		return err
+	})
+}
+
+// UploadsIn returns up to MaxListed uploads of a bucket, which need not exist any more, and whether there are more.
+func (s *Service) UploadsIn(ctx context.Context, bucket string) (listed []Listed, more bool, err error) {
+	root := entry.UploadMark + bucket + "/"
+	return s.lister.list(ctx, Listing{Bucket: bucket, Limit: MaxListed}, root, root)
 }
 
 // CompleteUpload puts the chosen parts under the request's name as one new file, in one

@@ -48,6 +48,9 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 			}
 		}
 	}
+	if w.request.sender.Scoped() {
+		replaced = replaced.Confined()
+	}
 	decide.Unmet = !w.request.DestinationConditions.Met(replaced)
 	times := w.term.Times(entry.ShardOf(t.Id))
 	decide.Deadline, decide.BeganAt, decide.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt

@@ -41,8 +41,49 @@ func TestRenamingOneOfTwoNamesLeavesNoBackDoor(t *testing.T) {
 	both.must("POST /v1/files/{A}/file?rename={B}/door", "")
 	later.do("GET /v1/files/{B}/door", "").WantError(t, 403, "forbidden")
 
-	both.do("DELETE /v1/files/{A}/second", "").Want(t, 204) // With its last other name gone, the file has moved.
-	later.wantContent("{B}/door", "secret")
+	both.do("DELETE /v1/files/{A}/second", "").Want(t, 204)
+	later.do("GET /v1/files/{B}/door", "").WantError(t, 403, "forbidden")
+}
+
+func TestOnlyARenameIntoABucketMovesAFileThere(t *testing.T) {
+	s := newSite(t)
+	reader := s.newKey("read", "{A}", "{B}")
+	s.admin().must("PUT /v1/files/{A}/file", "secret")
+	s.admin().must("POST /v1/files/{A}/file?link={B}/guest", "")
+	s.admin().do("DELETE /v1/files/{A}/file", "").Want(t, 204)
+	s.admin().must("POST /v1/files/{B}/guest?rename={B}/rotated", "")
+	s.admin().must("POST /v1/files/{B}/rotated?link={B}/linked", "")
+	for _, name := range []string{"{B}/rotated", "{B}/linked"} {
+		reader.do("GET /v1/files/"+name, "").WantError(t, 403, "forbidden")
+		s.admin().wantContent(name, "secret")
+	}
+
+	s.admin().must("POST /v1/files/{B}/rotated?rename={A}/back", "")
+	reader.wantContent("{A}/back", "secret")
+	reader.do("GET /v1/files/{B}/linked", "").WantError(t, 403, "forbidden")
+}
+
+func TestAGuestLinkTellsNothingOfItsFile(t *testing.T) {
+	const names = 12 // Some lie in the file's shard, and some do not.
+	s := newSite(t)
+	neighbour := s.newKey("write", "{B}")
+	s.admin().must("PUT /v1/files/{A}/file", "secret")
+	for i := range names {
+		s.admin().must(fmt.Sprint("POST /v1/files/{A}/file?link={B}/", i), "")
+	}
+	before := neighbour.must("GET /v1/files/{B}/?list", "")
+	etag := s.admin().must("POST /v1/files/{A}/file?append", "s").Header.Get("ETag")
+	if after := neighbour.must("GET /v1/files/{B}/?list", ""); string(after.Body) != string(before.Body) {
+		t.Fatalf("an append changed the listing from %s to %s", before.Body, after.Body)
+	}
+
+	refused := neighbour.do("DELETE /v1/files/{B}/0", "", "If-Match: "+etag)
+	refused.Want(t, 412)
+	deleted := neighbour.do("DELETE /v1/files/{B}/0", "")
+	deleted.Want(t, 204)
+	if told := fmt.Sprint(refused.Header, refused, deleted.Header); strings.Contains(told, strings.Trim(etag, `"`)) {
+		t.Fatalf("the key was told the file's ETag %s: %s", etag, told)
+	}
 }
 
 func TestLinksToOtherBucketsAreListed(t *testing.T) {

@@ -38,10 +38,10 @@ func (s *Shard) change(c *Change) *Result {
 		s.addTombstone(c.Target.Name, c.BeganAt)
 		return s.receipts.issue(c, nil)
 	}
-	if refusal := s.check(c, e); refusal != Outcome_OUTCOME_DONE {
+	if refusal := s.check(c, e, link); refusal != Outcome_OUTCOME_DONE {
 		refused := s.receipts.issueRefusal(c, refusal)
 		if refusal == Outcome_OUTCOME_CONDITION_FAILED {
-			refused.Info = describe(e)
+			refused.Info = c.describe(e, link)
 		}
 		return refused
 	}
@@ -62,7 +62,7 @@ func (s *Shard) change(c *Change) *Result {
 	s.noteChange(e, c)
 	offset := s.alter(e, c)
 	s.entries.put(e.Id, e)
-	info := describeAs(e, link)
+	info := c.describe(e, link)
 	info.Offset = offset
 	if c.Verb == Verb_VERB_DELETE {
 		s.retire(e, link)
@@ -72,6 +72,14 @@ func (s *Shard) change(c *Change) *Result {
 		return done.about(e)
 	}
 	return done
+}
+
+// describe returns what the change's sender may know of a file.
+func (c *Change) describe(e *entry.Entry, link *entry.Link) *Info {
+	if c.Confined {
+		return describeAs(e, link).Confined()
+	}
+	return describeAs(e, link)
 }
 
 // editsLayout is true of the changes that alter a file's content and may keep some of it.
@@ -131,7 +139,7 @@ func (c *Change) wellFormed() bool {
 }
 
 // check says why a change cannot be made, or returns DONE. The entry is nil if there is no such file.
-func (s *Shard) check(c *Change, e *entry.Entry) Outcome {
+func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 	now := s.summary.Now
 	startsAnew := c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && e == nil
 	start := c.Offset
@@ -145,7 +153,7 @@ func (s *Shard) check(c *Change, e *entry.Entry) Outcome {
 		return Outcome_OUTCOME_STALE_ROSTER
 	case startsAnew && c.Target.Rules > s.rules.current().GetRevision():
 		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
-	case c.Conditions != nil && !c.Conditions.Met(describe(e)):
+	case c.Conditions != nil && !c.Conditions.Met(c.describe(e, link)):
 		return Outcome_OUTCOME_CONDITION_FAILED
 	case c.Decoded && e.GetAttributes().IsEncoded():
 		return Outcome_OUTCOME_ENCODED_FILE

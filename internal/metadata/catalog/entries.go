@@ -65,9 +65,6 @@ func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 		s.addTombstone(link.Name, e.WriteBeganAt) // Requests come here until the name's shard has been told.
 	}
 	s.notify(home, &Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation, WriteBeganAt: e.WriteBeganAt}}})
-	if len(e.Links) == 1 {
-		e.Links[0].Guest = false // The file has moved.
-	}
 	if len(e.Links) > 0 {
 		s.entries.put(e.Id, e)
 		return

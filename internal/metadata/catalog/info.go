@@ -23,8 +23,19 @@ func describe(e *entry.Entry) *Info {
 // describeAs describes a file under one of its names.
 func describeAs(e *entry.Entry, link *entry.Link) *Info {
 	info := describe(e)
-	info.NamedAt = link.GetNamedAt()
+	if info != nil {
+		info.NamedAt, info.Guest = link.GetNamedAt(), link.GetGuest()
+	}
 	return info
+}
+
+// Confined returns what a key may know that has a right to the name's bucket only. Of a guest link that is
+// when it was made, and nothing of its file: a size follows a log's growth, and an MD5 lets the key test guesses.
+func (i *Info) Confined() *Info {
+	if !i.GetGuest() {
+		return i
+	}
+	return &Info{ContentVersion: uint64(i.NamedAt), ModifiedAt: i.NamedAt, NamedAt: i.NamedAt, Guest: true}
 }
 
 // ChangedAt is when the name's content last changed, by a write or because the name got this file.

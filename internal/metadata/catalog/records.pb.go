@@ -582,7 +582,9 @@ type Info struct {
 	// Only in the answer to a FileQuery; in a listing or for a completed upload, only its sums.
 	Attributes *entry.Attributes `protobuf:"bytes,12,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// When a link or a rename gave the file the name that was asked for, or zero.
-	NamedAt       int64 `protobuf:"varint,13,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
+	NamedAt int64 `protobuf:"varint,13,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
+	// That name is a guest link.
+	Guest         bool `protobuf:"varint,14,opt,name=guest,proto3" json:"guest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +708,13 @@ func (x *Info) GetNamedAt() int64 {
 		return x.NamedAt
 	}
 	return 0
+}
+
+func (x *Info) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
 }
 
 // Ending is the state of a file when one of its links ended.
@@ -2277,7 +2286,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\apointer\x18\x01 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1b\n" +
 	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x12F\n" +
 	"\x0fprevious_shards\x18\x03 \x03(\v2\x1d.quarry.catalog.PreviousShardR\x0epreviousShards\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x9b\x03\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xb1\x03\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -2296,7 +2305,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\f \x01(\v2\x18.quarry.entry.AttributesR\n" +
 	"attributes\x12\x19\n" +
-	"\bnamed_at\x18\r \x01(\x03R\anamedAt\"}\n" +
+	"\bnamed_at\x18\r \x01(\x03R\anamedAt\x12\x14\n" +
+	"\x05guest\x18\x0e \x01(\bR\x05guest\"}\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +

@@ -89,7 +89,7 @@ func (s *Shard) freeze(c *Freeze) *Result {
 	link := e.Link(c.Pointer.Generation)
 	link.FrozenBy = c.Transaction
 	s.entries.put(e.Id, e)
-	return &Result{Info: describe(e), Lifespan: &Lifespan{
+	return &Result{Info: describeAs(e, link), Lifespan: &Lifespan{
 		Expiry: e.Expiry.CloneVT(), CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt, NamedAt: link.NamedAt,
 		Linked: len(e.Links) > 1, Guest: link.Guest,
 	}}
@@ -170,9 +170,12 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 			s.noteEnding(replaced.Origin, &Ending{Successor: link.Origin})
 		}
 	}
-	if own := e.Bucket(); own == "" || own == entry.BucketOf(link.Name) {
+	// A file changes its bucket only by a rename that takes it there, which needs a right to both.
+	bucket := entry.BucketOf(link.Name)
+	moves := !t.KeepsSource && e.Bucket() == "" && (!source.Guest || entry.BucketOf(source.Name) != bucket)
+	if moves || e.Bucket() == bucket {
 		for _, l := range e.Links {
-			l.Guest = entry.BucketOf(l.Name) != entry.BucketOf(link.Name)
+			l.Guest = entry.BucketOf(l.Name) != bucket
 		}
 	}
 	info := describeAs(e, link)

@@ -74,6 +74,8 @@ func (r *Roster) change(command *Command) bool {
 		return r.cancelDelete(c.CancelDeleteBucket)
 	case *Command_DeleteBucket:
 		return r.deleteBucket(c.DeleteBucket)
+	case *Command_ForgetLeftovers:
+		return r.forgetLeftovers(c.ForgetLeftovers)
 	case *Command_AddKey:
 		return r.addKey(c.AddKey)
 	case *Command_SetClusterKey:

@@ -27,12 +27,29 @@ func (r *Roster) cancelDelete(bucket string) bool {
 }
 
 func (r *Roster) deleteBucket(deleteIntent *DeleteIntent) bool {
-	if deleteIntent == nil || !deleteIntent.EqualVT(r.DeleteIntentOf(deleteIntent.Bucket)) {
+	if standing := r.DeleteIntentOf(deleteIntent.GetBucket()); standing == nil || standing.Version != deleteIntent.Version {
 		return false
+	}
+	if deleteIntent.HasUploads {
+		r.Leftovers = append(slices.Clone(r.Leftovers), deleteIntent)
 	}
 	r.Buckets = slices.DeleteFunc(slices.Clone(r.Buckets), func(name string) bool { return name == deleteIntent.Bucket })
 	if len(r.RuleSet.In(deleteIntent.Bucket)) > 0 {
 		r.RuleSet = r.RuleSet.With(deleteIntent.Bucket, nil)
 	}
 	return r.cancelDelete(deleteIntent.Bucket)
+}
+
+// LeftoversOf returns the deletion whose unfinished uploads keep a name from being used again, or nil.
+func (r *Roster) LeftoversOf(bucket string) *DeleteIntent {
+	if i := slices.IndexFunc(r.Leftovers, func(d *DeleteIntent) bool { return d.Bucket == bucket }); i >= 0 {
+		return r.Leftovers[i]
+	}
+	return nil
+}
+
+func (r *Roster) forgetLeftovers(deletion *DeleteIntent) bool {
+	before := len(r.Leftovers)
+	r.Leftovers = slices.DeleteFunc(slices.Clone(r.Leftovers), deletion.EqualVT)
+	return len(r.Leftovers) < before
 }

@@ -32,7 +32,7 @@ func (r *Roster) putBucket(c *PutBucket) bool {
 	i, known := slices.BinarySearch(r.Buckets, c.GetBucket())
 	switch {
 	case !r.RulesMatch(c.GetBucket(), c.GetMatch()), known && c.Expected == Expected_EXPECTED_ABSENT,
-		!known && (c.Expected == Expected_EXPECTED_PRESENT || len(r.Buckets) >= MaxBuckets):
+		!known && (c.Expected == Expected_EXPECTED_PRESENT || len(r.Buckets) >= MaxBuckets || r.LeftoversOf(c.Bucket) != nil):
 		return false
 	case !known:
 		r.Buckets = slices.Insert(slices.Clone(r.Buckets), i, c.Bucket)

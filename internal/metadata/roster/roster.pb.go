@@ -219,8 +219,10 @@ type Roster struct {
 	Rotations   uint64        `protobuf:"varint,21,opt,name=rotations,proto3" json:"rotations,omitempty"`
 	// Sorted. Stores that have been down for so long that a group may start without them.
 	ExcusedWitnesses []string `protobuf:"bytes,40,rep,name=excused_witnesses,json=excusedWitnesses,proto3" json:"excused_witnesses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Buckets that are gone, but may have left unfinished uploads. Their names are not used again until those have ended.
+	Leftovers     []*DeleteIntent `protobuf:"bytes,50,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -358,11 +360,20 @@ func (x *Roster) GetExcusedWitnesses() []string {
 	return nil
 }
 
+func (x *Roster) GetLeftovers() []*DeleteIntent {
+	if x != nil {
+		return x.Leftovers
+	}
+	return nil
+}
+
 // DeleteIntent is the intent to delete a bucket, and the roster's version that first had it.
 type DeleteIntent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Bucket  string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Set once the shards have shown that the bucket has unfinished uploads.
+	HasUploads    bool `protobuf:"varint,3,opt,name=has_uploads,json=hasUploads,proto3" json:"has_uploads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +420,13 @@ func (x *DeleteIntent) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *DeleteIntent) GetHasUploads() bool {
+	if x != nil {
+		return x.HasUploads
+	}
+	return false
 }
 
 type Group struct {
@@ -1031,6 +1049,7 @@ type Command struct {
 	//	*Command_BeginDeleteBucket
 	//	*Command_CancelDeleteBucket
 	//	*Command_DeleteBucket
+	//	*Command_ForgetLeftovers
 	//	*Command_Drain
 	//	*Command_Undrain
 	//	*Command_Remove
@@ -1133,6 +1152,15 @@ func (x *Command) GetDeleteBucket() *DeleteIntent {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_DeleteBucket); ok {
 			return x.DeleteBucket
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetForgetLeftovers() *DeleteIntent {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ForgetLeftovers); ok {
+			return x.ForgetLeftovers
 		}
 	}
 	return nil
@@ -1307,6 +1335,11 @@ type Command_DeleteBucket struct {
 	DeleteBucket *DeleteIntent `protobuf:"bytes,5,opt,name=delete_bucket,json=deleteBucket,proto3,oneof"`
 }
 
+type Command_ForgetLeftovers struct {
+	// The uploads that this deletion left have ended.
+	ForgetLeftovers *DeleteIntent `protobuf:"bytes,50,opt,name=forget_leftovers,json=forgetLeftovers,proto3,oneof"`
+}
+
 type Command_Drain struct {
 	// The operator's. The first two name a node.
 	Drain string `protobuf:"bytes,6,opt,name=drain,proto3,oneof"`
@@ -1368,6 +1401,8 @@ func (*Command_BeginDeleteBucket) isCommand_Kind() {}
 func (*Command_CancelDeleteBucket) isCommand_Kind() {}
 
 func (*Command_DeleteBucket) isCommand_Kind() {}
+
+func (*Command_ForgetLeftovers) isCommand_Kind() {}
 
 func (*Command_Drain) isCommand_Kind() {}
 
@@ -1859,7 +1894,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\x8d\x05\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xc8\x05\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -1876,10 +1911,13 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\brule_set\x18\f \x01(\v2\x15.quarry.entry.RuleSetR\aruleSet\x12<\n" +
 	"\fcluster_keys\x18\x14 \x03(\v2\x19.quarry.roster.ClusterKeyR\vclusterKeys\x12\x1c\n" +
 	"\trotations\x18\x15 \x01(\x04R\trotations\x12+\n" +
-	"\x11excused_witnesses\x18( \x03(\tR\x10excusedWitnesses\"@\n" +
+	"\x11excused_witnesses\x18( \x03(\tR\x10excusedWitnesses\x129\n" +
+	"\tleftovers\x182 \x03(\v2\x1b.quarry.roster.DeleteIntentR\tleftovers\"a\n" +
 	"\fDeleteIntent\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8f\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vhas_uploads\x18\x03 \x01(\bR\n" +
+	"hasUploads\"\x8f\x01\n" +
 	"\x05Group\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\x04R\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\x04R\ajoining\x12\x18\n" +
@@ -1934,14 +1972,15 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\achanges\x18( \x01(\x04R\achanges\"Z\n" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
-	"\trotations\x18\x02 \x01(\x04R\trotations\"\x86\b\n" +
+	"\trotations\x18\x02 \x01(\x04R\trotations\"\xd0\b\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
 	"put_bucket\x18\x1e \x01(\v2\x18.quarry.roster.PutBucketH\x00R\tputBucket\x120\n" +
 	"\x13begin_delete_bucket\x18\x03 \x01(\tH\x00R\x11beginDeleteBucket\x122\n" +
 	"\x14cancel_delete_bucket\x18\x04 \x01(\tH\x00R\x12cancelDeleteBucket\x12B\n" +
-	"\rdelete_bucket\x18\x05 \x01(\v2\x1b.quarry.roster.DeleteIntentH\x00R\fdeleteBucket\x12\x16\n" +
+	"\rdelete_bucket\x18\x05 \x01(\v2\x1b.quarry.roster.DeleteIntentH\x00R\fdeleteBucket\x12H\n" +
+	"\x10forget_leftovers\x182 \x01(\v2\x1b.quarry.roster.DeleteIntentH\x00R\x0fforgetLeftovers\x12\x16\n" +
 	"\x05drain\x18\x06 \x01(\tH\x00R\x05drain\x12\x1a\n" +
 	"\aundrain\x18\a \x01(\tH\x00R\aundrain\x12/\n" +
 	"\x06remove\x18\b \x01(\v2\x15.quarry.roster.RemoveH\x00R\x06remove\x12\x1c\n" +
@@ -2064,33 +2103,35 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	4,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
 	22, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
 	11, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
-	7,  // 8: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
-	0,  // 9: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
-	1,  // 10: quarry.roster.Key.right:type_name -> quarry.roster.Right
-	9,  // 11: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
-	11, // 12: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
-	8,  // 13: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	17, // 14: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
-	4,  // 15: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
-	18, // 16: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	19, // 17: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
-	6,  // 18: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	21, // 19: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
-	10, // 20: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	12, // 21: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
-	15, // 22: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
-	14, // 23: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
-	16, // 24: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	3,  // 25: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
-	3,  // 26: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
-	2,  // 27: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	22, // 28: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	20, // 29: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	4,  // 8: quarry.roster.Roster.leftovers:type_name -> quarry.roster.DeleteIntent
+	7,  // 9: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
+	0,  // 10: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
+	1,  // 11: quarry.roster.Key.right:type_name -> quarry.roster.Right
+	9,  // 12: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	11, // 13: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
+	8,  // 14: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	17, // 15: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
+	4,  // 16: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
+	4,  // 17: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
+	18, // 18: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	19, // 19: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	6,  // 20: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
+	21, // 21: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	10, // 22: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	12, // 23: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
+	15, // 24: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
+	14, // 25: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
+	16, // 26: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	3,  // 27: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 28: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 29: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	22, // 30: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	20, // 31: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -2104,6 +2145,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_BeginDeleteBucket)(nil),
 		(*Command_CancelDeleteBucket)(nil),
 		(*Command_DeleteBucket)(nil),
+		(*Command_ForgetLeftovers)(nil),
 		(*Command_Drain)(nil),
 		(*Command_Undrain)(nil),
 		(*Command_Remove)(nil),
