@@ -2,7 +2,11 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"slices"
+	"strings"
+	"sync"
 )
 
 const (
@@ -23,8 +27,44 @@ func bytesPayload(data []byte) payload {
 	return payload{int64(len(data)), func() io.Reader { return bytes.NewReader(data) }}
 }
 
-func readerPayload(source io.Reader) (payload, error) {
-	head, err := io.ReadAll(io.LimitReader(source, maxBufferedBytes+1))
+// lend returns a payload that stops reading the caller's memory or file once takeBack has returned.
+// The transport may go on reading a body after its request has been answered.
+func (p payload) lend() (lent payload, takeBack func()) {
+	if p.size == 0 || p.size == unknownSize {
+		return p, func() {}
+	}
+	loan := &loan{}
+	return payload{p.size, func() io.Reader { return lentReader{p.open(), loan} }}, loan.end
+}
+
+type loan struct {
+	mu    sync.Mutex
+	ended bool
+}
+
+func (l *loan) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ended = true
+}
+
+type lentReader struct {
+	source io.Reader
+	loan   *loan
+}
+
+func (r lentReader) Read(into []byte) (int, error) {
+	r.loan.mu.Lock()
+	defer r.loan.mu.Unlock()
+	if r.loan.ended {
+		return 0, io.ErrClosedPipe
+	}
+	return r.source.Read(into)
+}
+
+func readerPayload(ctx context.Context, source io.Reader) (payload, error) {
+	flowing := interruptible(ctx, source)
+	head, err := io.ReadAll(io.LimitReader(flowing, maxBufferedBytes+1))
 	if err != nil || len(head) <= maxBufferedBytes {
 		return bytesPayload(head), err
 	}
@@ -41,11 +81,50 @@ func readerPayload(source io.Reader) (payload, error) {
 			}
 		}
 	}
-	stream := io.MultiReader(bytes.NewReader(head), source)
+	stream := io.MultiReader(bytes.NewReader(head), flowing)
 	return payload{unknownSize, func() io.Reader { return stream }}, nil
 }
 
 type seekableAt interface {
 	io.ReaderAt
 	io.Seeker
+}
+
+// interruptible returns a reader that fails when a context ends, even if its source blocks.
+func interruptible(ctx context.Context, source io.Reader) io.Reader {
+	switch source.(type) {
+	case *bytes.Reader, *bytes.Buffer, *strings.Reader:
+		return source
+	default:
+		return &interruptibleReader{ctx: ctx, source: source}
+	}
+}
+
+type interruptibleReader struct {
+	ctx    context.Context
+	source io.Reader
+	// buffer is its own, as a read that was given up may still fill it.
+	buffer []byte
+}
+
+func (r *interruptibleReader) Read(into []byte) (int, error) {
+	if r.ctx.Err() != nil {
+		return 0, context.Cause(r.ctx)
+	}
+	const maxReadBytes = 256 << 10
+	size := min(len(into), maxReadBytes)
+	r.buffer = slices.Grow(r.buffer[:0], size)[:size]
+	var n int
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		n, err = r.source.Read(r.buffer)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return copy(into, r.buffer[:n]), err
+	case <-r.ctx.Done():
+		return 0, context.Cause(r.ctx)
+	}
 }

@@ -32,7 +32,7 @@ type request struct {
 	body   payload
 	// progress, if set, hears how much of the body the current attempt has sent.
 	progress func(sentBytes int64)
-	// slowAnswer and quietBody say where silence is no sign of a stalled gateway.
+	// slowAnswer and quietBody say where silence is no sign of a stalled gateway. Such requests are safe to repeat.
 	slowAnswer, quietBody bool
 	// wholeAnswer has an attempt last until all of its answer is in memory.
 	wholeAnswer bool
@@ -105,8 +105,8 @@ func (c *Client) attempt(parent context.Context, gateway *balance.Gateway, r *re
 }
 
 func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *request, d *departure) outcome {
-	ctx, watch := startWatchdog(parent, c.options.StallTimeout)
-	if c.repeats && len(c.gateways) > 1 && r.small() && r.idempotent() {
+	ctx, watch := startWatchdog(parent, c.options.StallTimeout, func(ctx context.Context) bool { return c.probe(ctx, gateway.Number) })
+	if c.repeats && len(c.gateways) > 1 && (r.slowAnswer || r.small() && r.idempotent()) {
 		watch.alsoAsk(ctx, gateway.Frozen)
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -118,7 +118,7 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 			d.noteSent()
 		}
 		if r.slowAnswer {
-			watch.pause()
+			watch.watchPatiently()
 		}
 	}})
 	target := url.URL{Path: r.path, RawQuery: r.query}

@@ -14,6 +14,13 @@ import (
 func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
 	backoff := c.newBackoff()
 	defer backoff.end()
+	own := r.body
+	lent, takeBack := own.lend()
+	r.body = lent
+	defer func() {
+		takeBack()
+		r.body = own
+	}()
 	for {
 		gateway, began := c.balancer.Pick(), time.Now()
 		attempt := c.attempt(ctx, gateway, r)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -25,11 +26,31 @@ type watchdog struct {
 	// suspicion, if set, runs out sooner than timer, and then asks whether the gateway is frozen.
 	suspicion *time.Timer
 	waiting   atomic.Bool
+	// patient is set while the gateway may rightly be silent. It must then answer probes instead.
+	patient atomic.Bool
 }
 
-func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context, *watchdog) {
+func startWatchdog(ctx context.Context, timeout time.Duration, probe func(context.Context) bool) (context.Context, *watchdog) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return ctx, &watchdog{timeout: timeout, timer: time.AfterFunc(timeout, func() { cancel(errStalled) }), cancel: cancel}
+	w := &watchdog{timeout: timeout, cancel: cancel}
+	w.timer = time.AfterFunc(math.MaxInt64, func() {
+		if !w.patient.Load() {
+			cancel(errStalled)
+			return
+		}
+		probeCtx, endProbe := context.WithTimeout(ctx, timeout)
+		defer endProbe()
+		// Only silence counts: a gateway that is stopping refuses a probe, and still finishes its work.
+		switch silent := !probe(probeCtx) && probeCtx.Err() != nil; {
+		case !w.patient.Load():
+		case silent:
+			cancel(errStalled)
+		default:
+			w.timer.Reset(timeout)
+		}
+	})
+	w.timer.Reset(timeout)
+	return ctx, w
 }
 
 // alsoAsk lets frozen end a wait long before the timeout. It must be called right after the start.
@@ -58,6 +79,14 @@ func (w *watchdog) pause() {
 		w.waiting.Store(false)
 		w.suspicion.Stop()
 	}
+	w.patient.Store(false)
+}
+
+// watchPatiently begins a wait that may take any time, as long as the gateway is alive.
+func (w *watchdog) watchPatiently() {
+	w.patient.Store(true)
+	w.timer.Reset(w.timeout)
+	w.suspect(suspectAgainAfter)
 }
 
 func (w *watchdog) watch() {
@@ -115,7 +144,7 @@ type receivedBody struct {
 
 func (b *receivedBody) Read(buffer []byte) (int, error) {
 	if b.quiet {
-		b.watch.suspect(suspectAgainAfter)
+		b.watch.watchPatiently()
 	} else {
 		b.watch.watch()
 	}

@@ -18,7 +18,7 @@ const MaxAppendBytes = 64 << 20
 // Content of any size is streamed. Beyond 16 MiB, a Put that fails half way is
 // repeated only if content is an [io.ReaderAt] that can seek, as a file is.
 func (f File) Put(ctx context.Context, content io.Reader, options ...WriteOption) (Info, error) {
-	body, err := readerPayload(content)
+	body, err := readerPayload(ctx, content)
 	if err != nil {
 		return Info{}, err
 	}
@@ -70,8 +70,7 @@ func (f File) Appender(ctx context.Context, options ...WriteOption) io.Writer {
 	return writerFunc(func(data []byte) (int, error) {
 		written := 0
 		for piece := range slices.Chunk(data, MaxAppendBytes) {
-			// An abandoned attempt may read on after Write has returned the buffer.
-			if _, err := f.Append(ctx, slices.Clone(piece), options...); err != nil {
+			if _, err := f.Append(ctx, piece, options...); err != nil {
 				return written, err
 			}
 			written += len(piece)

@@ -3,3 +3,8 @@
 A review of 0742b95 listed defects that it had seen without writing a test ("seen"), and others that it had only read
 in the code ("read"). This is what became of each. One that was real has its own file in [bugs](bugs).
 
+- seen 11, an interrupted `node add` blocks later ones: real, fixed as `interrupted-add-blocks-later-ones`.
+- seen 14, `File.Put` does not end with its context: real, fixed as `put-outlives-its-context`.
+- seen 15, `File.Append` reads its buffer after it has returned: real, fixed as `append-reads-a-returned-buffer`.
+- seen 17, a repeated `node remove` says "no such node": real by reading, fixed with `remove-spins-in-silence`.
+- seen 19, `quarry append --retry-for 1h` is refused: real, fixed as `long-retry-is-refused`.

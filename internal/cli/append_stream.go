@@ -23,6 +23,8 @@ const (
 	// signalEcho is how long further signals count as the first: timeout(1) and shells send theirs twice.
 	signalEcho   = time.Second
 	checkTimeout = 3 * time.Second
+	// longestClientRetry is within what a client accepts.
+	longestClientRetry = 8 * time.Minute
 
 	waitingMessage = "quarry: waiting for the cluster:"
 )
@@ -53,7 +55,9 @@ func (a *app) appendStream(cmd *cobra.Command, source *os.File, s *stream, work 
 	cmd.SetContext(ctx)
 	s.app, s.cmd, s.input = a, cmd, &stoppableInput{file: source, local: s.size > 0}
 	s.handleSignals(ctx, cancel)
-	return a.withClient(func(c *client.Client) error {
+	options := a.clientOptions()
+	options.RetryFor = min(options.RetryFor, longestClientRetry) // The shipper outlasts longer outages by itself.
+	return a.withClientOf(options, func(c *client.Client) error {
 		s.client, s.shipper = c, c.Shipper()
 		return work()
 	})

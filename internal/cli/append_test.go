@@ -165,3 +165,13 @@ func TestASignalToTheWholePipelineStoresNoHalfLine(t *testing.T) {
 	p.exits(9, "not stored: line 2 ")
 	cluster.File(t, folder+"alice").WantContent([]byte("paid 100\n"))
 }
+
+func TestAppendTakesALongLimitOnOutages(t *testing.T) {
+	cluster := shared.Get(t)
+	file := cluster.File(t, rand.Text())
+	p := start(t, cluster.Dir, "append", "default/"+file.Key, "--retry-for", "1h")
+	p.write("line\n")
+	check(t, p.stdin.Close())
+	p.exits(0)
+	file.WantContent([]byte("line\n"))
+}

@@ -97,11 +97,15 @@ func lastCluster() string {
 
 // withClient runs work against the user's cluster.
 func (a *app) withClient(work func(*client.Client) error) error {
+	return a.withClientOf(a.clientOptions(), work)
+}
+
+func (a *app) withClientOf(options client.Options, work func(*client.Client) error) error {
 	cluster, err := a.cluster()
 	if err != nil {
 		return err
 	}
-	c, err := client.New(cluster, a.clientOptions())
+	c, err := client.New(cluster, options)
 	if err != nil {
 		return err
 	}

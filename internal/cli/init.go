@@ -62,6 +62,9 @@ A plan is YAML or JSON. Only "host" and "roles" are required:
 }
 
 func foundCluster(_ *cobra.Command, plan config.Plan, dir string) ([]config.Member, error) {
+	if err := launch.CheckUnused(dir); err != nil {
+		return nil, err
+	}
 	authority, err := config.NewAuthority(plan)
 	if err != nil {
 		return nil, err

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -94,16 +96,14 @@ func (a *app) remove(cmd *cobra.Command, c *client.Client, name string) error {
 	if err != nil {
 		return err
 	}
-	for gone := slices.Contains(list.Removed, name); !gone; gone = err == nil {
-		if err := c.Drain(ctx, name); err != nil {
-			return err
-		}
-		if err := awaitDrained(cmd, c, name); err != nil {
-			return err
-		}
-		// It is refused if a shard has a new leader, which counts again.
-		if err = c.RemoveNode(ctx, name); err != nil && !errors.Is(err, client.ErrRefused) {
-			return err
+	if !slices.Contains(list.Removed, name) {
+		if err := drainAndRemove(cmd, c, name); err != nil {
+			// A request of an interrupted run may have removed it just now.
+			if !errors.Is(err, client.ErrNotFound) {
+				return err
+			} else if list, _ = c.Members(ctx); !slices.Contains(list.Removed, name) {
+				return err
+			}
 		}
 	}
 	path, err := a.clusterFile()
@@ -117,4 +117,36 @@ func (a *app) remove(cmd *cobra.Command, c *client.Client, name string) error {
 		return nil
 	})
 	return err
+}
+
+// drainAndRemove goes round again after a refusal only if that may have come from a shard whose new leader counts anew.
+func drainAndRemove(cmd *cobra.Command, c *client.Client, name string) error {
+	const firmRefusals = 3 // The count may be over before anyone looks.
+	for ctx, refusals := cmd.Context(), 0; ; {
+		if err := c.Drain(ctx, name); err != nil {
+			return err
+		}
+		if err := awaitDrained(cmd, c, name); err != nil {
+			return err
+		}
+		refusal := c.RemoveNode(ctx, name)
+		if !errors.Is(refusal, client.ErrRefused) {
+			return refusal
+		}
+		list, err := c.Members(ctx)
+		if err != nil {
+			return err
+		}
+		if node, _ := list.Node(name); node.State == client.Draining {
+			continue
+		}
+		if refusals++; refusals == firmRefusals {
+			return refusal
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(time.Second):
+		}
+	}
 }

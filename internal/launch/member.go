@@ -115,6 +115,17 @@ func HoldsAuthority(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// CheckUnused refuses to found a cluster in a folder that describes another, whose authority is kept elsewhere.
+func CheckUnused(dir string) error {
+	for _, name := range []string{ClusterFile, ClientsFile} {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return fmt.Errorf("%s has the %s of a cluster, but not its %s: put that file back, or choose another folder for a new cluster",
+				dir, name, config.AuthorityFile)
+		}
+	}
+	return nil
+}
+
 // Local reports whether the cluster is one of Up, whose nodes run from this folder.
 func (f *Folder) Local() bool {
 	return len(f.description.Nodes) > 0 && len(f.description.Nodes[0].Argv) > 0

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/config"
 )
 
 const (
@@ -68,25 +69,49 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 	return nil
 }
 
+// probe tries each gateway, except those that end meanwhile because they were removed.
 func (c *Cluster) probe(ctx context.Context) error {
-	for index, gateway := range c.Description.Gateways {
-		alone := client.Cluster{Gateways: []string{gateway}, CA: c.Description.CA, Token: c.authority.AuthorityToken}
-		prober, err := client.New(alone, client.Options{RetryFor: readyTimeout})
-		if err != nil {
+	probed := 0
+	for _, p := range c.processes {
+		if p.member.Role != config.Gateway {
+			continue
+		}
+		if err := c.probeGateway(ctx, p, probed); err == nil {
+			probed++
+		} else if !p.childExited() {
 			return err
+		} else if !p.child.ProcessState.Success() {
+			return p.failure()
 		}
-		if index == 0 {
-			err = c.awaitHealth(ctx, prober)
+	}
+	if probed == 0 {
+		return errors.New("every gateway of this folder has been removed")
+	}
+	return nil
+}
+
+func (c *Cluster) probeGateway(ctx context.Context, p *process, probedBefore int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-p.exited:
+			cancel()
+		case <-ctx.Done():
 		}
-		if err == nil {
-			err = writeProbe(ctx, prober)
-		}
-		prober.Close()
-		if err != nil {
+	}()
+	alone := client.Cluster{Gateways: []string{p.member.URL()}, CA: c.Description.CA, Token: c.authority.AuthorityToken}
+	prober, err := client.New(alone, client.Options{RetryFor: readyTimeout})
+	if err != nil {
+		return err
+	}
+	defer prober.Close()
+	if probedBefore == 0 {
+		if err := c.awaitHealth(ctx, prober); err != nil {
 			return err
 		}
 	}
-	return nil
+	return writeProbe(ctx, prober)
 }
 
 func (c *Cluster) awaitHealth(ctx context.Context, prober *client.Client) error {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/config"
@@ -54,7 +55,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 func (c *Cluster) start(ctx context.Context, dir string, options Options) error {
 	authority, err := config.LoadAuthority(dir)
 	if c.Founded = errors.Is(err, fs.ErrNotExist); c.Founded {
-		authority, err = found(options)
+		authority, err = found(dir, options)
 	}
 	if err != nil {
 		return err
@@ -97,11 +98,39 @@ func (c *Cluster) describe(ctx context.Context) error {
 		}
 		answers, _ := askRecords(ctx, c.authority, c.Description.Gateways)
 		renewTokens(&c.Description, answers)
+		if err := c.forgetRemoved(dir, answers); err != nil {
+			return err
+		}
 	}
 	return WriteDescription(dir, c.Description)
 }
 
-func found(options Options) (*config.Authority, error) {
+// forgetRemoved takes the nodes out of the authority and the description that were removed without either learning of it.
+func (c *Cluster) forgetRemoved(dir string, answers []config.Records) error {
+	authority, err := config.LoadAuthority(dir) // Another command may have changed it since the start.
+	if err != nil {
+		return err
+	}
+	for _, records := range answers {
+		for _, record := range records.Nodes {
+			if member := authority.Member(record.Name); record.Removed && member != nil && member.ID == record.ID {
+				member.Removed = true
+			}
+		}
+	}
+	present := Describe(authority)
+	c.Description.Gateways, c.Description.S3.Endpoint = present.Gateways, present.S3.Endpoint
+	c.Description.Nodes = slices.DeleteFunc(c.Description.Nodes, func(n client.Node) bool {
+		return !slices.ContainsFunc(present.Nodes, func(p client.Node) bool { return p.Name == n.Name })
+	})
+	_, err = authority.Save(dir)
+	return err
+}
+
+func found(dir string, options Options) (*config.Authority, error) {
+	if err := CheckUnused(dir); err != nil {
+		return nil, err
+	}
 	plan, err := options.plan()
 	if err != nil {
 		return nil, err

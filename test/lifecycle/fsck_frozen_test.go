@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // Each command tries the frozen gateway first with a chance of a half.
 func TestFsckLeavesAFrozenGateway(t *testing.T) {
-	knownbug.Open(t, "fsck-hangs-on-a-frozen-gateway")
 	cluster := start(t, testcluster.Options{})
 	cluster.File(t, "log").Append([]byte("line\n"))
 	cluster.Node("gateway-1").Pause(t)

@@ -6,13 +6,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // The operator extends the plan and runs "quarry init" again, while authority.json is in its safe place.
 func TestInitFoundsNoSecondClusterOverALiveOne(t *testing.T) {
-	knownbug.Open(t, "init-overwrites-a-live-cluster-json")
 	t.Parallel()
 	cluster := testcluster.Deploy(t, "{host: 127.0.0.1, roles: [meta, store, store, store, gateway]}")
 	if err := os.Rename(filepath.Join(cluster.Dir, "authority.json"), filepath.Join(t.TempDir(), "authority.json")); err != nil {

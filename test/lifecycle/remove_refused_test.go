@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // The drained store is needed again, because another one has died since.
 func TestARemovalThatIsRefusedEndsOrSaysWhy(t *testing.T) {
-	knownbug.Open(t, "remove-spins-in-silence")
 	cluster := start(t, testcluster.Options{Stores: 4, Gateways: 1})
 	cluster.File(t, "log").Append([]byte("line\n"))
 	cluster.ChangeNodes(t, "drain", "store-4")

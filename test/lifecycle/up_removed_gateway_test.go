@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // A removal through the API does not reach authority.json.
 func TestUpBringsAClusterBackWithoutARemovedGateway(t *testing.T) {
-	knownbug.Open(t, "up-never-starts-after-a-gateway-is-removed")
 	cluster := start(t, testcluster.Options{})
 	cluster.File(t, "log").Append([]byte("line\n"))
 	cluster.ChangeNodes(t, "drain", "gateway-2")

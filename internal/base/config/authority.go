@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // AuthorityFile, in a cluster's directory, holds the key that admits new nodes.
@@ -103,12 +104,13 @@ func (a *Authority) Grow(plan Plan) error {
 	return nil
 }
 
-// Save writes the identities of the members that dir's authority lacks, then the
+// Save writes the identities of the members that dir's authority lacks, and the
 // authority, and returns those members. No identity is ever written twice, even if
 // it has left dir: a founder made anew could found its shards a second time.
 func (a *Authority) Save(dir string) ([]Member, error) {
 	added := a.Members
-	if saved, err := LoadAuthority(dir); err == nil {
+	saved, err := LoadAuthority(dir)
+	if err == nil {
 		if saved.Cluster.ID != a.Cluster.ID || len(saved.Members) > len(a.Members) {
 			return nil, fmt.Errorf("%s holds another authority", dir)
 		}
@@ -119,23 +121,53 @@ func (a *Authority) Save(dir string) ([]Member, error) {
 	if err := os.MkdirAll(IdentityDir(dir, ""), privateDir); err != nil {
 		return nil, err
 	}
+	if err := settleDrafts(dir, saved); err != nil {
+		return nil, err
+	}
 	for _, member := range added {
+		if _, err := os.Lstat(IdentityDir(dir, member.Name)); err == nil {
+			return nil, fmt.Errorf("%s is not in %s: put that file back, or remove the identity if it never ran: %w",
+				member.Name, filepath.Join(dir, AuthorityFile), fs.ErrExist)
+		}
 		own, err := a.ca().issue(member, a.PublicNames)
 		if err != nil {
 			return nil, err
 		}
-		err = writeIdentity(IdentityDir(dir, member.Name), a.node(member), own, a.ca().certificate)
-		if errors.Is(err, fs.ErrExist) {
-			return nil, fmt.Errorf("%s is not in %s: put that file back, or remove the identity if it never ran: %w",
-				member.Name, filepath.Join(dir, AuthorityFile), err)
-		} else if err != nil {
+		if err := writeIdentity(IdentityDir(dir, draftMark+member.Name), a.node(member), own, a.ca().certificate); err != nil {
 			return nil, err
 		}
 	}
-	return added, WriteJSON(filepath.Join(dir, AuthorityFile), struct {
+	err = WriteJSON(filepath.Join(dir, AuthorityFile), struct {
 		Format format `json:"format"`
 		*Authority
 	}{format{authorityKind, formatVersion}, a})
+	if err != nil {
+		return nil, err
+	}
+	return added, settleDrafts(dir, a)
+}
+
+// draftMark begins the name of an identity until the authority that lists it has been saved.
+const draftMark = ".draft-"
+
+// settleDrafts gives each draft its name if the saved authority, which may be nil, lists it. The others are
+// those of a Save that was interrupted, and are removed.
+func settleDrafts(dir string, saved *Authority) error {
+	identities, err := os.ReadDir(IdentityDir(dir, ""))
+	if err != nil {
+		return err
+	}
+	for _, identity := range identities {
+		name, isDraft := strings.CutPrefix(identity.Name(), draftMark)
+		switch draft := IdentityDir(dir, identity.Name()); {
+		case !isDraft:
+		case saved != nil && saved.Member(name) != nil && !IsIdentity(IdentityDir(dir, name)):
+			err = errors.Join(err, os.Rename(draft, IdentityDir(dir, name)))
+		default:
+			err = errors.Join(err, os.RemoveAll(draft))
+		}
+	}
+	return errors.Join(err, syncDir(IdentityDir(dir, "")))
 }
 
 func (a *Authority) node(m Member) Node {

@@ -119,7 +119,7 @@ func writeIdentity(dir string, node Node, own credentials, ca []byte) error {
 		return err
 	}
 	files := map[string][]byte{caFile: ca, certificateFile: own.certificate, keyFile: own.key}
-	if node.Role == Meta && node.isFounder() {
+	if node.Role == Meta && node.isFounder() && node.RevivedAt == 0 {
 		files[foundingFile] = nil
 	}
 	for name, content := range files {

@@ -30,12 +30,8 @@ func (a *Authority) Revive(dir, name, host string) (Member, error) {
 	if err != nil {
 		return Member{}, err
 	}
-	identity := &Identity{dir: IdentityDir(dir, name)}
-	if err := os.RemoveAll(identity.dir); err != nil {
+	if err := os.RemoveAll(IdentityDir(dir, name)); err != nil {
 		return Member{}, err
 	}
-	if err := writeIdentity(identity.dir, a.node(*lost), own, a.ca().certificate); err != nil {
-		return Member{}, err
-	}
-	return *lost, identity.Founded()
+	return *lost, writeIdentity(IdentityDir(dir, name), a.node(*lost), own, a.ca().certificate)
 }

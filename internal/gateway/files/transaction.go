@@ -48,7 +48,7 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 			}
 		}
 	}
-	if w.request.sender.Scoped() {
+	if w.request.sender.Scoped() && decide.Assembly.GetInherited() == nil { // A copy of that very file hides nothing.
 		replaced = replaced.Confined()
 	}
 	decide.Unmet = !w.request.DestinationConditions.Met(replaced)

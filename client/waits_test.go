@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/client"
+)
+
+func TestALongWaitLastsAsLongAsItsGatewayAnswersProbes(t *testing.T) {
+	const answeredProbes = 2
+	var probes atomic.Int32
+	gateway := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/healthz" || probes.Add(1) > answeredProbes {
+			<-r.Context().Done()
+		}
+	}))
+	defer gateway.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c := connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{RetryFor: -1, StallTimeout: time.Second})
+	if _, err := c.Fsck(ctx); err == nil || ctx.Err() != nil || probes.Load() <= answeredProbes {
+		t.Fatalf("after %d probes, fsck ended with %v", probes.Load(), err)
+	}
+}
+
+func TestAPutEndsWithItsContextWhileItsSourceBlocks(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+	defer gateway.Close()
+	file := connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{}).File("bucket", "key")
+	for _, before := range []int{1, 17 << 20} { // Short of what is kept for a repeat, and beyond it.
+		ctx, cancel := context.WithCancel(t.Context())
+		source, feed := io.Pipe()
+		ended := make(chan error, 1)
+		go func() {
+			_, err := file.Put(ctx, source)
+			ended <- err
+		}()
+		must(feed.Write(make([]byte, before)))
+		time.AfterFunc(100*time.Millisecond, cancel)
+		select {
+		case err := <-ended:
+			if !errors.Is(err, context.Canceled) {
+				t.Errorf("after %d bytes the put ended with %v", before, err)
+			}
+		case <-time.After(30 * time.Second):
+			t.Errorf("after %d bytes the put outlives its context", before)
+		}
+		_ = source.Close()
+	}
+}
+
+// hastyRefusal answers without reading a request's body, and keeps that.
+type hastyRefusal struct{ body io.Reader }
+
+func (h *hastyRefusal) RoundTrip(r *http.Request) (*http.Response, error) {
+	h.body = r.Body
+	return &http.Response{StatusCode: http.StatusUnauthorized, Body: io.NopCloser(strings.NewReader("{}")), Request: r}, nil
+}
+
+func TestAWriteLeavesItsBufferAloneOnceItHasReturned(t *testing.T) {
+	network := &hastyRefusal{}
+	file := connect(t, client.Cluster{Gateways: []string{"http://127.0.0.1:1"}}, client.Options{Transport: network}).File("bucket", "key")
+	if _, err := file.Append(t.Context(), bytes.Repeat([]byte("x"), 100)); err == nil {
+		t.Fatal("the append was not refused")
+	}
+	if n, _ := network.body.Read(make([]byte, 10)); n > 0 {
+		t.Fatalf("the transport could still read %d bytes", n)
+	}
+}

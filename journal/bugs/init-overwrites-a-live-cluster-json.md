@@ -1,0 +1,11 @@
+# `quarry init` founded a second cluster over a live `cluster.json`
+
+**How it showed.** With `authority.json` in its safe place, running `quarry init` again replaced `cluster.json` and `clients.json` with those of a new cluster.
+
+**Cause.** A missing `authority.json` was taken to mean that there was no cluster.
+
+**Fix.** Neither `init` nor `up` founds a cluster in a folder that has either file. They ask for `authority.json`.
+
+**Tests.** `TestInitFoundsNoSecondClusterOverALiveOne`.
+
+**Cost.** None.

@@ -1,0 +1,11 @@
+# `quarry append --retry-for 1h` was refused
+
+**How it showed.** The flag is documented as the limit on an outage of any length, but the command ended at once with an error.
+
+**Cause.** The value also went to the client, which repeats one request for nine minutes at most.
+
+**Fix.** The client gets at most eight minutes. The shipper, which outlasts longer outages, keeps the whole value.
+
+**Tests.** `TestAppendTakesALongLimitOnOutages`.
+
+**Cost.** None.

@@ -1,0 +1,11 @@
+# `File.Put` did not end with its context
+
+**How it showed.** A put whose source blocked, such as an idle pipe, went on waiting after its context had ended.
+
+**Cause.** The source was read directly, by the caller or by the transport, which waits for that read.
+
+**Fix.** A source that is not in memory is read in a goroutine that the put can leave behind.
+
+**Tests.** `TestAPutEndsWithItsContextWhileItsSourceBlocks`.
+
+**Cost.** One more copy of a stream in memory. A read that was left behind still takes bytes from the source.

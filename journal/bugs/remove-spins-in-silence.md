@@ -1,0 +1,11 @@
+# `quarry node remove` repeated a refused request for ever
+
+**How it showed.** With too few other stores up, it printed nothing and flooded the root group.
+
+**Cause.** Every refusal was taken for a shard that counts again.
+
+**Fix.** It goes round again while the node is draining, which it shows. Three refusals of a drained node, a second apart, end it with the reason and exit code 4. A node that an earlier run has removed meanwhile counts as removed.
+
+**Tests.** `TestARemovalThatIsRefusedEndsOrSaysWhy`.
+
+**Cost.** None.
