@@ -8,3 +8,5 @@ in the code ("read"). This is what became of each. One that was real has its own
 - seen 15, `File.Append` reads its buffer after it has returned: real, fixed as `append-reads-a-returned-buffer`.
 - seen 17, a repeated `node remove` says "no such node": real by reading, fixed with `remove-spins-in-silence`.
 - seen 19, `quarry append --retry-for 1h` is refused: real, fixed as `long-retry-is-refused`.
+- read 13: fixed before. Whole requests in a pipeline were dropped at a stop; it now goes on with them during its grace ([what remains, and why](bugs/pipelined-writes-dropped-behind-a-refusal.md)). `TestAServerThatStopsGoesOnWithAPipeline`.
+- read 38: real, and [fixed](bugs/held-refusal-leaves-with-the-reset.md). Under TLS a held refusal left only with the close. `TestAHeldRefusalLeavesBeforeTheLingering`.

@@ -14,7 +14,7 @@ alone was rejected: a proxy that passes them on, or a version of ffmpeg that wai
 **Cost.** A client that has ffmpeg's headers and does wait gets each of a connection's first four answers a quarter of a second later.
 One that has them and pipelines gets no answers.
 
-**What remains.** Another client that pauses, is sent its answers and never reads them can still lose its unsent bytes. It cannot be told from one that waits.
+**What remains.** Another client that pauses, is sent its answers and never reads them can still lose its unsent bytes. It [cannot be told](unread-answers-cost-unsent-writes.md) from one that waits.
 
 **Review.** The tests fail on the old code. No way was found to silence a client that waits for each whole answer. The fix had one new bug: on a connection without answers, the first
 request of another kind ended the connection and dropped the writes behind it. The gateway now closes only its own half (`TestAConnectionWithoutAnswersSaysSoAndCarriesOutItsWrites`).

@@ -14,4 +14,5 @@ earlier connection then gets 503. If the later one is still running, it waits fo
 **Review.** The tests fail on the old code. An upload whose body took over a minute was still passed by a later one, and then undid it. It now gets 503 if the later one
 has ended, other than with 4xx, before its own body does (`TestAOneOffUploadWhoseBodyWasPassedIsRefusedUnlessTheLaterOneFails`).
 
-**What remains.** After that minute, two uploads whose bodies have both ended commit in either order, as any two writes that are under way together.
+After that minute, two uploads whose bodies had both ended still committed in either order. Now one whose body ends waits for the outcome of a later one that is under way,
+and a later one does not pass an earlier one that is committing (`TestOneOffUploadsNeverCommitSideBySide`).

@@ -12,8 +12,8 @@ shown a valid key. A client that has closed its half gets as long to take them a
 
 **Cost.** Up to 4 GiB of disk and 64 descriptors for each port.
 
-**What remains.** Beyond that space, or on a full disk, answers are sent as before. Answers to requests with a `Content-Length` are not held, since
-clients that pipeline those and read would stall at each pause. Such a client loses its unsent bytes if it closes without reading.
+**What remains.** Beyond that space, or on a full disk, answers are sent as before. Some bound must exist, and dropping them instead would
+hang a client that reads at the end. Requests with a `Content-Length` [were a bug of their own](unread-answers-cost-unsent-writes.md).
 
 **Review.** `TestALongPipelinedUploadKeepsItsTail` fails on the old code; the other two guard the new file. A client without a key gets no file. A file that cannot be made
-only makes the answers go out, in order. What remains is [an open bug](unread-answers-cost-unsent-writes.md).
+only makes the answers go out, in order.

@@ -25,3 +25,8 @@ A client without a key can send a refused body for ever. It could as well send s
 **What remains.** Three things end a connection in a way that its client can see, and what lies behind them is not carried out. A refusal that precedes the body of a request with
 `Expect` says so, because nobody can tell whether the next bytes are that body or a request. An answer that breaks off while its client is still there is cut. And a stop
 must end some time, after which the rest of a pipeline is lost as in a crash.
+
+None of the three has a fix. After such a refusal, a client that waited sends its next request and one that did not sends its body, and a body can look like any request: to guess would carry out
+a file's content. To invite every body first would take away what `Expect` is for. A broken answer can be told from a slow one only by the end of the connection, and its client, which is still there,
+then knows that nothing behind it was answered and may send it again; to carry it out as well would apply an append twice. And whenever a process ends, a request can have arrived a moment before.
+A longer grace would move that moment, and keep the node away for longer. None of these writes was acknowledged.

@@ -17,3 +17,6 @@ a change that keeps the size, though the ETag and `Last-Modified` show it.
 
 **Review.** `s3cmd sync` 2.3 still skips a change that keeps the size, though no header that it gets is stale. It ignores times, and takes any ETag with a hyphen for no checksum,
 as it does with S3's multipart uploads. Without the hyphen, clients would take the ETag for an MD5 and reject sound downloads, and a true MD5 would take a read of the whole file.
+
+No answer can mend that. s3cmd compares only the size and an MD5, and an invented MD5 would fail its downloads. A true one must be in the listing as soon as the `PATCH` is acknowledged.
+MD5 cannot be updated in the middle, so each `PATCH` or listing would read the file, which may have a pebibyte. Every header that s3cmd gets is true; `s3cmd put` or rclone copies such a file.

@@ -1,13 +1,20 @@
-# A client that never reads its answers loses its last writes (open)
+# A client that never read its answers lost its last writes
 
 **How it showed.** Of 1,000 PUTs with a `Content-Length`, pipelined by a client that closed without reading, 960 were stored. None had been acknowledged.
 
 **Cause.** A socket that is closed with an answer unread resets its connection, and drops what it has not sent. Those requests never reach the gateway.
+The gateway [withheld its answers](pipelined-upload-loses-its-tail.md) only for PUTs in chunks, so as not to stall the clients that pipeline and read.
 
-**Fix.** None. The gateway can only [withhold its answers](pipelined-upload-loses-its-tail.md), and one answer is enough to do the harm. It does so for ffmpeg, and for PUTs in chunks until their
-client pauses. Doing so for all writes was considered and not tried: a client that pipelines appends and reads its answers sends the very same bytes, and would get no answer for as long as it kept
-sending. A client avoids the loss by reading its answers, or by closing only its own half.
+**Fix.** For a client that never reads, the first answer does all the harm, and holding later ones gains nothing. So the answers to all kinds of writes are held while they queue up,
+but only until the connection has carried its first (`httpserver/pipeline.go`). They go out when the client has sent all, asks for a read, or pauses. Waits between requests that
+add up to over half of a quarter of a second count as a pause, so a steady trickle is answered.
 
-**Tests.** `TestAPipelineOfWritesWithLengthsKeepsItsTail`, which is expected to fail.
+**Tests.** `TestAPipelineOfWritesWithLengthsKeepsItsTail`, which now waits for as long as files keep coming, and `TestNoWriteIsAnsweredWhileTheFirstPipelineIsStillArriving`. Against too much holding:
+`TestAClientThatHasWaitedForAnAnswerIsNeverKeptWaitingAgain`, `TestASteadyTrickleOfPipelinedWritesIsAnswered`.
 
-**Cost.** None.
+**Cost.** A client that pipelines writes from a connection's start gets its first answers up to half a second late, once. If it keeps the gateway busy without any limit on its
+unanswered requests, it gets none until it lets up. One that waits for its first answer pays nothing. A connection's first write costs two more system calls.
+
+**What no server can mend.** A client that sends a write and then nothing has sent the same bytes, at the same times, as one that waits for the answer. So it must be answered.
+If it then sends more and closes with that answer unread, its own kernel drops the unsent bytes. TCP does not tell a sender whether its bytes were read, and reading faster
+only narrows the gap. Those requests never arrive, and none is acknowledged.

@@ -8,13 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // The client pipelines more than the gateway's socket holds, and closes without reading an answer.
 func TestAPipelineOfWritesWithLengthsKeepsItsTail(t *testing.T) {
-	knownbug.Open(t, "unread-answers-cost-unsent-writes")
 	const files, fileBytes = 1000, 90_000
 	cluster := start(t, testcluster.Options{Gateways: 1})
 	var wire []byte
@@ -27,10 +25,13 @@ func TestAPipelineOfWritesWithLengthsKeepsItsTail(t *testing.T) {
 		wire = append(wire, testcluster.Wire(t, request)...)
 	}
 	testcluster.SendAndClose(t, strings.TrimPrefix(cluster.Gateways[0], "http://"), wire)
-	testcluster.Eventually(t, 15*time.Second, func() error {
-		if stored := cluster.Status(t).Files; stored != files {
-			return fmt.Errorf("%d of %d files are stored", stored, files)
+	stored := int64(0)
+	for grown := time.Now(); stored < files && time.Since(grown) < 15*time.Second; time.Sleep(200 * time.Millisecond) {
+		if now := cluster.Status(t).Files; now != stored {
+			stored, grown = now, time.Now()
 		}
-		return nil
-	})
+	}
+	if stored != files {
+		t.Errorf("%d of %d files are stored", stored, files)
+	}
 }

@@ -160,8 +160,8 @@ func (c *conn) endHead() {
 // beginRequest charges for a head that has been parsed, and notes how to send its answer.
 func (c *conn) beginRequest(r *http.Request) {
 	const separatorBytes = 2
-	c.answerOptional.Store(r.Method != http.MethodGet && r.Method != http.MethodHead)
-	c.holding.wanted.Store(mayBePipelined(r))
+	c.answerOptional.Store(isWrite(r))
+	c.holding.wanted.Store(c.holding.mayHold(r))
 	bytes := len(r.RequestURI)
 	for _, header := range [...]http.Header{r.Header, r.Trailer} {
 		for name, values := range header {

@@ -52,9 +52,11 @@ func (b *body) Read(buffer []byte) (int, error) {
 		return 0, errBodyLeft
 	}
 	count, err := (*leftover)(b).Read(buffer)
-	if b.ended() && b.session.arrival.wasOvertaken() {
-		b.err = ErrOvertaken
-		return 0, b.err
+	if b.ended() {
+		if err := b.session.arrival.endBody(); err != nil {
+			b.err = err
+			return 0, err
+		}
 	}
 	return count, err
 }

@@ -103,7 +103,9 @@ type conn struct {
 
 	mu     sync.Mutex
 	readBy time.Time
-	caller Caller
+	// interrupted is set if readBy was meant to end a read at once.
+	interrupted bool
+	caller      Caller
 	// cutOff is set once a read has failed because its caller was revoked.
 	cutOff error
 }
@@ -111,7 +113,8 @@ type conn struct {
 func (c *conn) SetReadDeadline(deadline time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.readBy = deadline; c.readOverdue() {
+	c.readBy = deadline
+	if c.interrupted = c.readOverdue(); c.interrupted {
 		return c.socket.SetReadDeadline(deadline)
 	}
 	return nil
@@ -142,7 +145,10 @@ func (c *conn) readOn(timeout error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.readOverdue() {
-		return timeout
+		if c.interrupted || !c.holding.hasInput() {
+			return timeout
+		}
+		c.readBy = time.Now().Add(check) // It is the gateway that has stood still, and not the client.
 	}
 	if c.cutOff == nil && c.caller != nil {
 		c.cutOff = c.caller.Revocation()

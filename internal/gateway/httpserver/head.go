@@ -37,7 +37,8 @@ var errNoRequest = errors.New("the client has left, or sends no request")
 func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
 	s.limit.N = int64(maxHeaderBytes + longHeadBytes - s.in.Buffered())
 	s.conn.allowForRead(idleTime)
-	if !s.awaitRequest() {
+	waited, ok := s.awaitRequestWhileHolding()
+	if !ok {
 		return nil, errNoRequest
 	}
 	buffered, _ := s.in.Peek(s.in.Buffered()) // That reads nothing, and cannot fail.
@@ -48,6 +49,9 @@ func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
 	r, err := http.ReadRequest(s.in)
 	if s.conn.endHead(); err != nil {
 		return nil, s.explain(err)
+	}
+	if waited > 0 && !mayBePipelined(r) {
+		s.conn.holding.idle.Add(int64(waited))
 	}
 	s.limit.N, s.afterPost = math.MaxInt64, r.Method == http.MethodPost
 	*r = *r.WithContext(s.ctx) // Written so, it allocates no second request.

@@ -16,11 +16,12 @@ import (
 // order in which the connections were accepted tells which is the newest. So uploads of
 // that kind, from one address to one path, are served in that order. One that turns up only
 // after a later one has given up waiting for it is refused, and so is one whose body ends only then.
+// So two of them never commit side by side.
 
 const (
 	// headWait is how long after its start a connection may still turn out to be such an upload.
 	headWait = 2 * time.Second
-	// turnWait is how long an upload waits for earlier ones. Then it goes on, as any other would.
+	// turnWait is how long an upload waits for the bodies of earlier ones. Then it goes on, as any other would.
 	turnWait = time.Minute
 	// writtenKept outlasts a connection's handshake, its silence, its head and its wait for a turn.
 	writtenKept = 3*headTime + 2*turnWait
@@ -61,8 +62,8 @@ type arrival struct {
 	place *list.Element
 	// path is that of its upload, once that is known.
 	path string
-	// started is set once it has had its turn.
-	started bool
+	// started is set once it has had its turn, and whole once its body has ended and it may commit.
+	started, whole bool
 	// overtaken is set once a later upload to its path has ended, and may have taken effect.
 	overtaken bool
 	// changed is closed, and replaced, when its path becomes known or it leaves.
@@ -127,14 +128,18 @@ func (a *arrival) noteWritten() {
 	})
 }
 
-// wasOvertaken is asked at the end of a body, which may have been so slow that later uploads stopped waiting.
-func (a *arrival) wasOvertaken() bool {
-	if a.place == nil {
-		return false
+// endBody is called at the end of a body, which may have been so slow that later uploads stopped waiting.
+func (a *arrival) endBody() error {
+	if a.place == nil || !a.started {
+		return nil
 	}
-	a.all.mu.Lock()
-	defer a.all.mu.Unlock()
-	return a.started && a.overtaken
+	return await(func(asked time.Time) (changed <-chan struct{}, until time.Time, err error) {
+		a.all.mu.Lock()
+		defer a.all.mu.Unlock()
+		changed, until, err = a.successor(asked)
+		a.whole = changed == nil && err == nil
+		return changed, until, err
+	})
 }
 
 // Overtaken reports whether the reading of a request's body has failed with ErrOvertaken.
@@ -164,6 +169,16 @@ func (a *arrival) leave() {
 func (a *arrival) start(asked time.Time) (changed <-chan struct{}, until time.Time, err error) {
 	a.all.mu.Lock()
 	defer a.all.mu.Unlock()
+	if changed, until, err = a.successor(asked); changed != nil || err != nil {
+		return changed, until, err
+	}
+	changed, until = a.obstacle()
+	a.started = changed == nil
+	return changed, until, nil
+}
+
+// successor refuses an upload that a later one has replaced, or finds a later one that is under way.
+func (a *arrival) successor(asked time.Time) (changed <-chan struct{}, until time.Time, err error) {
 	if a.overtaken || a.all.written[a.target()] > a.number {
 		return nil, time.Time{}, ErrOvertaken
 	}
@@ -175,16 +190,17 @@ func (a *arrival) start(asked time.Time) (changed <-chan struct{}, until time.Ti
 			return next.changed, asked.Add(turnWait), nil // It may yet fail.
 		}
 	}
-	changed, until = a.obstacle()
-	a.started = changed == nil
-	return changed, until, nil
+	return nil, time.Time{}, nil
 }
 
 // obstacle finds the latest connection that is, or may be, an earlier upload to the same
 // path. It returns nil if there is none, and otherwise until when to wait for it to change.
 func (a *arrival) obstacle() (changed <-chan struct{}, until time.Time) {
-	for place, now := a.place.Prev(), time.Now(); place != nil && now.Sub(a.accepted) < turnWait; place = place.Prev() {
+	for place, now := a.place.Prev(), time.Now(); place != nil; place = place.Prev() {
 		switch earlier := place.Value.(*arrival); {
+		case earlier.path == a.path && earlier.whole: // Its commit has timeouts of its own.
+			return earlier.changed, now.Add(turnWait)
+		case now.Sub(a.accepted) >= turnWait:
 		case earlier.path == a.path:
 			return earlier.changed, a.accepted.Add(turnWait)
 		case earlier.path == "" && now.Sub(earlier.accepted) < headWait:
@@ -201,8 +217,13 @@ func AwaitTurn(r *http.Request) error {
 	if s == nil || s.arrival.place == nil {
 		return nil
 	}
+	return await(s.arrival.start)
+}
+
+// await repeats a step until it has nothing to wait for.
+func await(step func(asked time.Time) (changed <-chan struct{}, until time.Time, err error)) error {
 	for asked := time.Now(); ; {
-		changed, until, err := s.arrival.start(asked)
+		changed, until, err := step(asked)
 		if changed == nil {
 			return err
 		}

@@ -20,6 +20,9 @@ import (
 //
 // ffmpeg itself gets none at all from then on. After each upload it makes one read, which under TLS takes
 // one answer. So it never catches up, and an answer that is unread at the close does the same harm.
+//
+// Other writes are also pipelined by clients that do read, and that would stall at each pause. But for a client
+// that never reads, the first answer does all the harm. So those are held only until the connection has carried one.
 
 const (
 	// pause is how long a client must send nothing to get the answers that were held back.
@@ -37,6 +40,13 @@ const (
 func mayBePipelined(r *http.Request) bool {
 	return r.Method == http.MethodPut && !r.Close && r.ContentLength < 0
 }
+
+// mayHold reports whether the answer to a request is held back if more input waits behind it.
+func (s *holdingSocket) mayHold(r *http.Request) bool {
+	return mayBePipelined(r) || !s.answered.Load() && isWrite(r) && !r.Close && !expectsContinue(r)
+}
+
+func isWrite(r *http.Request) bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
 
 // isFromFFmpeg reports whether a request is one of ffmpeg's persistent uploads. The second header is
 // still there if it was given another User-Agent. With Expect it reads its answers.
@@ -81,7 +91,8 @@ func (s *session) finish(r *http.Request) bool {
 	queued := ffmpeg || holding.holds()
 	// An answer in the middle of a body would cost a client that leaves the writes that it sends next.
 	early := s.body.err == nil && s.body.skippable && !r.Close && !expectsContinue(r)
-	if early || ffmpeg && (s.hasInput() || s.ffmpegUploads <= trialUploads) {
+	first := holding.wanted.Load() && !holding.answered.Load() && !queued && s.body.ended()
+	if early || first && s.hasInput() || ffmpeg && (s.hasInput() || s.ffmpegUploads <= trialUploads) {
 		holding.insisted.Store(true)
 	}
 	if ffmpeg && s.body.ended() && s.in.Buffered() > 0 {
@@ -109,8 +120,21 @@ func (s *session) hasInput() bool {
 		s.conn.allowForRead(0)
 		_, _ = s.in.Peek(1) // TLS has a buffer of its own.
 	}
-	return s.in.Buffered() > 0 || s.conn.holding.hasInput()
+	return s.hasRawInput()
 }
+
+// awaitRequestWhileHolding is awaitRequest, and also tells how long the client kept a session waiting that holds its answers.
+func (s *session) awaitRequestWhileHolding() (waited time.Duration, ok bool) {
+	if !s.conn.holding.holds() || s.hasRawInput() {
+		return 0, s.awaitRequest()
+	}
+	began := time.Now()
+	ok = s.awaitRequest()
+	return time.Since(began), ok
+}
+
+// hasRawInput is hasInput without a look into the buffer of TLS.
+func (s *session) hasRawInput() bool { return s.in.Buffered() > 0 || s.conn.holding.hasInput() }
 
 // sendHeld gives a client that has sent all as much time for the held answers as it has for any other.
 func (s *session) sendHeld() {
@@ -123,8 +147,12 @@ func (s *session) sendHeld() {
 // holdingSocket is a socket whose writes can be held back while its peer is sending.
 type holdingSocket struct {
 	socket
-	// wanted is set while a request that mayBePipelined is answered.
+	// wanted is set while a request for which mayHold is true is answered.
 	wanted atomic.Bool
+	// answered is set once a byte of an answer has been sent.
+	answered atomic.Bool
+	// idle is for how long the session has waited for requests other than uploads in chunks, since the last call of lookForPause.
+	idle atomic.Int64
 	// insisted is set while writes are to be held even if no input waits, and muted once they are dropped.
 	insisted, muted atomic.Bool
 	// admitted is set once a request has come with a valid key. Strangers get no file.
@@ -159,7 +187,7 @@ func (s *holdingSocket) Write(data []byte) (int, error) {
 	}
 	wanted, insisted := s.wanted.Load(), s.insisted.Load()
 	if !wanted && !insisted && !s.holds() {
-		return s.socket.Write(data)
+		return s.release(data)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -173,6 +201,11 @@ func (s *holdingSocket) Write(data []byte) (int, error) {
 	if err := s.flush(); err != nil {
 		return 0, err
 	}
+	return s.release(data)
+}
+
+func (s *holdingSocket) release(data []byte) (int, error) {
+	s.answered.Store(true)
 	return s.socket.Write(data)
 }
 
@@ -234,7 +267,7 @@ func (s *holdingSocket) flush() error {
 			}
 			s.hold(block)
 		}
-		count, err := s.socket.Write(s.held)
+		count, err := s.release(s.held)
 		switch {
 		case err == nil:
 			s.hold(nil)
@@ -263,10 +296,11 @@ func (s *holdingSocket) send() {
 	s.flushBriefly()
 }
 
+// lookForPause takes many short pauses for one, or a client that sends a steady trickle would never be answered.
 func (s *holdingSocket) lookForPause() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.heard.Swap(false) && !s.hasInput() {
+	if heard, idle := s.heard.Swap(false), time.Duration(s.idle.Swap(0)); (!heard || idle > pause/2) && !s.hasInput() {
 		s.flushBriefly()
 	}
 	if s.looking = s.holds(); s.looking {

@@ -160,6 +160,7 @@ func (s *session) shakeHands() bool {
 	err := secured.Handshake()
 	if s.conn.endHead(); err == nil {
 		s.security = new(secured.ConnectionState())
+		s.conn.holding.answered.Store(false) // The client has read the handshake.
 		return true
 	}
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
@@ -172,6 +173,7 @@ func (s *session) shakeHands() bool {
 // linger tells the client that nothing more will come, and gives it a moment to notice.
 func (s *session) linger() {
 	if s.stream.(interface{ CloseWrite() error }).CloseWrite() == nil {
+		s.conn.holding.send() // TLS closes only its own layer.
 		task.Sleep(s.conn.open, task.System(), lingerTime)
 	}
 }

@@ -1,0 +1,162 @@
+package httpserver
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func writeWithLength(method string, path any, length int) string {
+	return fmt.Sprint(method, " /", path, " HTTP/1.1\r\nHost: h\r\nContent-Length: ", length, "\r\n\r\n", strings.Repeat("x", length))
+}
+
+func TestNoWriteIsAnsweredWhileTheFirstPipelineIsStillArriving(t *testing.T) {
+	for _, method := range []string{"PUT", "POST", "PATCH", "DELETE"} {
+		for _, length := range []int{0, 50_000} {
+			t.Run(fmt.Sprint(method, length), func(t *testing.T) {
+				t.Parallel()
+				sent, answered := make(chan struct{}), make(chan bool)
+				withPipeline(t, func(_ http.ResponseWriter, r *http.Request) {
+					if _, _ = io.Copy(io.Discard, r.Body); r.URL.Path == "/first" {
+						<-sent
+					} else if r.URL.Path == "/second" {
+						answered <- !sessionOf(r).conn.holding.holds()
+					}
+				}, func(t *testing.T, client visitor, _ func()) {
+					// The last is so long that the socket is not empty before its turn, however slow the machine is.
+					_, _ = io.WriteString(client, writeWithLength(method, "first", length)+writeWithLength(method, "second", 0))
+					_, _ = io.WriteString(client, writeWithLength(method, "last", 40_000))
+					if sent <- struct{}{}; <-answered {
+						t.Error("the first answer has left")
+					}
+					for range 3 {
+						client.wantAnswer(t, http.StatusOK)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAClientThatHasWaitedForAnAnswerIsNeverKeptWaitingAgain(t *testing.T) {
+	var held atomic.Bool
+	withPipeline(t, func(_ http.ResponseWriter, r *http.Request) {
+		if sessionOf(r).conn.holding.holds() {
+			held.Store(true)
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+	}, func(t *testing.T, client visitor, _ func()) {
+		_, _ = io.WriteString(client, writeWithLength("POST", 0, 1))
+		client.wantAnswer(t, http.StatusOK)
+		_, _ = io.WriteString(client, strings.Repeat(writeWithLength("POST", 1, 5000), 10))
+		for range 10 {
+			client.wantAnswer(t, http.StatusOK)
+		}
+		if held.Load() {
+			t.Error("an answer was held back")
+		}
+	})
+}
+
+func TestASteadyTrickleOfPipelinedWritesIsAnswered(t *testing.T) {
+	withPipeline(t, func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }, func(t *testing.T, client visitor, _ func()) {
+		_, _ = io.WriteString(client, strings.Repeat(writeWithLength("POST", 0, 1), 3))
+		go func() {
+			for err := error(nil); err == nil; time.Sleep(pause / 10) {
+				_, err = io.WriteString(client, writeWithLength("POST", 1, 1))
+			}
+		}()
+		client.wantAnswer(t, http.StatusOK)
+		_ = client.Close()
+	})
+}
+
+// The refusal is held, as input waits. It must leave before the close, which resets the connection.
+func TestAHeldRefusalLeavesBeforeTheLingering(t *testing.T) {
+	sent, held := make(chan struct{}), make(chan bool)
+	withPipeline(t, func(w http.ResponseWriter, r *http.Request) {
+		<-sent
+		s := sessionOf(r)
+		w.WriteHeader(http.StatusBadRequest)
+		_ = s.answer.FlushError()
+		s.linger()
+		held <- s.conn.holding.holds()
+	}, func(t *testing.T, client visitor, _ func()) {
+		_, _ = io.WriteString(client, "PUT / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\nno length\r\n")
+		_, _ = io.WriteString(client, strings.Repeat("x", 40_000))
+		if sent <- struct{}{}; <-held {
+			t.Error("the refusal was held to the end")
+		}
+	})
+}
+
+// Each upload is held at its commit, and the newer has stopped waiting for the older one's body.
+func TestOneOffUploadsNeverCommitSideBySide(t *testing.T) {
+	for _, first := range []string{"older", "newer"} {
+		t.Run("the "+first+" body ends first", func(t *testing.T) {
+			t.Parallel()
+			l, older := listen(t)
+			begun, committing, commit := make(chan string, 2), make(chan string, 2), make(chan struct{})
+			serve(t, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				arrival := sessionOf(r).arrival
+				arrival.all.mu.Lock()
+				arrival.accepted = arrival.accepted.Add(-turnWait)
+				arrival.all.mu.Unlock()
+				_ = AwaitTurn(r)
+				begun <- r.URL.RawQuery
+				if _, err := io.ReadAll(r.Body); err != nil {
+					w.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
+				committing <- r.URL.RawQuery
+				<-commit
+			}))
+			const end = "0\r\n\r\n"
+			_, _ = io.WriteString(older, strings.TrimSuffix(chunkedPut("list?older", "Connection: close\r\n"), end))
+			wantServed(t, begun, "older")
+			newer, olderStatus := (&site{t: t, address: l.Addr().String()}).dial(), http.StatusOK
+			steps := []func(){
+				func() { _, _ = io.WriteString(older, end) },
+				func() { _, _ = io.WriteString(newer, chunkedPut("list?newer", "Connection: close\r\n")) },
+			}
+			if first == "newer" {
+				steps[0], steps[1], olderStatus = steps[1], steps[0], http.StatusServiceUnavailable
+			}
+			steps[0]()
+			wantServed(t, committing, first)
+			steps[1]()
+			select {
+			case other := <-committing:
+				t.Errorf("the %s commits beside the %s", other, first)
+			case <-time.After(pause):
+			}
+			close(commit)
+			visitor{older, bufio.NewReader(older)}.wantAnswer(t, olderStatus)
+			newer.wantAnswer(t, http.StatusOK)
+		})
+	}
+}
+
+// To a read, a pause of the gateway is a deadline that has passed while bytes were waiting.
+func TestAGatewaysOwnPauseDoesNotCountAsItsClientsStall(t *testing.T) {
+	l, client := listen(t)
+	server, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	c := server.(*conn)
+	for _, _ = io.WriteString(client, "x"); !c.holding.hasInput(); {
+		time.Sleep(time.Millisecond)
+	}
+	c.readBy = time.Now().Add(-time.Hour)
+	_ = c.socket.SetReadDeadline(c.readBy)
+	if _, err := c.Read(make([]byte, 1)); err != nil {
+		t.Errorf("a byte that had come in time was given up: %v", err)
+	}
+}
