@@ -19,6 +19,8 @@ var ErrRemoved = errors.New("this node was removed from its cluster: its data an
 
 // join gives the node the roster that it last kept, and the job that keeps it a member.
 func (n *Node) join() {
+	n.Meta.VetMetaNodes(n.Config)
+	n.always(n.Meta.KeepVetting)
 	rosterCache, discovery := &meta.RosterCache{Client: n.Meta, Dir: n.RosterCacheDir}, &meta.Discovery{Client: n.Meta, Contacts: n.Config.Contacts}
 	if err := rosterCache.Load(); err != nil {
 		n.Logger.Warn("the kept roster cannot be read, so the node asks its peers", "cause", err)

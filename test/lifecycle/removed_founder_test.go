@@ -14,7 +14,6 @@ import (
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -22,7 +21,6 @@ import (
 // its old address. It answers each caller once, with the last roster that it was given and a high version.
 // Nothing is cut off, and the root group is up throughout. In the control the host is silent.
 func TestARemovedMetaNodeHasNoPowerOverNodesThatStartLater(t *testing.T) {
-	knownbug.Open(t, "removed-meta-node-captures-new-nodes")
 	for _, answers := range []bool{false, true} {
 		t.Run(fmt.Sprint("answers=", answers), func(t *testing.T) {
 			cluster := startPaused(t, testcluster.Options{Gateways: 1})

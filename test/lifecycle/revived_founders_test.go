@@ -6,13 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // Over the years each of the three founding machines dies, and another meta node restarts before it is replaced.
 func TestTheLastFounderThatIsRevivedElsewhereFindsItsCluster(t *testing.T) {
-	knownbug.Open(t, "last-revived-founder-cannot-find-its-cluster")
 	t.Parallel()
 	const roles = ", roles: [meta, store, gateway]}"
 	cluster := testcluster.Deploy(t, "{host: 127.0.0.11"+roles, "{host: 127.0.0.12"+roles, "{host: 127.0.0.13"+roles)

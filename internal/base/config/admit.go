@@ -112,10 +112,20 @@ func (a *Authority) Present() []Member {
 
 // contacts are the meta nodes that the founders' list does not tell of.
 func (a *Authority) contacts() (targets []string) {
-	for _, m := range a.Members[min(len(a.Cluster.Founders), len(a.Members)):] {
-		if m.Role == Meta && !m.Removed {
+	for i, m := range a.Members {
+		if m.Role == Meta && !m.Removed && (i >= len(a.Cluster.Founders) || m.RevivedAt != 0) {
 			targets = append(targets, m.Target())
 		}
 	}
 	return targets
+}
+
+// formerMetaNodes are the founders whose first certificates have ended.
+func (a *Authority) formerMetaNodes() (records []NodeRecord) {
+	for _, m := range a.Members[:min(len(a.Cluster.Founders), len(a.Members))] {
+		if m.Role == Meta && (m.Removed || m.RevivedAt != 0) {
+			records = append(records, m.Record())
+		}
+	}
+	return records
 }

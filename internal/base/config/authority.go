@@ -175,6 +175,7 @@ func (a *Authority) node(m Member) Node {
 		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Serial: m.Serial, RevivedAt: m.RevivedAt,
 		Address: m.PeerAddress(), PublicTLS: m.PublicTLS, Cluster: a.Cluster, Contacts: a.contacts(),
 	}
+	node.FormerMetaNodes = a.formerMetaNodes()
 	node.Listen, node.HTTPListen = m.ListenAddresses()
 	node.S3Listen = m.S3Listen()
 	if m.Role == Gateway {

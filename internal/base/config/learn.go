@@ -29,6 +29,15 @@ type NodeRecord struct {
 	Removed    bool   `json:"removed"`
 }
 
+// Record describes the member as the cluster would.
+func (m Member) Record() NodeRecord {
+	_, http := m.ListenAddresses()
+	return NodeRecord{
+		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.PeerAddress(), HTTPListen: http,
+		Serial: m.Serial, RevivedAt: m.RevivedAt, Removed: m.Removed,
+	}
+}
+
 // Learn takes in what has become of the members since this copy of the authority was made,
 // and returns the names of those that it did not know. Save writes no identity for them.
 // Old records teach it nothing wrong, as a node only ever joins, is revived, and leaves.

@@ -45,6 +45,8 @@ type Node struct {
 
 	// Contacts are meta nodes, each an rpc.Target, to ask for the cluster, should its founders be gone.
 	Contacts []string `json:"contacts,omitempty"`
+	// FormerMetaNodes are the founders that had been removed or revived when this identity was written.
+	FormerMetaNodes []NodeRecord `json:"former_meta_nodes,omitempty"`
 
 	Cluster Cluster `json:"cluster"`
 }

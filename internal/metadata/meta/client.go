@@ -52,6 +52,9 @@ type Client struct {
 	// successorWaits are the waits for a successor, by the node that is silent.
 	successorWaits *task.Jobs[uint64]
 
+	// vetting is nil unless VetMetaNodes was called.
+	vetting *vetting
+
 	adopting sync.Mutex
 	roster   atomic.Pointer[roster.Roster]
 	// kept is the roster that the process would start with, as its RosterCache has it.

@@ -38,12 +38,22 @@ func (s *Server) knownRoster(_ context.Context, request *RosterRequest) (*Respon
 // GiveMetaAddresses lets any node ask this one where the meta nodes are.
 func (c *Client) GiveMetaAddresses(mux rpc.Mux) {
 	rpc.Handle(mux, metaAddressesRoute, func(context.Context, *MetaAddressesRequest) (*MetaAddresses, error) {
-		metaAddresses := &MetaAddresses{}
-		for _, n := range c.Roster().WithRole(config.Meta) {
-			metaAddresses.Targets = append(metaAddresses.Targets, n.Target())
-		}
-		return metaAddresses, nil
+		return metaAddressesIn(c.Roster()), nil
 	})
+}
+
+func metaAddressesIn(known *roster.Roster) *MetaAddresses {
+	metaAddresses := &MetaAddresses{}
+	for _, n := range known.WithRole(config.Meta) {
+		metaAddresses.Targets = append(metaAddresses.Targets, n.Target())
+	}
+	// What an identity says is for its own node, as no roster can be handed out that has it.
+	for _, n := range known.Removed {
+		if n.Role == string(config.Meta) && known.Version > 0 {
+			metaAddresses.Removed = append(metaAddresses.Removed, n.Name)
+		}
+	}
+	return metaAddresses
 }
 
 // Discovery finds a node's cluster as long as one of its contacts, or any one node

@@ -1049,8 +1049,10 @@ func (*MetaAddressesRequest) Descriptor() ([]byte, []int) {
 
 // MetaAddresses are the meta nodes that a node knows of, each an rpc.Target.
 type MetaAddresses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Targets       []string               `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Targets []string               `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
+	// The names of those that were removed.
+	Removed       []string `protobuf:"bytes,80,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1090,13 @@ func (*MetaAddresses) Descriptor() ([]byte, []int) {
 func (x *MetaAddresses) GetTargets() []string {
 	if x != nil {
 		return x.Targets
+	}
+	return nil
+}
+
+func (x *MetaAddresses) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -1360,9 +1369,10 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x05alive\x18\x03 \x03(\x04R\x05alive\"\x15\n" +
 	"\x13AcknowledgedRequest\"\x0f\n" +
 	"\rAccessRequest\"\x16\n" +
-	"\x14MetaAddressesRequest\")\n" +
+	"\x14MetaAddressesRequest\"C\n" +
 	"\rMetaAddresses\x12\x18\n" +
-	"\atargets\x18\x01 \x03(\tR\atargets\"-\n" +
+	"\atargets\x18\x01 \x03(\tR\atargets\x12\x18\n" +
+	"\aremoved\x18P \x03(\tR\aremoved\"-\n" +
 	"\x15RefreshCordonsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"5\n" +
 	"\x11AcceptLossRequest\x12 \n" +

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -26,6 +25,8 @@ type Members interface {
 	Roster() *roster.Roster
 	// Informed is closed once the roster is newer than the start of this process.
 	Informed() <-chan struct{}
+	// Vetted returns nil once the roster can be trusted to say which meta nodes are members.
+	Vetted(context.Context) error
 }
 
 // Guard holds one node's peers to the rules.
@@ -38,7 +39,7 @@ type Guard struct {
 	self      config.Node
 	waitUntil time.Duration
 	refusals  refusals
-	exclusion atomic.Pointer[rpc.Refusal]
+	exclusion exclusion
 }
 
 // NewGuard returns the guard of a node that is starting.
@@ -60,6 +61,9 @@ func (g *Guard) Protect(mux rpc.Mux) rpc.Mux {
 			c := &call{Guard: g, caller: caller, role: roleOf(caller)}
 			if !rule.immediate {
 				g.awaitRoster(ctx)
+				if err := c.awaitVetting(ctx); err != nil {
+					return nil, err
+				}
 			}
 			if refusal := c.judge(name, rule, request); refusal != nil {
 				g.refusals.note("refused a call from another node", caller.Name, refusal)
@@ -80,6 +84,21 @@ func (g *Guard) awaitRoster(ctx context.Context) {
 	if left := g.waitUntil - g.rt.Elapsed(); left > 0 {
 		g.rt.Wait(ctx, g.Members.Informed(), left)
 	}
+}
+
+// awaitVetting keeps a node from obeying a meta node whose removal it has missed. A store rather
+// does nothing. A meta node only waits a moment after its start, as the others may need its vote to answer at all.
+func (c *call) awaitVetting(ctx context.Context) error {
+	switch left := c.waitUntil - c.rt.Elapsed(); {
+	case c.role != metas:
+	case c.self.Role == config.Store && c.checkMembership(c.caller.Identity) == nil:
+		return c.Members.Vetted(ctx)
+	case c.self.Role == config.Meta && left > 0:
+		ctx, cancel := c.rt.WithTimeout(ctx, left)
+		defer cancel()
+		_ = c.Members.Vetted(ctx)
+	}
+	return nil
 }
 
 func (c *call) judge(name string, rule route, request []byte) *rpc.Refusal {

@@ -88,7 +88,7 @@ func (w watched) Call(ctx context.Context, target string, route rpc.Route, reque
 		w.guard.refusals.note("another node refused a call", peer.Name, refusal)
 		// On any other node's word, one store could stop every node that calls it.
 		if peer.Role == string(config.Meta) && (refusal.Reason == rpc.Removed || refusal.Reason == rpc.Duplicate) {
-			w.guard.exclusion.Store(refusal)
+			w.guard.exclusion.note(peer.Name, refusal)
 		}
 	}
 	return err
@@ -97,5 +97,29 @@ func (w watched) Call(ctx context.Context, target string, route rpc.Route, reque
 // Exclusion says why the cluster has no place for this node, or is nil. Nobody gives such
 // a node a roster, so it usually learns this from a meta node's refusal.
 func (g *Guard) Exclusion() *rpc.Refusal {
-	return cmp.Or(g.exclusion.Load(), g.checkMembership(g.self.Certified()))
+	return cmp.Or(g.exclusion.confirmed(g.Members.Roster().Corroboration()), g.checkMembership(g.self.Certified()))
+}
+
+// exclusion is what meta nodes have said against this node. The word of one is not enough, as it may have been removed itself.
+type exclusion struct {
+	mu       sync.Mutex
+	refusers []string
+	latest   *rpc.Refusal
+}
+
+func (e *exclusion) note(peer string, refusal *rpc.Refusal) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.latest = refusal; !slices.Contains(e.refusers, peer) {
+		e.refusers = append(e.refusers, peer)
+	}
+}
+
+func (e *exclusion) confirmed(needed int) *rpc.Refusal {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.refusers) < needed {
+		return nil
+	}
+	return e.latest
 }

@@ -18,7 +18,7 @@ import (
 // docs/security.md says the same in words.
 var routes = map[string]route{
 	"node.report":     allow(&inspect.ReportRequest{}, gateways|metas),
-	"node.directions": allow(&meta.MetaAddressesRequest{}, everyone).evenIfExcluded(),
+	"node.directions": allow(&meta.MetaAddressesRequest{}, everyone).evenIfExcluded().withoutWaiting(),
 	"node.access":     allow(&meta.AccessRequest{}, metas).withoutWaiting(),
 
 	"gateway.acknowledged": allow(&meta.AcknowledgedRequest{}, metas).withoutWaiting(),
@@ -28,7 +28,7 @@ var routes = map[string]route{
 
 	"meta.roster":       allow(&meta.RosterRequest{}, everyone, ownHeartbeat),
 	"meta.relay":        allow(&meta.RosterRequest{}, everyone, ownHeartbeat),
-	"meta.known_roster": allow(&meta.RosterRequest{}, everyone),
+	"meta.known_roster": allow(&meta.RosterRequest{}, everyone).withoutWaiting(),
 	"meta.propose":      allow(&meta.ProposeRequest{}, writers|metas, permittedCommands),
 	"meta.propose_all":  allow(&meta.ProposeAllRequest{}, writers|metas, permittedRound),
 	"meta.await":        allow(&meta.ProbeRequest{}, writers|metas),

@@ -1,0 +1,297 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// A meta node that was removed still has its certificate and its address, and a node that missed the
+// removal must not depend on it to hear of that. So each node polls the meta nodes about each other: before it
+// believes any, before it accepts a change among them, and every few seconds.
+
+const (
+	pollPause = 5 * time.Second
+	// pollLife is exceeded only by a node that was paused or cut off.
+	pollLife = pollPause + 3*seekTimeout
+	// pollGrace is how long a poll waits for the rest, once enough meta nodes have answered with no news.
+	pollGrace = 100 * time.Millisecond
+	// pollRounds reach from the root group to all known meta nodes, and from those to the ones that they name.
+	pollRounds = 3
+	// maxLeads bounds how many calls one answer can cause.
+	maxLeads = 64
+)
+
+var errUnvetted = errors.New("too few meta nodes have confirmed which of them are members")
+
+// vetting is the network of a Client that does not take a meta node's word for being a member.
+type vetting struct {
+	rpc.Network
+	client   *Client
+	contacts []string
+
+	// passed says that a poll has succeeded since the start, and polledAt is when any meta node last answered one.
+	passed   atomic.Bool
+	polledAt atomic.Int64
+
+	mu      sync.Mutex
+	running *poll
+}
+
+type poll struct {
+	done   chan struct{}
+	passed bool
+}
+
+// VetMetaNodes makes the client distrust the meta nodes that have been removed or revived, as
+// far as its identity or any other meta node knows. It comes before the first call.
+func (c *Client) VetMetaNodes(self config.Node) {
+	c.roster.Store(c.Roster().Knowing(self.FormerMetaNodes))
+	c.vetting = &vetting{Network: c.network, client: c, contacts: self.Contacts}
+	c.network = c.vetting
+}
+
+// KeepVetting polls the meta nodes until ctx ends.
+func (c *Client) KeepVetting(ctx context.Context) {
+	for pause := time.Duration(0); task.Sleep(ctx, c.rt, task.ToGrain(c.rt, pause)); {
+		if pause = pollPause; !c.vetting.poll(ctx, "") {
+			pause = seekTimeout
+		}
+	}
+}
+
+// Vetted returns nil if the roster can be trusted to say which meta nodes are members. It may have to poll them first.
+// After one success it fails no more, so that a node which later reaches only one of them goes on working.
+func (c *Client) Vetted(ctx context.Context) error {
+	if c.vetting == nil {
+		return nil
+	}
+	return c.vetting.check(ctx, "")
+}
+
+func (v *vetting) check(ctx context.Context, lead string) error {
+	if !v.passed.Load() || v.client.rt.Elapsed()-time.Duration(v.polledAt.Load()) > pollLife {
+		if v.poll(ctx, lead); !v.passed.Load() || ctx.Err() != nil {
+			return errUnvetted
+		}
+	}
+	return nil
+}
+
+// Call sends nothing to a meta node that has left, and lets no answer about the roster pass unless its sender is a member.
+func (v *vetting) Call(ctx context.Context, target string, route rpc.Route, request, response rpc.Message) error {
+	answer, fromMeta := response.(*Response)
+	if fromMeta && v.client.Roster().Ends(target) {
+		return fmt.Errorf("%w: %s is no longer a member", rpc.ErrNotSent, target)
+	}
+	err := v.Network.Call(ctx, target, route, request, response)
+	if err != nil || !fromMeta || answer.Roster == nil && route != rosterRoute && route != relayRoute {
+		return err
+	}
+	if !answer.changesMetaNodes(v.client.Roster()) {
+		err = v.check(ctx, target)
+	} else if !v.poll(ctx, target) {
+		err = errUnvetted
+	}
+	if err == nil && (v.client.Roster().Ends(target) || answer.Roster != nil && answer.Roster.Ends(target)) {
+		err = fmt.Errorf("%s is no longer a member", target)
+	}
+	if err != nil {
+		answer.Reset()
+	}
+	return err
+}
+
+// changesMetaNodes reports whether adopting the response's roster would change whom a poll asks.
+func (r *Response) changesMetaNodes(known *roster.Roster) bool {
+	next := r.Roster
+	if next.GetVersion() <= known.Version {
+		return false
+	}
+	if len(next.Groups) != len(known.Groups) || !slices.Equal(next.Groups[roster.RootGroup].Holders(), known.Groups[roster.RootGroup].Holders()) {
+		return true
+	}
+	return slices.ContainsFunc(slices.Concat(known.Nodes, known.Removed), func(n *roster.Node) bool {
+		if n.Role != string(config.Meta) {
+			return false
+		}
+		before, after := known.Node(n.Name), next.Node(n.Name)
+		return next.WasRemoved(n.Name) != known.WasRemoved(n.Name) ||
+			(after != nil || r.UnchangedNodes == 0) && (after.Target() != before.Target() || after.GetId() != before.GetId())
+	})
+}
+
+// poll joins the poll that is under way, or begins one. The lead, if any, is a further meta node to ask.
+func (v *vetting) poll(ctx context.Context, lead string) bool {
+	v.mu.Lock()
+	p := v.running
+	if p == nil {
+		p = &poll{done: make(chan struct{})}
+		v.running = p
+		v.client.rt.Go(func() {
+			if p.passed = v.survey(context.Background(), lead); p.passed {
+				v.passed.Store(true)
+			}
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			v.running = nil
+			close(p.done)
+		})
+	}
+	v.mu.Unlock()
+	return v.client.rt.Wait(ctx, p.done, task.Forever) && p.passed
+}
+
+// survey reports whether enough meta nodes agree, and the roster has every removal and revival that they know of.
+func (v *vetting) survey(ctx context.Context, lead string) bool {
+	known, began := v.client.Roster(), v.client.rt.Elapsed()
+	var targets []string
+	for _, id := range known.Groups[roster.RootGroup].Holders() {
+		targets = append(targets, known.NodeByID(id).Target())
+	}
+	var voices, believed []voice
+	asked := map[string]bool{}
+	for round := range pollRounds {
+		targets = slices.DeleteFunc(targets, func(text string) bool {
+			target, err := rpc.ParseTarget(text)
+			skip := err != nil || target.Role != string(config.Meta) || asked[text] || known.Ends(text)
+			asked[text] = true
+			return skip
+		})
+		voices = v.ask(ctx, known, targets, voices)
+		if believed = unaccused(voices); len(believed) == len(voices) && names(believed) >= known.Corroboration() {
+			break
+		}
+		if targets = nil; round == 0 {
+			targets = append(slices.Concat(v.contacts, metaAddressesIn(known).Targets), lead)
+		}
+		for _, heard := range voices {
+			targets = append(targets, heard.said.Targets[:min(len(heard.said.Targets), maxLeads)]...)
+		}
+	}
+	passed := names(believed) >= known.Corroboration()
+	for _, heard := range believed {
+		passed = passed && v.learnFrom(ctx, heard)
+	}
+	if len(voices) > 0 {
+		v.polledAt.Store(int64(max(began, v.client.rt.Elapsed()-pollPause)))
+	}
+	return passed
+}
+
+// ask adds the targets' answers to voices.
+func (v *vetting) ask(ctx context.Context, known *roster.Roster, targets []string, voices []voice) []voice {
+	rt := v.client.rt
+	ctx, cancel := rt.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	content := func() bool {
+		return names(voices) >= known.Corroboration() && !slices.ContainsFunc(voices, func(heard voice) bool { return heard.hasNewsFor(known) })
+	}
+	var stops []func()
+	task.Each(rt, len(targets), len(targets), func(i int) {
+		said := &MetaAddresses{}
+		if v.Network.Call(ctx, targets[i], metaAddressesRoute, &MetaAddressesRequest{}, said) != nil {
+			return
+		}
+		target, _ := rpc.ParseTarget(targets[i])
+		mu.Lock()
+		defer mu.Unlock()
+		if voices = append(voices, voice{target, said}); content() {
+			stops = append(stops, rt.AfterFunc(pollGrace, func() {
+				mu.Lock()
+				enough := content()
+				if mu.Unlock(); enough {
+					cancel()
+				}
+			}))
+		}
+	})
+	for _, stop := range stops {
+		stop()
+	}
+	return voices
+}
+
+// learnFrom takes the roster of a meta node that has news. It does so whatever the
+// versions, because the present one may come from the very node that has left.
+func (v *vetting) learnFrom(ctx context.Context, heard voice) bool {
+	c := v.client
+	if !heard.hasNewsFor(c.Roster()) {
+		return true
+	}
+	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	response := &Response{}
+	if v.Network.Call(ctx, heard.from.String(), knownRosterRoute, &RosterRequest{}, response) != nil || response.Roster == nil {
+		return false
+	}
+	c.adopting.Lock()
+	defer c.adopting.Unlock()
+	if heard.hasNewsFor(c.Roster()) && !heard.hasNewsFor(response.Roster) {
+		c.roster.Store(response.Roster.CloneVT())
+	}
+	return !heard.hasNewsFor(c.Roster())
+}
+
+// voice is one meta node's answer in a poll.
+type voice struct {
+	from rpc.Target
+	said *MetaAddresses
+}
+
+// accuses reports whether the voice calls a certificate ended.
+func (v voice) accuses(other rpc.Target) bool {
+	return slices.Contains(v.said.Removed, other.Name) || slices.ContainsFunc(v.said.Targets, func(text string) bool {
+		target, _ := rpc.ParseTarget(text)
+		return target.Name == other.Name && target.RevivedAt > other.RevivedAt
+	})
+}
+
+// hasNewsFor reports whether the voice knows of a removal or a revival that a roster lacks.
+func (v voice) hasNewsFor(known *roster.Roster) bool {
+	return slices.ContainsFunc(v.said.Removed, func(name string) bool { return !known.WasRemoved(name) }) ||
+		slices.ContainsFunc(known.WithRole(config.Meta), func(n *roster.Node) bool {
+			return !known.WasRemoved(n.Name) && v.accuses(rpc.Target{Name: n.Name, RevivedAt: n.RevivedAt})
+		})
+}
+
+// unaccused returns the voices that count. One that has left may accuse all the others, so
+// those with the most accusers are dropped first, and what they say no longer counts.
+func unaccused(voices []voice) []voice {
+	for {
+		accusers, most := make([]int, len(voices)), 0
+		for i, accused := range voices {
+			accusers[i] = names(slices.DeleteFunc(slices.Clone(voices), func(v voice) bool { return !v.accuses(accused.from) }))
+			most = max(most, accusers[i])
+		}
+		if most == 0 {
+			return voices
+		}
+		var rest []voice
+		for i, v := range voices {
+			if accusers[i] < most {
+				rest = append(rest, v)
+			}
+		}
+		voices = rest
+	}
+}
+
+// names counts nodes, as one may answer at several addresses.
+func names(voices []voice) int {
+	distinct := map[string]bool{}
+	for _, v := range voices {
+		distinct[v.from.Name] = true
+	}
+	return len(distinct)
+}

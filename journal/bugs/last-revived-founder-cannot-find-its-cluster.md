@@ -1,0 +1,11 @@
+# The last founder that was revived elsewhere knew no live address
+
+**How it showed.** Three founding machines died one after the other, and each meta node was revived on another host. After the third revival the cluster stayed down.
+
+**Cause.** A new identity had the founders' first addresses, and its contacts left out all founders, also those that had moved.
+
+**Fix.** A revived founder is a contact, and the identity corrects the founding roster with its new address.
+
+**Tests.** `TestTheLastFounderThatIsRevivedElsewhereFindsItsCluster`.
+
+**Cost.** None.

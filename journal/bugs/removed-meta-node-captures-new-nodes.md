@@ -1,0 +1,22 @@
+# A removed meta node kept its power over nodes that had missed its removal
+
+**How it showed.** An independent review removed a founding meta node, and had its host go on answering with a roster of a high version. A store that had been down, and every node that was added later,
+took that roster and ignored all true ones. Such a store deleted on the removed node's word, and such a gateway let a revoked key in.
+
+**Cause.** A node asked one meta node for the roster, and believed it. So it could depend on the removed node to hear of that node's removal. The same held for a node that had been cut off, and for one
+whose heartbeats the removed node relayed, where "nothing new" was lie enough. One refusal by the removed node also made a node end.
+
+**Fix.** Every node polls the meta nodes about each other (`meta/vetting.go`): before it believes any roster, before it accepts a change among the meta nodes, after a pause, and every five seconds.
+Two must answer that nobody calls removed or revived. If they accuse each other, the one with the most accusers is dropped first, and a tie is no answer. A node that so learns of a removal takes
+the accuser's roster, whatever the versions. A store obeys no meta node before its first poll has passed, and a node ends only when two meta nodes have refused it.
+A new identity also names the founders that were removed or revived, and those are never called.
+
+**Tests.** `TestARemovedMetaNodeHasNoPowerOverNodesThatStartLater` on real processes. `TestAStoreThatMissedTheRemovalOfAMetaNodeIsNotCapturedByIt` tries four lies on a store that was down, was cut off,
+or starts with only the thief in reach.
+
+**Cost.** Each node makes one small call to each replica of the root group every five seconds. A start takes 0.1 s longer while one of them is silent. A node that reaches only one meta node
+takes no roster after a start, nor one that changes the meta nodes, and such a store takes no orders. A field in the protocol, and one in `node.json`.
+
+**What remains.** A running node that reaches only the removed one goes on believing it, and so does one that the removed node relays for, until its next poll.
+A meta node waits for its first poll for only a second, because the others may need its vote. Where the root group had one replica, that one's word counts.
+Two stolen meta nodes can vouch for each other to a node that missed both removals.
