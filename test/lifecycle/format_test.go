@@ -70,7 +70,7 @@ func TestNewerOlderAndForeignFilesAreRefusedAndLeftAlone(t *testing.T) {
 	status := []string{program, "status", "--cluster", description}
 	for _, f := range append(forgeries,
 		forgery{slices.Max(segments), "QUARRYRL\x01", "QUARRYRL\x09", meta.Argv, "has format 9"},
-		forgery{identity, `"version": `, `"version": 9`, store.Argv, "has format 92"},
+		forgery{identity, `"version": `, `"version": 9`, store.Argv, "has format 93"},
 		forgery{identity, `"Quarry node"`, `"other"`, store.Argv, "not marked as a Quarry node"},
 		forgery{description, `"format": `, `"format": 9`, status, "has format 91"},
 		forgery{description, `"gateways"`, `"servers"`, status, "names no gateway"},

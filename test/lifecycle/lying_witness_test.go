@@ -13,14 +13,12 @@ import (
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // docs/security.md: a store's lies can keep the metadata from starting "after a power cut", and the
 // remedy for a copied identity is to remove the node. No meta node is ever restarted here.
 func TestALyingWitnessCannotStopARunningCluster(t *testing.T) {
-	knownbug.Open(t, "one-store-stops-running-cluster")
 	cluster := start(t, testcluster.Options{Stores: 5, Gateways: 1})
 	file := cluster.File(t, "a")
 	file.Put([]byte("content"))

@@ -178,6 +178,9 @@ func (a *Authority) node(m Member) Node {
 	node.FormerMetaNodes = a.formerMetaNodes()
 	node.Listen, node.HTTPListen = m.ListenAddresses()
 	node.S3Listen = m.S3Listen()
+	if m.Role == Meta {
+		node.WitnessKey = HashToken("witness key\n" + a.CAKey) // Every copy of the authority gives the same.
+	}
 	if m.Role == Gateway {
 		node.Secrets = a.Secrets
 		node.PublicNames = a.PublicNames

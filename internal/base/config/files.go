@@ -27,7 +27,7 @@ type format struct {
 }
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	nodeKind      = "Quarry node"
 	authorityKind = "Quarry authority"
 )

@@ -9,8 +9,8 @@ import (
 
 func TestANewerOrForeignAuthorityIsRefused(t *testing.T) {
 	for content, complaint := range map[string]string{
-		`{"format": {"kind": "Quarry authority", "version": 3}, "members": "of another type"}`: "has format 3",
-		`{"format": {"kind": "Quarry node", "version": 2}}`:                                    "not marked as a Quarry authority",
+		`{"format": {"kind": "Quarry authority", "version": 4}, "members": "of another type"}`: "has format 4",
+		`{"format": {"kind": "Quarry node", "version": 3}}`:                                    "not marked as a Quarry authority",
 		`{"cluster": {}}`: "not marked as a Quarry authority",
 	} {
 		dir := t.TempDir()

@@ -42,6 +42,8 @@ type Node struct {
 	// PublicNames are a gateway's.
 	PublicNames
 	Secrets
+	// WitnessKey is a meta node's. It seals what the stores are told of the metadata, so that they cannot make that up.
+	WitnessKey string `json:"witness_key,omitempty"`
 
 	// Contacts are meta nodes, each an rpc.Target, to ask for the cluster, should its founders be gone.
 	Contacts []string `json:"contacts,omitempty"`

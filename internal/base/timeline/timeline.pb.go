@@ -92,7 +92,9 @@ type Point struct {
 	Index      uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	Term       uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// The history's too.
-	Floor         uint64 `protobuf:"varint,7,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor uint64 `protobuf:"varint,7,opt,name=floor,proto3" json:"floor,omitempty"`
+	// On a point that a store was told: the proof that a meta node has said all the above.
+	Seal          []byte `protobuf:"bytes,50,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *Point) GetFloor() uint64 {
 		return x.Floor
 	}
 	return 0
+}
+
+func (x *Point) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
 }
 
 // Points has at most one point for each group, sorted by group.
@@ -486,7 +495,7 @@ var File_internal_base_timeline_timeline_proto protoreflect.FileDescriptor
 
 const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\n" +
-	"%internal/base/timeline/timeline.proto\x12\x0fquarry.timeline\"\xb5\x01\n" +
+	"%internal/base/timeline/timeline.proto\x12\x0fquarry.timeline\"\xc9\x01\n" +
 	"\x05Point\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x06R\bfounding\x12\x1e\n" +
@@ -496,7 +505,8 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05floor\x18\a \x01(\x04R\x05floor\"l\n" +
+	"\x05floor\x18\a \x01(\x04R\x05floor\x12\x12\n" +
+	"\x04seal\x182 \x01(\fR\x04seal\"l\n" +
 	"\x06Points\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x18\n" +

@@ -67,10 +67,10 @@ func (o observation) objectionProblems() (problems []Problem) {
 	}
 	foreign, outdated := timeline.Objection_OBJECTION_OTHER_FOUNDING, timeline.Objection_OBJECTION_OUTDATED
 	add(foreign, "the meta nodes' folders are empty, new or of another founding, and know nothing of the data on "+cmp.Or(stores[foreign], "the stores"),
-		"Stop all meta nodes, check that their disks are mounted, and start them on their own folders. If only that store has the wrong folder, stop it. "+
+		"Stop all meta nodes, check that their disks are mounted, and start them on their own folders. If only that store has the wrong folder, stop it, or name it in a file excluded-stores in each meta node's identity. "+
 			"To begin a new cluster and give up all data, empty all folders, and give every node a new identity from \"quarry init\".")
 	add(outdated, "the meta nodes' folders are an old copy ("+stores[outdated]+" has seen later changes)",
-		`Stop all meta nodes, then start them on their newest folders, and nothing is lost. If it is only that store which has a wrong folder, stop it. `+
+		`Stop all meta nodes, then start them on their newest folders, and nothing is lost. If it is only that store which has a wrong folder, stop it, or name it in a file excluded-stores in each meta node's identity. `+
 			`If it is a gateway, and the cluster has run on these folders since they were restored, restart the gateway. `+
 			`Only if the newest folders are gone for good, see "quarry recover".`)
 	add(timeline.Objection_OBJECTION_OTHER_GROUP, "in another group, all replicas that answer are behind the stores, so their own folders may be an old copy too",

@@ -62,6 +62,7 @@ type Server struct {
 	applied atomic.Pointer[rosterDeltas]
 
 	witnesses Witnesses
+	identity  disk.Dir
 	// changedAt holds, for each group, the log index of the last change that the stores should hear of.
 	changedAt []atomic.Uint64
 	// recoveringUntil is the elapsed time until which the operator's acceptance of a loss holds.
@@ -89,7 +90,8 @@ func Open(c Config) (*Server, error) {
 	s := &Server{id: c.Node.ID, cluster: c.Node.Cluster, workLimits: c.Limits, rt: c.Runtime, client: c.Client, logger: c.Logger}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.incarnation, s.limits = c.Incarnation, newQueryLimits(s.rt)
-	s.witnesses, s.changedAt = c.Witnesses, make([]atomic.Uint64, entry.MaxShards+1)
+	s.witnesses, s.identity = sealingWitnesses{c.Witnesses, []byte(c.Node.WitnessKey)}, c.Identity
+	s.changedAt = make([]atomic.Uint64, entry.MaxShards+1)
 	s.merger = s.newMerger()
 	s.relayed = task.NewBatcher(s.rt, relayLimits, s.passOn)
 	var founding map[uint32][]uint64

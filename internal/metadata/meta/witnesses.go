@@ -42,7 +42,7 @@ func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.WitnessReport) {
 	asking, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	known := s.client.Roster()
-	stores := witnessesIn(known)
+	stores := s.withoutExcluded(witnessesIn(known)...)
 	task.All(s.rt,
 		func() { t.Witnesses = s.askEach(asking, stores, s.witnesses.Seen) },
 		func() {
@@ -256,7 +256,9 @@ func (s *Server) inform(ctx context.Context, w *witness, latest []*timeline.Poin
 	})
 	lacking := slices.DeleteFunc(slices.Clone(updates), func(u *timeline.Update) bool { return u.Checked == nil || !u.LacksChecked })
 	if len(lacking) > 0 {
-		s.host.Dispute()
+		if len(s.withoutExcluded(w.store)) > 0 {
+			s.host.Dispute()
+		}
 		updates = lacking // The store is not to follow the other groups either.
 	}
 	return errors.Join(append(errs, tell(updates))...)

@@ -1,0 +1,81 @@
+package meta
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// One store's objection stops the metadata, so a store must not be able to make one up. Meta nodes
+// seal each point that they hand out. A store can then repeat what it was told, and nothing else.
+
+const (
+	sealBytes = 16
+	// ExcludedStoresFile, in a meta node's identity, names the stores that the operator does not want to be heard as witnesses.
+	ExcludedStoresFile = "excluded-stores"
+)
+
+var errForgedPoint = errors.New("the store claims to have seen what no meta node has told it")
+
+// sealingWitnesses takes an answer with a forged point for no answer.
+type sealingWitnesses struct {
+	stores Witnesses
+	// key is known to the meta nodes alone.
+	key []byte
+}
+
+func (w sealingWitnesses) Seen(ctx context.Context, address string) (*timeline.Points, error) {
+	return w.check(w.stores.Seen(ctx, address))
+}
+
+func (w sealingWitnesses) Witness(ctx context.Context, address string, request *timeline.Updates) (*timeline.Points, error) {
+	request = request.CloneVT()
+	for _, update := range request.Updates {
+		update.Latest.Seal = w.sealOf(update.Latest)
+	}
+	return w.check(w.stores.Witness(ctx, address, request))
+}
+
+func (w sealingWitnesses) check(seen *timeline.Points, err error) (*timeline.Points, error) {
+	if err != nil {
+		return nil, err
+	}
+	for i, p := range seen.Points {
+		if p.Group > entry.MaxShards || i > 0 && p.Group <= seen.Points[i-1].Group || !hmac.Equal(p.Seal, w.sealOf(p)) {
+			return nil, errForgedPoint
+		}
+	}
+	return seen, nil
+}
+
+func (w sealingWitnesses) sealOf(p *timeline.Point) []byte {
+	p = p.CloneVT()
+	p.Seal = nil
+	mac := hmac.New(sha256.New, w.key)
+	mac.Write(rpc.Marshal(p))
+	return mac.Sum(nil)[:sealBytes]
+}
+
+// withoutExcluded leaves out the stores that the operator has excluded. They count as absent, so the others
+// must still be a majority. The file is read each time, as it is needed when no group runs.
+func (s *Server) withoutExcluded(stores ...*roster.Node) []*roster.Node {
+	if s.identity == nil {
+		return stores
+	}
+	content, err := disk.ReadFile(s.identity, ExcludedStoresFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.logger.Warn("the list of excluded stores cannot be read, so all are heard", "cause", err)
+	}
+	excluded := strings.Fields(string(content))
+	return slices.DeleteFunc(stores, func(n *roster.Node) bool { return slices.Contains(excluded, n.Name) })
+}

@@ -1,0 +1,20 @@
+# A store's certificate stopped all metadata of a running cluster
+
+**How it showed.** Someone with a store's identity answered the meta nodes with points of another founding. All groups stepped down and elected
+nobody, so the store could not be removed either. A claim of many recoveries disabled `quarry recover`.
+
+**Cause.** One store's objection stops the metadata, and a point was only a few numbers that anyone could make up.
+
+**Fix.** Meta nodes seal each point with an HMAC, whose key only their identities have. The store keeps the seal with the point. An answer with a point
+that is not sealed counts as no answer. Who may object is unchanged, so old metadata is stopped as before. Ignoring a store that has already followed the timeline
+would not do: a thief can claim a restart, and an honest store that returns with its real disk looks the same.
+
+A true objection from a store that the operator cannot stop ends with a file `excluded-stores` in the meta nodes' identities. That needs no root group.
+
+**Tests.** `TestAStoreCannotMakeUpAnObjection`, `TestAStoreCanBeExcludedWithoutTheRootGroup`, and `TestALyingWitnessCannotStopARunningCluster` on real processes.
+
+**Cost.** Format: 18 bytes more for each group in a store's `WITNESS`, and `witness_key` in a meta node's identity (data format 7, identity format 3). Protocol: `Point.seal`.
+One HMAC for each point that is sent or received, none of them on a request's path.
+
+**What remains.** The key is derived from the authority's and is never changed. Whoever has both a meta node's identity, even a removed one, and that of a member store
+can forge a point, and `excluded-stores` is then the remedy. Gateways' points are not sealed; a gateway can do all that an admin can.
