@@ -27,6 +27,9 @@ type drill struct {
 	load    *workload.Workload
 	stock   []string // families that were written before the fault
 	record  string
+
+	// quiet leaves out the light load, for steps that are meant to lose whatever is written during them.
+	quiet bool
 }
 
 // newDrill starts a cluster, with four shards and two gateways unless the options say otherwise.
@@ -53,7 +56,9 @@ func (d *drill) run(steps func(), promises ...string) {
 	var clients sync.WaitGroup
 	loaded, stop := context.WithCancel(t.Context())
 	defer stop()
-	clients.Go(func() { d.load.RunLight(loaded) })
+	if !d.quiet {
+		clients.Go(func() { d.load.RunLight(loaded) })
+	}
 	d.stock = d.load.Stock(t.Context())
 	time.Sleep(calm)
 	steps()
@@ -104,6 +109,26 @@ func (d *drill) onSickDisk(victim *node, folder string) *sickdisk.Disk {
 	disk.Do(func() { victim.Restart(d.t) })
 	d.cluster.WaitHealthy(d.t)
 	return disk
+}
+
+// awaitStock waits until each file of the stock has been read whole, and ends the drill if that does not happen.
+func (d *drill) awaitStock(when string) {
+	var unreadable []string
+	var silent int
+	if !poll(testcluster.Timeout, func() bool {
+		unreadable, silent = d.load.Reread(d.t.Context(), d.stock)
+		return len(unreadable)+silent == 0
+	}) {
+		d.t.Fatalf("%s, %d files get no answer, and these cannot be read: %v", when, silent, unreadable)
+	}
+}
+
+// ask repeats a request until it has a definite answer.
+func (d *drill) ask(gateway testcluster.Endpoint, method, target, body string, headers ...string) testcluster.Answer {
+	d.t.Helper()
+	answer, err := gateway.Persist(d.t.Context(), method, target, []byte(body), headers...)
+	must(d.t, err)
+	return answer
 }
 
 // poll reports whether the condition came true in time.

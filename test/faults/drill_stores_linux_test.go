@@ -85,7 +85,6 @@ func (d *drill) awaitRepair(kind string, victim *node, harm func()) {
 // While one body arrives, the operator gives each store a new disk, and goes on only while all looks well.
 func TestAnUploadThatOutlastsTheDisksIsSavedOrRefused(t *testing.T) {
 	d := newDrill(t, testcluster.Options{Stores: 3})
-	looksWell := func() bool { return d.anyStatus().Healthy && d.cluster.Fsck(t).UnderReplicatedChunks == 0 }
 	d.run(func() {
 		d.strike(&history.Fault{Kind: "new disks in turn, under an upload"}, func() {
 			d.load.UploadSlowly(t.Context(), func() {
@@ -93,7 +92,7 @@ func TestAnUploadThatOutlastsTheDisksIsSavedOrRefused(t *testing.T) {
 				for _, store := range d.cluster.Role("store") {
 					d.empty(store)()
 					time.Sleep(ordeal)
-					if !poll(30*time.Second, looksWell) {
+					if !poll(30*time.Second, d.looksWell) {
 						t.Logf("the operator stops after %s", store.Name)
 						return
 					}

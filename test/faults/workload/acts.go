@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/test/faults/content"
@@ -61,6 +62,47 @@ func (w *Workload) Holders(ctx context.Context, stock []string) (stores []string
 	}
 	slices.Sort(stores)
 	return slices.Compact(stores), true
+}
+
+// Reread reads a stock, all at once and one time, and returns the families that exist but did not come whole.
+// Those whose shard does not answer are not among them, and are only counted.
+func (w *Workload) Reread(ctx context.Context, stock []string) (unreadable []string, silent int) {
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	for _, family := range stock {
+		group.Go(func() {
+			c := w.newClient(w.lastID.Add(1), family)
+			read := c.ask(ctx, history.Get)
+			if read.Succeeded() && !read.Answer.Body.Broken {
+				return
+			}
+			answered := c.ask(ctx, history.Head).Answer.Status != 0
+			mutex.Lock()
+			defer mutex.Unlock()
+			if answered {
+				unreadable = append(unreadable, family)
+			} else {
+				silent++
+			}
+		})
+	}
+	group.Wait()
+	return unreadable, silent
+}
+
+// Repack asks once for a repack of each file of a stock, and returns how many were done.
+func (w *Workload) Repack(ctx context.Context, stock []string) int64 {
+	var group sync.WaitGroup
+	var done atomic.Int64
+	for _, family := range stock {
+		group.Go(func() {
+			if w.newClient(w.lastID.Add(1), family).ask(ctx, history.Repack).Succeeded() {
+				done.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	return done.Load()
 }
 
 // UploadSlowly sends most of a long body, lets the rest trickle for as long as meanwhile runs, and then ends it.
