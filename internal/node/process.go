@@ -57,7 +57,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	}
 	defer peers.Close()
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
-		return rpc.Serve(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Handlers()))
+		return rpc.ServeRestricting(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Handlers()), n.guard.Restricts)
 	})
 	admission := httpserver.NewAdmission(n.Runtime, httpConnections(c.Role))
 	if c.Role == config.Gateway {

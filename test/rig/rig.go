@@ -116,6 +116,9 @@ func (o overheard) Call(ctx context.Context, address string, route rpc.Route, re
 		return ctx.Err()
 	}
 	if err == nil && o.cluster.Overhear != nil {
+		if checked, ok := response.(interface{ Unwrap() rpc.Message }); ok {
+			response = checked.Unwrap()
+		}
 		for request, response := range Unpack(request, response) {
 			o.cluster.Overhear(o.from, request, response)
 		}

@@ -131,6 +131,25 @@ func (s *Schema) check(encoded []byte, depth int) error {
 	return nil
 }
 
+// Elements counts those of all lists, at any depth, in a message that has passed the check.
+func (s *Schema) Elements(encoded []byte) (count int) {
+	for value := range Fields(encoded) {
+		f := s.fields[value.Number]
+		switch {
+		case f.packable && value.Bytes != nil:
+			for rest := value.Bytes; len(rest) > 0; count++ {
+				_, _, rest = cutValue(f.wireType, rest)
+			}
+		case f.once == 0:
+			count++
+		}
+		if f.message != nil {
+			count += f.message.Elements(value.Bytes)
+		}
+	}
+	return count
+}
+
 func (f *field) checkPacked(numbers []byte) error {
 	for len(numbers) > 0 {
 		value, _, rest := cutValue(f.wireType, numbers)

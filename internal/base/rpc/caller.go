@@ -23,33 +23,48 @@ func weigh(bytes int) int64 { return int64(max(bytes, maxSmallBytes/maxSmallCall
 
 // caller is the server's end of one connection.
 type caller struct {
-	server *server
-	ctx    context.Context
-	class  TrafficClass
+	server  *server
+	ctx     context.Context
+	class   TrafficClass
+	account *account
+	// end breaks the connection.
+	end    context.CancelFunc
 	outbox *outbox
 	calls  *flow.Limit
-	// replies bounds the bulk replies that wait for the outbox after they have given up their turn.
+	// replies bounds the replies that wait for the outbox without a turn.
 	replies *flow.Limit
 	// cancels holds the context.CancelFunc of each bulk call by its id.
 	cancels sync.Map
 }
 
-func newCaller(ctx context.Context, s *server, class TrafficClass) *caller {
-	limit := flow.Config{Capacity: maxSmallBytes}
-	if class == Bulk {
-		limit.Capacity = maxWaitingBulkBytes
+func newCaller(ctx context.Context, s *server, class TrafficClass, a *account, end context.CancelFunc) *caller {
+	c := &caller{server: s, ctx: ctx, class: class, account: a, end: end, outbox: newOutbox(&s.buffers), calls: a.calls, replies: a.replies}
+	if !a.restricted {
+		limit := flow.Config{Capacity: maxSmallBytes}
+		if class == Bulk {
+			limit.Capacity = maxWaitingBulkBytes
+		}
+		c.calls, c.replies = flow.NewLimit(task.System(), limit), flow.NewLimit(task.System(), limit)
 	}
-	return &caller{
-		server: s, ctx: ctx, class: class, outbox: newOutbox(&s.buffers),
-		calls: flow.NewLimit(task.System(), limit), replies: flow.NewLimit(task.System(), limit),
+	return c
+}
+
+// put queues a record for the peer. For a restricted one, the outbox holds as little as it does of bulk.
+func (c *caller) put(ctx context.Context, class TrafficClass, record outgoing) error {
+	if c.account.restricted {
+		class = Bulk
 	}
+	_, err := c.outbox.put(ctx, class, record)
+	return err
 }
 
 // take runs on the reading goroutine.
 func (c *caller) take(record incoming) error {
 	switch record.kind {
 	case kindMessage:
-		_, _ = c.server.handler(record.route)(c.ctx, record.body) // Nobody waits to hear of a failure.
+		if !c.account.restricted { // Such a peer has no use for messages, which nothing would bound.
+			_, _ = c.server.handler(record.route)(c.ctx, record.body) // Nobody waits to hear of a failure.
+		}
 	case kindCall:
 		return c.start(record)
 	case kindCancel:
@@ -61,16 +76,19 @@ func (c *caller) take(record incoming) error {
 }
 
 func (c *caller) start(request incoming) error {
-	claim, ok := c.calls.TryAcquire(flow.NoKey, weigh(len(request.body)))
-	if !ok {
-		_, err := c.outbox.put(c.ctx, Small, outgoing{kind: kindBusy, id: request.id})
-		return err
+	claim := c.calls.Claim(flow.NoKey)
+	if request.skipped || !claim.TryGrow(c.account.weigh(len(request.body))) {
+		return c.put(c.ctx, Small, outgoing{kind: kindBusy, id: request.id})
 	}
 	ctx := c.ctx
 	if c.class == Bulk {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
-		c.cancels.Store(request.id, cancel)
+		if _, taken := c.cancels.LoadOrStore(request.id, cancel); taken {
+			cancel()
+			claim.Release()
+			return errMalformed // One of the two contexts would never be released.
+		}
 	}
 	c.server.workers.start(call{caller: c, ctx: ctx, handler: c.server.handler(request.route), request: request, claim: claim})
 	return nil
@@ -91,31 +109,53 @@ type call struct {
 	claim   flow.Claim
 }
 
-// serve runs on a worker, which also writes the answer.
+// serve runs on a worker, which also writes the answer. While it waits for the peer, it holds nothing but what is the peer's own.
 func (c call) serve() {
 	defer c.claim.Release()
-	if c.caller.class == Small {
+	switch {
+	case c.caller.class == Bulk:
+		c.serveBulk()
+	case c.caller.account.restricted:
+		reply := c.answer()
+		room, ok := c.caller.replies.TryAcquire(flow.NoKey, int64(reply.bodyBytes))
+		defer room.Release()
+		if !ok {
+			c.caller.end() // It asks for more than it reads.
+		}
+		c.send(reply)
+	default:
 		c.send(c.answer())
-		return
 	}
+}
+
+func (c *call) serveBulk() {
 	defer c.caller.cancel(c.request.id)
-	turn, err := c.caller.server.bulkCalls.Acquire(c.ctx, flow.NoKey, 1)
+	turn, err := c.caller.account.turns.Acquire(c.ctx, flow.NoKey, 1)
 	if err != nil {
 		return
 	}
 	defer turn.Release()
+	if c.caller.account.restricted {
+		c.send(c.answer())
+		return
+	}
+	shared, err := c.caller.server.bulkCalls.Acquire(c.ctx, flow.NoKey, 1)
+	if err != nil {
+		return
+	}
 	c.claim.Release()
 	reply := c.answer()
+	shared.Release()
 	if room, ok := c.caller.replies.TryAcquire(flow.NoKey, weigh(len(c.request.body)+reply.bodyBytes)); ok {
 		defer room.Release()
-		turn.Release() // So a peer that is slow to take its replies does not hold up the others.
+		turn.Release() // So one slow connection does not hold up the peer's others.
 	}
 	c.send(reply)
 }
 
 func (c call) send(reply outgoing) {
 	if c.ctx.Err() == nil { // Else the caller should see a broken connection, not the handler's report of it.
-		_, _ = c.caller.outbox.put(c.ctx, c.caller.class, reply) // It fails only if nobody waits for it any more.
+		_ = c.caller.put(c.ctx, c.caller.class, reply) // It fails only if nobody waits for it any more.
 	}
 	reply.recycle()
 	if _, returned := reply.body.(RequestReleaser); returned && c.request.pooled != nil {
@@ -131,7 +171,6 @@ func (c call) answer() outgoing {
 		reply, err = newOutgoing(kindReply, "", response)
 	}
 	if err != nil {
-		const maxErrorBytes = 16 << 10
 		kind, text := kindFailure, errorText(err.Error())
 		if refusal, ok := err.(*Refusal); ok { //nolint:errorlint // One that is wrapped is of a call that the handler made.
 			kind, text = kindRefusal, errorText([]byte{byte(refusal.Reason)})+text

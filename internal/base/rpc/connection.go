@@ -21,6 +21,8 @@ var errSilent = errors.New("the peer has fallen silent")
 type connection struct {
 	tls    *tls.Conn
 	socket *socket
+	// restricted is set on the server's end of a restricted peer's connection.
+	restricted bool
 }
 
 // close leaves out TLS's close_notify, which could block. A record that is cut short is noticed anyway.
@@ -32,7 +34,7 @@ func (c connection) run(ctx context.Context, out *outbox, take func(incoming) er
 	ctx, fail := context.WithCancelCause(ctx)
 	go c.watch(ctx, out, fail)
 	out.open(c)
-	records := recordReader{stream: c.tls, buffers: c.socket.buffers}
+	records := recordReader{stream: c.tls, buffers: c.socket.buffers, restricted: c.restricted}
 	for {
 		record, err := records.next()
 		if err == nil && record.kind != kindHeartbeat {

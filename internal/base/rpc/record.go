@@ -16,6 +16,7 @@ const (
 	maxRouteBytes     = math.MaxUint8
 	// A body of minPooledBytes or more arrives in a buffer that can be given back.
 	minPooledBytes = 16 << 10
+	maxErrorBytes  = 16 << 10
 )
 
 type recordKind byte
@@ -88,13 +89,16 @@ type incoming struct {
 	route, body []byte
 	// pooled is the buffer of the body, if that came from the pool.
 	pooled *[]byte
+	// skipped is set if the body was too long for its sender, and has been dropped.
+	skipped bool
 }
 
 // recordReader decrypts each body straight into the memory that its receiver may keep.
 type recordReader struct {
-	stream  io.Reader
-	buffers *BufferPool
-	scratch [max(recordHeaderBytes, maxRouteBytes)]byte
+	stream     io.Reader
+	buffers    *BufferPool
+	restricted bool
+	scratch    [max(recordHeaderBytes, maxRouteBytes)]byte
 }
 
 func (r *recordReader) next() (incoming, error) {
@@ -106,6 +110,10 @@ func (r *recordReader) next() (incoming, error) {
 	switch length := binary.LittleEndian.Uint32(header[2:]); {
 	case length > MaxMessageBytes:
 		return incoming{}, errMalformed
+	case length > maxRestrictedRecordBytes && r.restricted:
+		record.skipped = true
+		_, err := io.CopyN(io.Discard, r.stream, int64(len(record.route))+int64(length))
+		return record, err
 	case length >= minPooledBytes && record.kind != kindMessage: // A sent message has no response to give it back with.
 		record.pooled = r.buffers.Get(int(length))
 		record.body = (*record.pooled)[:length:length]
@@ -125,12 +133,12 @@ func (r incoming) outcome(response Message) error {
 	case kindReply:
 		return response.UnmarshalVTUnsafe(r.body)
 	case kindFailure:
-		return &RemoteError{Message: string(r.body)}
+		return &RemoteError{Message: string(r.body[:min(len(r.body), maxErrorBytes)])}
 	case kindRefusal:
 		if len(r.body) == 0 {
 			return errMalformed
 		}
-		return &Refusal{Reason: Reason(r.body[0]), Message: string(r.body[1:])}
+		return &Refusal{Reason: Reason(r.body[0]), Message: string(r.body[1:min(len(r.body), maxErrorBytes)])}
 	case kindBusy:
 		return errBusy
 	default:

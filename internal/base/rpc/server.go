@@ -27,18 +27,27 @@ type server struct {
 	workers    workers
 	handshakes *flow.ConnLimit
 	bulkCalls  *flow.Limit
+	accounts   accounts
 }
 
 // Serve answers the peers that config accepts until ctx ends, which is no
 // error, or the TCP listener fails. It closes the listener, ends the handlers'
 // contexts, and returns once they all have.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux) error {
+	return ServeRestricting(ctx, listener, config, mux, func(Identity) bool { return false })
+}
+
+// ServeRestricting is Serve that lets some peers take only a little memory, and none of the others' turns.
+// It asks about each peer when that connects, and again and again afterwards.
+func ServeRestricting(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux, restricts func(Identity) bool) error {
 	s := &server{config: config, mux: mux, handshakes: flow.NewConnLimit(maxHandshakes), bulkCalls: flow.NewSemaphore(task.System(), maxBulkCalls)}
+	s.accounts.restricts, s.accounts.of = restricts, map[Identity]*account{}
 	defer s.workers.stop()
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	running.Go(func() { s.accounts.review(ctx) })
 	running.Go(func() {
 		<-ctx.Done()
 		_ = listener.Close() // It fails only if closed already.
@@ -68,7 +77,10 @@ func (s *server) serve(ctx context.Context, plain net.Conn) {
 	}
 	ctx, cancel := context.WithCancel(WithCaller(ctx, who))
 	defer cancel()
-	c := newCaller(ctx, s, class)
+	account := s.accounts.enter(who.Identity, connection)
+	defer s.accounts.leave(account, connection)
+	c := newCaller(ctx, s, class, account, cancel)
+	connection.restricted = account.restricted
 	_ = connection.run(ctx, c.outbox, c.take) // Connections end all the time, and the caller reports it.
 }
 

@@ -48,9 +48,12 @@ func (c *check) countOrphan(info *store.CopyInfo, bytes int64) {
 	c.result.OldestOrphanSeconds = max(c.result.OldestOrphanSeconds, c.Runtime.Now().Unix()-info.ModifiedUnix)
 }
 
+// mostOrphans is where the count of one store's orphans stops, as a store can make up any number.
+const mostOrphans = 1 << 18
+
 // findOrphans counts a store's copies that no record lists.
 func (c *check) findOrphans(ctx context.Context, address string) error {
-	for request := (&store.ListRequest{Limit: inventoryPage}); ; {
+	for request, orphans := (&store.ListRequest{Limit: inventoryPage}), 0; orphans < mostOrphans; {
 		listing, cancel := c.Runtime.WithTimeout(ctx, 5*statusTimeout)
 		copies, err := c.Stores.List(listing, address, request)
 		cancel()
@@ -71,9 +74,14 @@ func (c *check) findOrphans(ctx context.Context, address string) error {
 			if !slices.ContainsFunc(records.Found[info.Id.Slab].GetCopies(), listed) {
 				c.countOrphan(info, info.SizeBytes)
 				c.result.OrphanChunks++
+				orphans++
 			}
 		}
 		c.mu.Unlock()
+		if len(copies) < inventoryPage {
+			break
+		}
 		request = &store.ListRequest{After: copies[len(copies)-1].Id, Limit: inventoryPage}
 	}
+	return nil
 }

@@ -85,6 +85,10 @@ func (s *Server) scan(ctx context.Context, request *ScanRequest) (*Response, err
 		if err := s.fillIn(ctx, view, class, []*catalog.Query{query}, response.Answers); err != nil {
 			return nil, err
 		}
+		if response.Answers[0] == nil { // It asks about another file, whose expiry this view can never settle.
+			view.Close()
+			return &Response{}, nil
+		}
 	}
 	if !response.Answers[0].More {
 		view.Close()

@@ -113,6 +113,30 @@ func each(name string, k kinds) condition {
 	}
 }
 
+// fewQueries bounds the work of one call by what a client sends.
+func fewQueries(message protoreflect.MessageDescriptor) check {
+	const mostOfAStore, mostOfOthers = 128, 16 << 10
+	queries := fieldOf(message, "queries").Number()
+	return func(c *call, request protocol.Field) error {
+		if c.role == stores && askSchema.Elements(request.Bytes) > mostOfAStore+catalog.MaxPage {
+			return errors.New("it asks about more than a page of slabs")
+		}
+		count := 0
+		for field := range protocol.Fields(request.Bytes) {
+			if field.Number != queries {
+				continue
+			}
+			if count++; count > mostOfOthers || c.role == stores && count > mostOfAStore {
+				return errors.New("it has too many queries")
+			}
+			if len(field.Bytes) == 0 {
+				return errors.New("a query is of no kind")
+			}
+		}
+		return nil
+	}
+}
+
 // decoded is a condition on a whole message.
 func decoded[V any, P interface {
 	*V
@@ -130,6 +154,7 @@ func decoded[V any, P interface {
 }
 
 var (
+	askSchema           = protocol.SchemaOf(&meta.AskRequest{})
 	batchSchema         = protocol.SchemaOf(&catalog.Batch{})
 	rosterCommandSchema = protocol.SchemaOf(&roster.Command{})
 	batchDescriptor     = (&catalog.Batch{}).ProtoReflect().Descriptor()
@@ -202,7 +227,11 @@ func ownNameIfStore(protoreflect.MessageDescriptor) check {
 }
 
 func grantedIfStore(message protoreflect.MessageDescriptor) check {
+	const mostBytes = 3 << 20 // A repair reads one block at a time.
 	granted := decoded(func(c *call, request *store.ReadRequest) error {
+		if len(request.Lengths) > 1 || len(request.Lengths) == 1 && request.Lengths[0] > mostBytes {
+			return errors.New("a store may read only one block at a time")
+		}
 		if !c.Granted(c.caller.Name, request.Id) {
 			return errors.New("a store may read only the copies that a meta node has granted it for a repair")
 		}

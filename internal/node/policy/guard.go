@@ -138,6 +138,12 @@ func (g *Guard) checkMembership(who rpc.Identity) *rpc.Refusal {
 	}
 }
 
+// Restricts reports whether the transport must keep a peer from using much of this node. The
+// rights of any other member let it do worse than that.
+func (g *Guard) Restricts(who rpc.Identity) bool {
+	return roleOf(rpc.Caller{Identity: who})&(writers|metas) == 0 || g.checkMembership(who) != nil
+}
+
 // withholdKeys takes the lists of keys out of a roster for a node that serves no users.
 func (c *call) withholdKeys(message rpc.Message) {
 	if response, ok := message.(*meta.Response); ok && c.role&(stores|repackers) != 0 && response.GetRoster() != nil {

@@ -73,7 +73,7 @@ func (g *Guard) Mismatches() (mismatches []*inspect.Mismatch) {
 	return mismatches
 }
 
-// Watch returns a network on which the guard hears how this node's own calls are refused.
+// Watch returns a network on which the guard hears how this node's own calls are refused, and checks their answers.
 func (g *Guard) Watch(network rpc.Network) rpc.Network { return watched{network, g} }
 
 type watched struct {
@@ -82,7 +82,7 @@ type watched struct {
 }
 
 func (w watched) Call(ctx context.Context, target string, route rpc.Route, request, response rpc.Message) error {
-	err := w.Network.Call(ctx, target, route, request, response)
+	err := w.Network.Call(ctx, target, route, request, checked(route, response))
 	if refusal, ok := errors.AsType[*rpc.Refusal](err); ok {
 		peer, _ := rpc.ParseTarget(target)
 		w.guard.refusals.note("another node refused a call", peer.Name, refusal)

@@ -7,14 +7,12 @@ import (
 
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/maintenance/inspect"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // The thief keeps sending the store's heartbeats, and says how much it holds.
 func TestAStolenStoreCannotVetoItsRemoval(t *testing.T) {
-	knownbug.Open(t, "stolen-store-vetoes-its-removal")
-	for name, claimed := range map[string]int64{"control": 0, "an exabyte": 1 << 60} {
+	for name, claimed := range map[string]int64{"control": 0, "a petabyte": 1 << 50, "an exabyte": 1 << 60} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Stores: 5}, func(c *rig.Cluster) {
 				writeSomething(c)

@@ -125,6 +125,9 @@ func (c Client) List(ctx context.Context, address string, request *ListRequest) 
 	if err := c.call(ctx, address, listRoute, request, &response); err != nil {
 		return nil, err
 	}
+	if err := request.checkPage(response.Copies); err != nil {
+		return nil, fmt.Errorf("store %s: %w", address, err)
+	}
 	return response.Copies, nil
 }
 

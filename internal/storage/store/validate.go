@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -67,6 +68,21 @@ func (c SpaceClass) parse() (slab.SpaceClass, error) {
 	default:
 		return 0, fmt.Errorf("unknown room %d", c)
 	}
+}
+
+// checkPage refuses an answer that is longer than was asked for, or whose ids do not rise.
+func (r *ListRequest) checkPage(copies []*CopyInfo) error {
+	if limit := cmp.Or(int(r.Limit), MaxCopies); len(copies) > limit {
+		return fmt.Errorf("it lists %d copies for %d", len(copies), limit)
+	}
+	last := r.After
+	for _, info := range copies {
+		if info.Id == nil || last != nil && cmp.Or(cmp.Compare(info.Id.Slab, last.Slab), cmp.Compare(info.Id.Copy, last.Copy)) <= 0 {
+			return errors.New("it lists a copy without an id, or out of order")
+		}
+		last = info.Id
+	}
+	return nil
 }
 
 // totalBytes checks a read's ranges, and sums them.
