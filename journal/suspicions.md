@@ -13,3 +13,20 @@ in the code ("read"). This is what became of each. One that was real has its own
 - read 17: real. One store's claim of many recoveries disabled `quarry recover`. Fixed with one-store-stops-running-cluster; `TestAStoreCannotMakeUpAnObjection`.
 - read 18: real. A store's report could hold metadata groups, or a NaN. Fixed with store-answer-crashes-gateway; `TestAStoresReportThatCannotBeTrueCountsAsNone`.
 - read 34: real. A store could keep fsck listing for ever. Fixed with store-answer-crashes-gateway; `TestAStoreCannotKeepFsckListingForEver`.
+- seen 5: real, and [fixed](bugs/s3-reads-can-run-script.md). S3's reads had no sandbox header. `TestAStoredPageCannotRunScript`.
+- seen 6: real, and [fixed](bugs/append-key-makes-a-file-cacheable.md). An append key could set `Cache-Control: public`. `TestAKeyThatOnlyAppendsCannotLetCachesServeAFile`.
+- seen 10: real, and [fixed](bugs/empty-overwrite-does-not-grow.md). An empty `PATCH` past the end left the size. `TestAnEmptyOverwritePastTheEndGrowsTheFile`.
+- seen 21: real, and [fixed](bugs/s3cmd-cannot-modify-what-expires.md). A copy that repeated `x-amz-expiration` got 501. `TestACopyMayRepeatItsSourcesExpiration`.
+- seen 22: real, and [fixed](bugs/logical-bytes-overflow.md). `logical_bytes` overflowed. `TestTheSumOfSizesOutlastsHugeSparseFiles`, `TestTheSumOverTheShardsDoesNotOverflow`.
+- seen 23: real, and [fixed](bugs/empty-zstd-body-is-accepted.md). An empty body passed for zstd. `TestNoBytesAreNoEncodedBody`.
+- seen 24: real, and [fixed](bugs/pragma-is-kept-as-cache-control.md). `Pragma` was stored as `Cache-Control`. `TestPragmaIsNotKeptAsCacheControl`.
+- read 11: real, and [fixed](bugs/copied-parts-mix-versions.md). Parts of two versions of a source were joined. `TestPiecesOfTwoVersionsAreNotJoined`.
+- read 12: real, and [fixed](bugs/presigned-put-ignores-its-sha256.md). A presigned put ignored an unsigned SHA-256. `TestAPresignedPutIsHeldToAnUnsignedSHA256`.
+- read 29: real, and [fixed](bugs/failed-handshakes-fill-the-log.md). Each failed handshake logged a line. `TestFailedHandshakesDoNotFillTheLog`.
+- read 31: real, and [fixed](bugs/huge-checksum-outlives-its-client.md). A checksum of 1 PiB outlived its client. `TestTheChecksumOfAHugeObjectEndsWithItsClient`.
+- read 35: real, and [fixed](bugs/zero-byte-disorders-uploads.md). A zero byte disordered the listing of uploads. `TestAZeroByteDoesNotDisorderTheUploads`.
+- seen 7: [fixed before](bugs/http10-chunked-put-empties-file.md). A request with both a length and chunks was served; it gets 400 and a close. `TestABodyWhoseEndIsInDoubtIsRefused`.
+- seen 8: [fixed before](bugs/plus-in-a-query-means-space.md). A `+` in a copy's source was taken literally; it gets 400. `TestABarePlusInASourceIsRefused`.
+- seen 9: fixed before. A copy ignored a checksum and a rename a body; both are refused. `TestACopyOrARenameIgnoresNoChecksumAndNoBody`.
+- seen 20: no defect. A batch delete with a control character in a key gets `MalformedXML`, because XML 1.0 has no such character, in the request or in its answer. Nothing is deleted, and a single delete works; docs/s3.md now says so. No test.
+- read 36: [fixed before](bugs/late-admin-request-undoes-a-later-one.md). A late copy of a pause of repacking could undo a resumption; the command now has a key and a term. `TestALateCommandUndoesNoLaterOne`.

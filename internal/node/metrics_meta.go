@@ -73,7 +73,7 @@ func (m metaMetrics) ledShards(yield func(ledShard, ...string)) {
 func (m metaMetrics) shards() prometheus.Collector {
 	return metrics.Table[ledShard]{Labels: []string{"shard"}, Rows: m.ledShards, Columns: []metrics.Column[ledShard]{
 		metrics.Number("quarry_shard_files", "Files in the shard.", ledShard.GetFiles),
-		metrics.Number("quarry_shard_logical_bytes", "The sum of their sizes.", ledShard.GetLogicalBytes),
+		metrics.Number("quarry_shard_logical_bytes", "The sum of their sizes.", ledShard.SumOfSizes),
 		metrics.Number("quarry_shard_written_bytes_total", "Bytes that users have written.", ledShard.GetWrittenBytes),
 		metrics.Number("quarry_shard_garbage_bytes", "Bytes that no file needs, in slabs that the shard still holds. Copies are not counted.", ledShard.GetGarbageBytes),
 		metrics.Number("quarry_shard_compression_saved_bytes", "What compression saves on one copy of the files.", ledShard.GetSavedBytes),

@@ -5,16 +5,19 @@
 **Cause.** Conditions on time looked at when the file was written, although the name had changed its content later.
 
 **Fix.** A link records when it was made. S3 shows the later of the two times as `Last-Modified`, in reads and listings, and both APIs judge conditions by it. The HTTP API's
-`Last-Modified` stays that of the content, and expiry is not affected.
+`Last-Modified` stays that of the content, except in the answer to a read with `If-Modified-Since`, which is how `curl -z` and `wget -N` ask. Expiry is not affected.
 
-**Tests.** `TestConditionsOnTimeNoticeANewFileUnderTheName`.
+**Tests.** `TestConditionsOnTimeNoticeANewFileUnderTheName`, `TestAReadByTimeIsToldWhenTheNameGotItsFile`.
 
-**Cost.** In S3, a renamed object is as new as its rename, as after a copy and a delete. In the HTTP API, `If-Unmodified-Since` with the time of a renamed file gets 412; `If-Match` works.
+**Cost.** In S3, a renamed object is as new as its rename, as after a copy and a delete. In the HTTP API, `If-Unmodified-Since` with the time of a renamed file gets 412; `If-Match` works. `curl -z` may fetch a renamed file once more than it needs to.
 
 **What remains.** HTTP's dates count whole seconds, so two versions of one second look the same to them. Only an ETag tells those apart.
-The HTTP API's `Last-Modified` still goes back with such a rename, which misleads clients that compare times themselves, as `curl -z` and `wget -N` do
+The HTTP API's `Last-Modified` still goes back with such a rename, in answers to requests without that header. That misleads a client that asks plainly and then compares the times
 (`TestARenameOverAFileMovesLastModifiedOn` and `TestARenameToANameJustFreedMovesLastModifiedOn`, both expected to fail).
 
 **Review.** Its test fails without the fix, and the reproduction passes. The review found what remains, and tried showing the link's time in the HTTP API
 whenever a file takes a name over. That was undone: both long fault trials then failed "repack unseen", because the API's contract is that one content has one
 `Last-Modified` under all its names. Ending this needs a decision on that contract.
+
+A new version for such a rename would not help: "repack unseen" holds each read's `Last-Modified` to that of the file's last write, whatever its version. Nor can the file get
+a new id, which a rename promises to keep. So a plain read cannot show both the write's time and a later one.

@@ -8,7 +8,7 @@ import (
 	"fernhill.example/quarry/test/knownbug"
 )
 
-// curl -z and wget -N compare the times themselves, and keep what they have unless the answer's is later.
+// Some clients compare the times themselves, and keep what they have unless the answer's is later.
 func TestARenameOverAFileMovesLastModifiedOn(t *testing.T) {
 	knownbug.Open(t, "rename-sets-last-modified-back")
 	current, _ := begin(t)
@@ -35,5 +35,23 @@ func TestARenameToANameJustFreedMovesLastModifiedOn(t *testing.T) {
 	current.Do("DELETE", "", nil).Want(t, 204)
 	if modified, _ := http.ParseTime(prepared.Post("?rename=" + current.Argument()).Header.Get("Last-Modified")); modified.Before(seen) {
 		t.Errorf("the content of %v was followed by that of %v", seen, modified)
+	}
+}
+
+// This is how curl -z and wget -N ask.
+func TestAReadByTimeIsToldWhenTheNameGotItsFile(t *testing.T) {
+	current, _ := begin(t)
+	prepared := current.Beside("-prepared")
+	prepared.Put([]byte("NEW"))
+	had := current.Put([]byte("old")).Header.Get("Last-Modified")
+	awaitTime(time.Now().Add(1100 * time.Millisecond))
+	prepared.Post("?rename=" + current.Argument())
+	seen, _ := http.ParseTime(had)
+	for _, method := range []string{"GET", "HEAD"} {
+		shown := current.Do(method, "", nil, "If-Modified-Since: "+had).Want(t, 200).Header.Get("Last-Modified")
+		if modified, _ := http.ParseTime(shown); !modified.After(seen) {
+			t.Errorf("%s: the content of %v was replaced by that of %v", method, seen, modified)
+		}
+		current.Do(method, "", nil, "If-Unmodified-Since: "+shown).Want(t, 200)
 	}
 }

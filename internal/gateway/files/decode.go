@@ -79,7 +79,8 @@ type decodedBody struct {
 }
 
 func (d *decodedBody) begin(ctx context.Context) error {
-	if _, err := d.encoded.Peek(prefetchBytes); err != nil && !errors.Is(err, io.EOF) {
+	// No bytes at all are no stream in any encoding, though zstd's decoder would take them for one.
+	if first, err := d.encoded.Peek(prefetchBytes); err != nil && (len(first) == 0 || !errors.Is(err, io.EOF)) {
 		return brokenBody(err)
 	}
 	if d.memory.Grow(ctx, d.encoding.memoryBytes) != nil {

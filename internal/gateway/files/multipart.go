@@ -21,6 +21,9 @@ func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, 
 	if err := s.checkName(ctx, name); err != nil {
 		return "", err
 	}
+	if strings.Contains(name, "\x00") { // In the upload's name that ends the key, so it would be listed out of order.
+		return "", fmt.Errorf("%w: a key with a zero byte cannot be uploaded in parts", ErrInvalid)
+	}
 	id, err := s.FirstChoice(ctx, name, "the id of an upload", idempotencyKey, fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random()))
 	if err != nil {
 		return "", err
@@ -122,6 +125,12 @@ func (ls *lister) listParts(ctx context.Context, name string, after int64, limit
 func (s *Service) BrowseUploads(ctx context.Context, l Listing, afterID string) (listed []Listed, more bool, err error) {
 	if err := s.checkListing(ctx, l); err != nil {
 		return nil, false, err
+	}
+	if strings.Contains(l.Prefix, "\x00") {
+		return nil, false, nil
+	}
+	if key, _, cut := strings.Cut(l.After, "\x00"); cut { // No key lies between the two.
+		l.After, afterID = key, ""
 	}
 	if afterID == "" || l.After == "" {
 		afterID = strings.Repeat("z", entry.UploadIDBytes)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -24,11 +25,23 @@ func (x *exchange) authenticate() (err error) {
 }
 
 // allowAppend judges an append with these headers. Whoever gives a new file its
-// expiry destroys all that others will append to it, so that takes the right to write.
+// expiry destroys all that others will append to it, so that takes the right to write. So does
+// letting caches keep it, as they would pass it on to readers without a key, and without its later appends.
 func (f fields) allowAppend(caller *keyring.Key, name string) error {
 	needed := keyring.Append
-	if expiry, _ := f.expiry(); expiry != nil {
+	if expiry, _ := f.expiry(); expiry != nil || f.allowsCaching() {
 		needed = keyring.Write
 	}
 	return caller.Allow(needed, entry.BucketOf(name))
+}
+
+// allowsCaching reports whether Cache-Control says more than what clients add to any request.
+func (f fields) allowsCaching() bool {
+	directives, _ := f.header("Cache-Control")
+	for directive := range strings.SplitSeq(strings.ToLower(directives), ",") {
+		if !slices.Contains([]string{"", "no-cache", "no-store", "no-transform", "max-age=0", "private"}, strings.TrimSpace(directive)) {
+			return true
+		}
+	}
+	return false
 }

@@ -3,13 +3,13 @@ package httpapi
 import (
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -64,14 +64,7 @@ func (x *exchange) showDescription(attributes *entry.Attributes) {
 			header.Set(d.header, value)
 		}
 	}
-	forbidScript(header)
-}
-
-// forbidScript keeps a browser from running a stored page or image on the gateway's
-// origin, where the console holds the admin token.
-func forbidScript(header http.Header) {
-	header.Set("Content-Security-Policy", "sandbox")
-	header.Set("X-Content-Type-Options", "nosniff")
+	httpheader.ForbidScript(header)
 }
 
 // withPlainBody calls use with the request's body, decoded if it has an encoding. The

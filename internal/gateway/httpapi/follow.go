@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -20,7 +21,7 @@ func (x *exchange) follow() error {
 			return err
 		}
 		x.w.Header().Set("Content-Type", defaultType)
-		forbidScript(x.w.Header())
+		httpheader.ForbidScript(x.w.Header())
 		x.w.Header().Set("Trailer", "Quarry-Follow-End")
 		x.answering = true
 		_, err := out.Write(nil)

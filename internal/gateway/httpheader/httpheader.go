@@ -4,6 +4,7 @@ package httpheader
 
 import (
 	"fmt"
+	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
@@ -84,4 +85,11 @@ func ParseNumber(what, text string) (int64, error) {
 		return 0, fmt.Errorf("%w: %s must be a whole number, not %.80q", files.ErrInvalid, what, text)
 	}
 	return int64(number), nil
+}
+
+// ForbidScript keeps a browser from running a stored page or image on the gateway's
+// origin, where the console holds the admin token.
+func ForbidScript(header http.Header) {
+	header.Set("Content-Security-Policy", "sandbox")
+	header.Set("X-Content-Type-Options", "nosniff")
 }

@@ -8,12 +8,13 @@ import (
 
 // framing sees a head's bytes as they arrive, and notes which headers say where the body ends. net/http
 // removes those that it does not heed, so its request no longer shows that a sender meant another body.
+// It also makes up a Cache-Control from a Pragma, which would be kept with a file.
 type framing struct {
 	// start is the beginning of the current line, and length how much of it is filled.
 	start  [len("transfer-encoding:")]byte
 	length int
 
-	ended, hasLength, hasEncoding bool
+	ended, hasLength, hasEncoding, hasCaching bool
 }
 
 // Write ignores what comes after the head.
@@ -27,6 +28,7 @@ func (f *framing) Write(arrived []byte) (int, error) {
 		f.ended = len(start) == 0 || string(start) == "\r"
 		f.hasLength = f.hasLength || beginsWith(start, "content-length:")
 		f.hasEncoding = f.hasEncoding || beginsWith(start, "transfer-encoding:")
+		f.hasCaching = f.hasCaching || beginsWith(start, "cache-control:")
 		rest, f.length = after, 0
 	}
 	return len(arrived), nil

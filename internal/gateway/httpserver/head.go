@@ -56,6 +56,9 @@ func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
 	s.limit.N, s.afterPost = math.MaxInt64, r.Method == http.MethodPost
 	*r = *r.WithContext(s.ctx) // Written so, it allocates no second request.
 	r.RemoteAddr, r.TLS = s.remoteAddress, s.security
+	if !s.framing.hasCaching {
+		delete(r.Header, "Cache-Control")
+	}
 	return r, cmp.Or(checkHead(r), s.framing.check(r))
 }
 

@@ -53,11 +53,12 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 
 // server is what the sessions of one port share.
 type server struct {
-	handler     http.Handler
-	logger      *slog.Logger
-	arrivals    arrivals
-	heldAnswers *flow.Limit
-	overflows   *flow.Limit
+	handler      http.Handler
+	logger       *slog.Logger
+	arrivals     arrivals
+	heldAnswers  *flow.Limit
+	overflows    *flow.Limit
+	handshakeLog handshakeLog
 
 	// stopping is set once only pipelined requests are still begun, and running ends when those in progress are to give up.
 	stopping    atomic.Bool

@@ -166,7 +166,7 @@ func (s *session) shakeHands() bool {
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
 	}
-	s.server.logger.Warn("a TLS handshake failed", "client", s.remoteAddress, "cause", err)
+	s.server.handshakeLog.failed(s.server.logger, s.remoteAddress, err)
 	return false
 }
 

@@ -76,7 +76,11 @@ func (x *exchange) openBody(required algorithm) (*body, error) {
 
 // unwrap follows x-amz-content-sha256, which says how the bytes are sent.
 func (x *exchange) unwrap(b *body) (err error) {
-	switch payload := x.signature.payload; payload {
+	payload := x.signature.payload
+	if payload == unsignedPayload { // A presigned URL need not cover the header.
+		payload = cmp.Or(x.header("X-Amz-Content-Sha256"), payload)
+	}
+	switch payload {
 	case unsignedPayload:
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
 		b.chunked = newChunkedBody(b.from, nil)
@@ -139,7 +143,7 @@ func (b *body) verify() error {
 	}
 	switch {
 	case b.sha256 != nil && !bytes.Equal(b.sha256.Sum(nil), b.declared.sha256):
-		return badRequest("XAmzContentSHA256Mismatch", "the body does not have the SHA-256 that was signed")
+		return badRequest("XAmzContentSHA256Mismatch", "the body does not have the SHA-256 that was declared")
 	case b.declared.md5 != nil && !bytes.Equal(b.md5.Sum(nil), b.declared.md5):
 		return badRequest("BadDigest", "the body does not have that Content-MD5")
 	case declared != "" && declared != base64Sum(b.checksum):

@@ -2,6 +2,8 @@ package s3api
 
 import (
 	"cmp"
+	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -12,12 +14,16 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // To copy an object onto itself is S3's only way to change its metadata or storage class.
 // The client does not mean to make a new object, so the expiry must stay as it is.
+
+// longestCopy is the most that S3 copies in one request. The checksum of more can take days, so it ends if its client leaves.
+const longestCopy = 5 << 30
 
 // isDestination reports whether the request's path leads to the source's file, under any name.
 func (x *exchange) isDestination(from *source) (bool, error) {
@@ -44,6 +50,9 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ti
 	}
 	summed := from.info.Attributes
 	if request.Attributes = attributes; a != "" {
+		if from.length > longestCopy {
+			defer context.AfterFunc(httpserver.Connection(x.r), func() { _ = from.Close() })() // That cannot fail.
+		}
 		request.Prepare = func() (*entry.Attributes, error) {
 			b := newBody(from, from.length, a)
 			if _, err := io.Copy(io.Discard, b); err != nil {
@@ -80,6 +89,9 @@ const (
 	endField = "knows the end"
 	// placeField is where in that object the part begins, and the object's size.
 	placeField = "copied at"
+	// pieceField is there if the part is a piece of whatever version its source had. It has a digest of
+	// the source's name, and what stays the same for as long as its bytes do.
+	pieceField = "piece of"
 )
 
 var errChangedDuringCopy = problem.New(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
@@ -87,14 +99,32 @@ var errChangedDuringCopy = problem.New(http.StatusConflict, "ConditionalRequestC
 // noteSource returns the fields of a part that is copied from a range of a source.
 func (x *exchange) noteSource(from *source, part files.Range) ([]*entry.Field, error) {
 	fields := []*entry.Field{{Name: sourceField, Value: strconv.FormatUint(from.info.File, 10)}}
+	named := slices.Contains(x.conditions("x-amz-copy-source-").Match, from.info.ETag())
+	if x.has("X-Amz-Copy-Source-Range") && !named {
+		name := sha256.Sum256([]byte(from.name))
+		fields = append(fields, &entry.Field{Name: pieceField, Value: fmt.Sprintf("%x %d/%d", name[:8], from.info.File, from.info.RewriteVersion)})
+	}
 	if ontoItself, err := x.isDestination(from); err != nil || !ontoItself {
 		return fields, err
 	}
 	fields = append(fields, &entry.Field{Name: originalField, Value: from.info.ETag()}, &entry.Field{Name: placeField, Value: place(part.From, from.info.Size)})
-	if part.To >= from.info.Size || slices.Contains(x.conditions("x-amz-copy-source-").Match, from.info.ETag()) {
+	if part.To >= from.info.Size || named {
 		fields = append(fields, &entry.Field{Name: endField, Value: "yes"})
 	}
 	return fields, nil
+}
+
+// checkPieces refuses to join pieces of two versions of one source, which would make an object that never was.
+func checkPieces(parts []*catalog.Part) error {
+	versions := map[string]string{}
+	for _, part := range parts {
+		name, version, _ := strings.Cut(part.Attributes.Field(pieceField), " ")
+		if other, seen := versions[name]; seen && other != version {
+			return errChangedDuringCopy
+		}
+		versions[name] = version
+	}
+	return nil
 }
 
 // guardOriginal returns the conditions of a completion. An upload with parts of the object that it replaces

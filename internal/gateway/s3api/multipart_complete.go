@@ -137,7 +137,7 @@ func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c
 	}
 	attributes.Tag = fmt.Sprintf("%x-%d", tags.Sum(nil), len(parts))
 	whole.Attributes, whole.CopyOf, whole.Verbatim = attributes, commonSource(parts), isVerbatim(parts, size)
-	return parts, x.sumWhole(attributes, p, c, parts)
+	return parts, cmp.Or(checkPieces(parts), x.sumWhole(attributes, p, c, parts))
 }
 
 func hasChecksums(part *catalog.Part, declared []element) bool {

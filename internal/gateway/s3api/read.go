@@ -120,6 +120,7 @@ func (x *exchange) beginRead(info *catalog.Info) (bool, error) {
 		x.showObjectChecksum(info.Attributes)
 	}
 	x.showAttributes(info)
+	httpheader.ForbidScript(header)
 	header.Set("Accept-Ranges", "bytes")
 	header.Set("Content-Length", strconv.FormatInt(served.To-served.From, 10))
 	x.answer(status)

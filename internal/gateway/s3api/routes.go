@@ -37,6 +37,8 @@ const (
 	readHeaders      = matchHeaders + " if-modified-since if-unmodified-since range if-range x-amz-checksum-mode"
 	sourceHeaders    = " x-amz-copy-source-if-match x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since"
 	renameHeaders    = " x-amz-client-token x-amz-rename-source-if-match x-amz-rename-source-if-none-match"
+	// s3cmd sends back all that it was told of the source. x-amz-expiration only describes, and sets nothing in S3 either.
+	copyHeaders = "x-amz-metadata-directive x-amz-tagging-directive x-amz-expiration"
 	// Nothing is ever retained, so there is nothing to bypass.
 	deleteHeaders = " x-amz-bypass-governance-retention"
 
@@ -67,7 +69,7 @@ var routes = []route{
 	{"abort_upload", onObject, "DELETE", "uploadId", "", needs(keyring.Write), (*exchange).abortUpload, "", ""},
 	{"list_parts", onObject, "GET", "uploadId", "", needs(keyring.Read), (*exchange).listParts, "max-parts part-number-marker", ""},
 	{"rename", onObject, "PUT", "renameObject", "x-amz-rename-source", needs(keyring.Write), (*exchange).rename, "", matchHeaders + renameHeaders},
-	{"copy", onObject, "PUT", "", "x-amz-copy-source", needs(keyring.Write), (*exchange).copy, "", "x-amz-metadata-directive x-amz-tagging-directive" + attributeHeaders + matchHeaders + sourceHeaders},
+	{"copy", onObject, "PUT", "", "x-amz-copy-source", needs(keyring.Write), (*exchange).copy, "", copyHeaders + attributeHeaders + matchHeaders + sourceHeaders},
 	{"append", onObject, "PUT", "", "x-amz-write-offset-bytes", needs(keyring.Append), (*exchange).append, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
 	{"put", onObject, "PUT", "", "", needs(keyring.Write), (*exchange).put, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
 	{"get_tagging", onObject, "GET", "tagging", "", needs(keyring.Read), (*exchange).getTagging, "", ""},

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -115,7 +116,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 
 func (s *Status) add(shard *catalog.Summary, overdue time.Duration) {
 	s.Files += shard.Files
-	s.LogicalBytes += shard.LogicalBytes
+	s.LogicalBytes += min(shard.SumOfSizes(), math.MaxInt64-s.LogicalBytes)
 	s.WrittenBytes += shard.WrittenBytes
 	s.CompressionSavedBytes += shard.SavedBytes
 	s.GarbageBytes += shard.GarbageBytes

@@ -102,6 +102,9 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		s.write(e, 0, c)
 	case Verb_VERB_OVERWRITE:
 		markRewritten(e, min(c.Offset, e.Size))
+		if len(c.Chunks) == 0 && c.Offset > e.Size { // No bytes are written, but the gap before them is.
+			s.layouts.truncate(e, c.Offset)
+		}
 		s.write(e, c.Offset, c)
 	case Verb_VERB_TRUNCATE:
 		markRewritten(e, min(c.Offset, e.Size))

@@ -143,11 +143,13 @@ type Summary struct {
 	FirstReceiptPeriod uint32 `protobuf:"varint,4,opt,name=first_receipt_period,json=firstReceiptPeriod,proto3" json:"first_receipt_period,omitempty"`
 	RepackPaused       bool   `protobuf:"varint,5,opt,name=repack_paused,json=repackPaused,proto3" json:"repack_paused,omitempty"`
 	Files              int64  `protobuf:"varint,6,opt,name=files,proto3" json:"files,omitempty"`
-	LogicalBytes       int64  `protobuf:"varint,7,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
-	WrittenBytes       int64  `protobuf:"varint,8,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
-	BacklogFiles       int64  `protobuf:"varint,9,opt,name=backlog_files,json=backlogFiles,proto3" json:"backlog_files,omitempty"`
-	Swaps              int64  `protobuf:"varint,10,opt,name=swaps,proto3" json:"swaps,omitempty"`
-	RepackedBytes      int64  `protobuf:"varint,11,opt,name=repacked_bytes,json=repackedBytes,proto3" json:"repacked_bytes,omitempty"`
+	// The sum of the files' sizes is logical_carry * 2^63 + logical_bytes. Sparse files can make it that large.
+	LogicalBytes  int64 `protobuf:"varint,7,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	LogicalCarry  int64 `protobuf:"varint,90,opt,name=logical_carry,json=logicalCarry,proto3" json:"logical_carry,omitempty"`
+	WrittenBytes  int64 `protobuf:"varint,8,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	BacklogFiles  int64 `protobuf:"varint,9,opt,name=backlog_files,json=backlogFiles,proto3" json:"backlog_files,omitempty"`
+	Swaps         int64 `protobuf:"varint,10,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	RepackedBytes int64 `protobuf:"varint,11,opt,name=repacked_bytes,json=repackedBytes,proto3" json:"repacked_bytes,omitempty"`
 	// Refused swaps, indexed by the digest's input that had changed.
 	Refusals []int64 `protobuf:"varint,12,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`
 	// The last slab that the scrub has read in its current round.
@@ -255,6 +257,13 @@ func (x *Summary) GetFiles() int64 {
 func (x *Summary) GetLogicalBytes() int64 {
 	if x != nil {
 		return x.LogicalBytes
+	}
+	return 0
+}
+
+func (x *Summary) GetLogicalCarry() int64 {
+	if x != nil {
+		return x.LogicalCarry
 	}
 	return 0
 }
@@ -2244,7 +2253,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xd8\x06\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xfd\x06\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2253,6 +2262,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\rrepack_paused\x18\x05 \x01(\bR\frepackPaused\x12\x14\n" +
 	"\x05files\x18\x06 \x01(\x03R\x05files\x12#\n" +
 	"\rlogical_bytes\x18\a \x01(\x03R\flogicalBytes\x12#\n" +
+	"\rlogical_carry\x18Z \x01(\x03R\flogicalCarry\x12#\n" +
 	"\rwritten_bytes\x18\b \x01(\x03R\fwrittenBytes\x12#\n" +
 	"\rbacklog_files\x18\t \x01(\x03R\fbacklogFiles\x12\x14\n" +
 	"\x05swaps\x18\n" +

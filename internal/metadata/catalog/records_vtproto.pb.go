@@ -34,6 +34,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.RepackPaused = m.RepackPaused
 	r.Files = m.Files
 	r.LogicalBytes = m.LogicalBytes
+	r.LogicalCarry = m.LogicalCarry
 	r.WrittenBytes = m.WrittenBytes
 	r.BacklogFiles = m.BacklogFiles
 	r.Swaps = m.Swaps
@@ -767,6 +768,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.RepackSwitchBeganAt != that.RepackSwitchBeganAt {
+		return false
+	}
+	if this.LogicalCarry != that.LogicalCarry {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1704,6 +1708,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogicalCarry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogicalCarry))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.RepackSwitchBeganAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackSwitchBeganAt))
@@ -3660,6 +3671,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.RepackSwitchBeganAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepackSwitchBeganAt))
 	}
+	if m.LogicalCarry != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogicalCarry))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4925,6 +4939,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RepackSwitchBeganAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogicalCarry", wireType)
+			}
+			m.LogicalCarry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogicalCarry |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9876,6 +9909,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RepackSwitchBeganAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogicalCarry", wireType)
+			}
+			m.LogicalCarry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogicalCarry |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

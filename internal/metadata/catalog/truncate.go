@@ -1,6 +1,11 @@
 package catalog
 
-import "fernhill.example/quarry/internal/base/entry"
+import (
+	"cmp"
+	"math"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
 
 // empty leaves a file without content.
 func (l *layoutEditor) empty(e *entry.Entry) {
@@ -9,8 +14,19 @@ func (l *layoutEditor) empty(e *entry.Entry) {
 }
 
 func (l *layoutEditor) resize(e *entry.Entry, size int64) {
-	l.summary.LogicalBytes += size - e.Size
+	if l.summary.LogicalBytes += size - e.Size; l.summary.LogicalBytes < 0 {
+		l.summary.LogicalBytes &= math.MaxInt64
+		l.summary.LogicalCarry += int64(cmp.Compare(size, e.Size))
+	}
 	e.Size = size
+}
+
+// SumOfSizes returns the sum of the sizes of a shard's files, or the largest int64 if it is more.
+func (s *Summary) SumOfSizes() int64 {
+	if s.GetLogicalCarry() > 0 {
+		return math.MaxInt64
+	}
+	return s.GetLogicalBytes()
 }
 
 // truncate sets a file's size. If that removes many extents and leaves few, those that stay

@@ -1,0 +1,11 @@
+# `s3cmd modify` got 501 for an object that expires
+
+**How it showed.** s3cmd sends back the headers that it was given, and the copy was refused.
+
+**Cause.** `x-amz-expiration` counted as a setting that Quarry lacks.
+
+**Fix.** A copy accepts it. It only describes, as in S3; a copy onto itself keeps the expiry. Other requests still get 501.
+
+**Tests.** `TestACopyMayRepeatItsSourcesExpiration`.
+
+**Cost.** None.
