@@ -94,21 +94,21 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 	})
 }
 
-// limitGarbage keeps garbage from taking a gateway beyond its stated memory. The pacer
+// limitGarbage keeps garbage from taking a node beyond its stated memory. The pacer
 // cannot do that alone: it sets a percentage once a second, and under attack the heap to
 // which that applies grows tenfold in less. The limit rises with what is really in use,
 // because the collector would run without pause if that came near it.
-func limitGarbage(ctx context.Context, rt task.Runtime) {
+func limitGarbage(ctx context.Context, rt task.Runtime, limitAt func(usedBytes int64) int64) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	limit := memoryLimit(0)
+	limit := limitAt(0)
 	debug.SetMemoryLimit(limit)
 	task.Every(ctx, rt, time.Second, func() {
 		metrics.Read(samples)
 		used := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-		if wanted := memoryLimit(used); wanted != limit { // Each change stops the world.
+		if wanted := limitAt(used); wanted != limit { // Each change stops the world.
 			limit = wanted
 			debug.SetMemoryLimit(limit)
 		}
@@ -119,4 +119,11 @@ func limitGarbage(ctx context.Context, rt task.Runtime) {
 func memoryLimit(usedBytes int64) int64 {
 	const leastBytes, spareBytes, stepBytes = 3 << 29, 256 << 20, 128 << 20
 	return max(leastBytes, (usedBytes+usedBytes/4+spareBytes)/stepBytes*stepBytes)
+}
+
+// metaMemoryLimit is that of a meta node. Once what is in use nears the stated memory, the room
+// for garbage grows again, as frequent collections of a large heap would slow every request.
+func metaMemoryLimit(usedBytes int64) int64 {
+	const leastBytes, spareBytes, stepBytes = 960 << 20, 128 << 20, 32 << 20
+	return leastBytes + 2*max(usedBytes+spareBytes-leastBytes, 0)/stepBytes*stepBytes
 }

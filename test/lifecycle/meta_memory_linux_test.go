@@ -7,14 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 func TestAMetaNodeStaysUnderAGibibyteWithManyFiles(t *testing.T) {
-	knownbug.Open(t, "meta-node-passes-its-memory-bound")
 	if testing.Short() || testcluster.RaceDetector() {
 		t.Skip("it makes 650,000 files, and the race detector multiplies the memory")
+	}
+	if os.Getenv("QUARRY_HEAVY_TESTS") == "" {
+		t.Skip("its floods would starve the tests beside it: set QUARRY_HEAVY_TESTS=1")
 	}
 	cluster := start(t, testcluster.Options{Shards: 16, Gateways: 1})
 	bench := testcluster.Invoke(t, "--cluster", cluster.Dir, "bench", "attacks", "--attack", "listings,batch-flood",
