@@ -532,3 +532,8 @@ for an unfinished head taken out, it fails over HTTP and HTTPS. With it, 100 run
 
 Its last step demanded the bug `planted-link-leaks-deleted-file`: that deleting a file's last own name opens it to a guest link's bucket. It now demands 403 there.
 `TestOnlyARenameIntoABucketMovesAFileThere` checks that such a file is still whole, and how it does move.
+
+## `TestAMetaNodeStaysUnderAGibibyteWithManyFiles` runs only on request
+
+It is unchanged, but its floods would starve the tests beside it, so it needs `QUARRY_HEAVY_TESTS=1`. CI had it only as an expected failure. CI runs
+`TestAMetaNodesLimitKeepsItsStatedMemoryAndLeavesRoomForGarbage`, which checks the rule and not the process.
