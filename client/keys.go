@@ -81,7 +81,7 @@ func (c *Client) BeginRotation(ctx context.Context, name string) (token string, 
 	return key.Token, err
 }
 
-// FinishRotation ends every version of a key of cluster.json but the one with this token.
+// FinishRotation ends every version of a key of cluster.json but the newest, whose token this must be.
 func (c *Client) FinishRotation(ctx context.Context, name, keep string) error {
 	body, err := json.Marshal(map[string]string{"keep": keep})
 	if err != nil {
@@ -90,6 +90,15 @@ func (c *Client) FinishRotation(ctx context.Context, name, keep string) error {
 	r := c.adminChange(http.MethodPost, "/v1/rotations/"+name)
 	r.query, r.body = "finish", bytesPayload(body)
 	return c.confirm(ctx, r)
+}
+
+// ConfirmRotations has every gateway of the cluster do as [Client.SyncRotations] does. It returns the names
+// of those that have not answered, each with the reason. They may still let an ended version in.
+func (c *Client) ConfirmRotations(ctx context.Context) (lagging map[string]string, err error) {
+	r := c.adminRequest(http.MethodPost, "/v1/rotations")
+	r.query = "confirm"
+	answer, err := decode[struct{ Lagging map[string]string }](ctx, c, r)
+	return answer.Lagging, err
 }
 
 // SyncRotations returns once the gateway that answers knows of all rotations so far,

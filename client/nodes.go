@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"strconv"
 )
@@ -79,6 +80,27 @@ func (c *Client) changeNode(ctx context.Context, node, change string) error {
 // RemoveNode takes a node out of the cluster for good. It is [ErrRefused] unless the node is [Drained].
 func (c *Client) RemoveNode(ctx context.Context, node string) error {
 	return c.confirm(ctx, c.adminChange(http.MethodDelete, "/v1/nodes/"+node))
+}
+
+// IssuedIdentity is a node as authority.json has it.
+type IssuedIdentity struct {
+	ID         uint64 `json:"id"`
+	Name       string `json:"name"`
+	Role       string `json:"role"`
+	Serial     uint64 `json:"serial,string"`
+	Address    string `json:"address"`
+	HTTPListen string `json:"http_listen"`
+}
+
+// RevokeIdentity removes a node that has never joined. It is [ErrRefused] for one that has.
+func (c *Client) RevokeIdentity(ctx context.Context, identity IssuedIdentity) error {
+	body, err := json.Marshal(identity)
+	if err != nil {
+		return err
+	}
+	r := c.adminChange(http.MethodPost, "/v1/nodes/"+identity.Name)
+	r.query, r.body = "revoke", bytesPayload(body)
+	return c.confirm(ctx, r)
 }
 
 // SetReplicas begins to give each metadata group 3 or 5 replicas.

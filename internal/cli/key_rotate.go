@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/launch"
 )
@@ -34,7 +36,9 @@ and end the old ones on every gateway. Keys from "quarry key create" are not aff
 
 The old secret ends only after the new one is saved, so an interrupted rotation
 locks nobody out: run it again. To hand the new secret out before the old one
-ends, rotate with --keep-old, and later with --finish.`,
+ends, rotate with --keep-old, and later with --finish.
+
+The command fails until every gateway has confirmed, or has been removed.`,
 		Example:   "  quarry key rotate admin_token\n  quarry key rotate token --keep-old",
 		Args:      cobra.MatchAll(cobra.MinimumNArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: config.ClusterKeys,
@@ -54,19 +58,21 @@ ends, rotate with --keep-old, and later with --finish.`,
 				}
 			}
 			if !keepOld {
-				if err := rotation.Finish(cmd.Context(), names); err != nil {
+				if err := rotation.Finish(cmd.Context(), names); errors.Is(err, client.ErrBadRequest) {
+					return fmt.Errorf("the old secrets may still be valid: %w", err)
+				} else if err != nil {
 					return fmt.Errorf("the old secrets may still be valid, so run this again with --finish: %w", err)
 				}
 			}
 			result := rotated{names, path, !keepOld, slices.Sorted(maps.Keys(rotation.Lagging))}
 			for _, gateway := range result.LaggingGateways {
-				cmd.PrintErrf("%s goes by the old secrets until it reaches the root group: %v\n", gateway, rotation.Lagging[gateway])
+				cmd.PrintErrf("%s does not know the new secrets until it reaches the root group: %v\n", gateway, rotation.Lagging[gateway])
 			}
 			return a.print(cmd, result, result.describe)
 		},
 	}
 	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "leave the old secrets valid beside the new ones")
-	cmd.Flags().BoolVar(&finish, "finish", false, "make no new secrets, and end all but those in cluster.json")
+	cmd.Flags().BoolVar(&finish, "finish", false, "make no new secrets, and end all but the newest, which cluster.json must have")
 	cmd.MarkFlagsMutuallyExclusive("keep-old", "finish")
 	return cmd
 }

@@ -64,7 +64,7 @@ func TestRotationUnderLoadSurvivesRestartsAndSparesOtherKeys(t *testing.T) {
 	// A gateway that misses the rotation must not let the old keys in when it returns.
 	away := cluster.Node("gateway-3")
 	away.Kill(t)
-	rotateAll(t, cluster.Dir, "--retry-for", "5s").exits(0, cluster.Gateways[2]+" goes by the old secrets", "have ended")
+	rotateAll(t, cluster.Dir, "--retry-for", "5s").exits(6, "gateway-3 has not confirmed", "may still be valid")
 	away.Restart(t)
 	awaitListening(t, away)
 	third := load(t, cluster.Dir, "cluster.json")
@@ -134,7 +134,7 @@ func TestAnInterruptedRotationLocksNobodyOut(t *testing.T) {
 	description.Gateways = []string{server.URL}
 	check(t, config.WriteJSON(path, description))
 
-	const requests = 8 // Three to begin and three to finish, and a sync after each three.
+	const requests = 8 // Three to begin and three to finish, with a sync after the first three and a confirmation after the others.
 	for answers := range int64(requests) {
 		answersLeft.Store(answers)
 		rotateAll(t, path, "--retry-for", "0").exits(6)

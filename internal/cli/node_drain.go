@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,7 +80,8 @@ func (a *app) nodeRemoveCommand() *cobra.Command {
 		Use:   "remove NODE",
 		Short: "Drain a node, dead or alive, and take it out of the cluster for good",
 		Long: `Drain a node, and once it holds nothing take it out of the cluster. Its process then
-ends by itself, and ends again if it is ever started. Its folders are yours to delete.`,
+ends by itself, and ends again if it is ever started. Its folders are yours to delete.
+A node that was given an identity and has never run can be removed too.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			if err := a.remove(cmd, c, args[0]); err != nil {
@@ -93,6 +95,9 @@ ends by itself, and ends again if it is ever started. Its folders are yours to d
 func (a *app) remove(cmd *cobra.Command, c *client.Client, name string) error {
 	ctx := cmd.Context()
 	list, err := c.Members(ctx)
+	if err == nil {
+		err = a.revokeIfNeverJoined(ctx, c, &list, name)
+	}
 	if err != nil {
 		return err
 	}
@@ -105,6 +110,9 @@ func (a *app) remove(cmd *cobra.Command, c *client.Client, name string) error {
 				return err
 			}
 		}
+	}
+	if strings.HasPrefix(name, "gateway-") {
+		cmd.PrintErrf(afterGatewayRemoval, name)
 	}
 	path, err := a.clusterFile()
 	if err != nil || !launch.HoldsAuthority(filepath.Dir(path)) {

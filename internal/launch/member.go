@@ -83,7 +83,7 @@ func (f *Folder) catchUp(ctx context.Context) {
 	if f.Unchecked == nil && !slices.ContainsFunc(answers, func(r config.Records) bool { return r.Current }) {
 		f.Unchecked = errors.New("the root group does not answer")
 	}
-	renewTokens(&f.description, answers)
+	renewTokens(&f.description, filepath.Join(f.dir, ClusterFile), answers)
 }
 
 // Revive makes a lost meta node anew. It destroys no data: a node that has some should just be started.

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -71,11 +73,14 @@ func askGateway(ctx context.Context, asker *http.Client, gateway, token string) 
 
 // renewTokens replaces the keys of a cluster.json that were rotated without it. It goes
 // only by current records, as a gateway that is behind would bring an ended key back.
-func renewTokens(cluster *client.Cluster, answers []config.Records) {
+// It takes the newest version, also for a file that is made anew: the older ones are about to end.
+func renewTokens(cluster *client.Cluster, file string, answers []config.Records) {
+	_, err := os.Stat(file)
+	madeAnew := errors.Is(err, fs.ErrNotExist)
 	for _, records := range answers {
 		for name, valid := range records.Keys {
-			if records.Current && len(valid) > 0 && !slices.Contains(valid, tokenOf(*cluster, name)) {
-				setToken(cluster, name, valid[0])
+			if records.Current && len(valid) > 0 && (madeAnew || !slices.Contains(valid, tokenOf(*cluster, name))) {
+				setToken(cluster, name, valid[len(valid)-1])
 			}
 		}
 	}

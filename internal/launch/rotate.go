@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"fernhill.example/quarry/client"
@@ -15,7 +17,7 @@ import (
 // Rotation changes keys of a cluster.json, in the file and in its cluster. Wherever
 // it is interrupted, the keys in the file are valid.
 type Rotation struct {
-	// Lagging has the gateways that did not confirm the last step, each with the reason.
+	// Lagging has the gateways that have not heard of the versions that Begin made, each with the reason.
 	Lagging map[string]error
 
 	path    string
@@ -85,7 +87,7 @@ func (r *Rotation) Begin(ctx context.Context, names []string) error {
 	return writeDescription(r.path, next)
 }
 
-// Finish ends every version of the keys but the one in the file.
+// Finish ends every version of the keys but the one in the file. It fails unless every gateway of the cluster has confirmed that.
 func (r *Rotation) Finish(ctx context.Context, names []string) error {
 	// An interrupted Begin may have written cluster.json and not clients.json.
 	if err := writeDescription(r.path, r.cluster); err != nil {
@@ -97,10 +99,19 @@ func (r *Rotation) Finish(ctx context.Context, names []string) error {
 			return err
 		}
 	}
-	return r.sync(ctx)
+	var lagging map[string]string
+	err := r.call(r.cluster.Gateways, func(c *client.Client) (err error) {
+		lagging, err = c.ConfirmRotations(ctx)
+		return err
+	})
+	r.Lagging = nil
+	for _, name := range slices.Sorted(maps.Keys(lagging)) {
+		err = errors.Join(err, fmt.Errorf(`%s has not confirmed (%w), so bring it back or run "quarry node remove %[1]s": %[3]s`, name, client.ErrUnavailable, lagging[name]))
+	}
+	return err
 }
 
-// sync has every gateway learn of the rotations. It fails only if none does, since
+// sync has the file's gateways learn of the new versions. It fails only if none does, since
 // the others learn of them as soon as they reach the root group.
 func (r *Rotation) sync(ctx context.Context) error {
 	errs := make([]error, len(r.cluster.Gateways))

@@ -97,7 +97,7 @@ func (c *Cluster) describe(ctx context.Context) error {
 			copyTokens(&c.Description, last)
 		}
 		answers, _ := askRecords(ctx, c.authority, c.Description.Gateways)
-		renewTokens(&c.Description, answers)
+		renewTokens(&c.Description, c.Path, answers)
 		if err := c.forgetRemoved(dir, answers); err != nil {
 			return err
 		}

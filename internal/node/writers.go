@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/repack"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/lease"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/chunks"
 )
 
@@ -48,6 +49,9 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	n.Meta.GiveAcknowledged(n.Mux)
 	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
 	keys := keyring.New(w.Runtime, n.Meta, w.Config.Secrets)
+	keys.Gateway = w.Config.Name
+	meta.ServeKeySync(n.Mux, keys.Sync)
+	n.always(func(ctx context.Context) { n.Meta.SeekEndedKeys(ctx, keys.HearOfEnded) })
 	inspector := inspect.Inspector{Checker: n.checker(), NoteGone: data.NoteGone, Unused: &inspect.UnusedSlabs{}}
 	return &Gateway{n, keys, service, buckets.NewService(w.Runtime, n.Meta, service), repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspector}, err
 }

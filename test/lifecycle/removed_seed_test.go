@@ -12,14 +12,12 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // The operator does all that the documents offer: removes the gateway, rotates every key, and makes new ones.
 // The thief then needs only a key's id, which is no secret: it stands in every presigned URL.
 func TestARemovedGatewaysIdentityOpensNoKey(t *testing.T) {
-	knownbug.Open(t, "removed-gateway-derives-new-keys")
 	cluster := start(t, testcluster.Options{Gateways: 2})
 	cluster.File(t, "private").Put([]byte("private"))
 	stolen, err := config.Load(config.IdentityDir(cluster.Dir, "gateway-2"))

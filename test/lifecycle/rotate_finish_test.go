@@ -7,12 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 func TestFinishingARotationEndsTheOldTokenAfterClusterJSONWasMadeAnew(t *testing.T) {
-	knownbug.Open(t, "rotate-finish-keeps-the-leaked-token")
 	cluster := start(t, testcluster.Options{Gateways: 1})
 	copyOfClientsJSON := func() string {
 		path := filepath.Join(t.TempDir(), "clients.json")

@@ -25,7 +25,7 @@ func (a *Authority) Admit(n NodeSpec) (Member, error) {
 	// The plan lists the host's present nodes of this role, and one more.
 	plan := Plan{Port: a.lowestPort(host.Host), InsecureHTTP: a.insecureHTTP()}
 	for _, m := range a.Members {
-		if m.Host == host.Host && m.Role == n.Role {
+		if m.Host == host.Host && m.Role == n.Role && !m.Void {
 			host.Roles = append(host.Roles, n.Role)
 		}
 	}
@@ -43,9 +43,16 @@ func (a *Authority) Admit(n NodeSpec) (Member, error) {
 	return *added, nil
 }
 
-// insecureHTTP reports whether the operator chose plain HTTP off loopback.
-func (a *Authority) insecureHTTP() bool {
-	return slices.ContainsFunc(a.Members, func(m Member) bool { return m.Role == Gateway && !m.PublicTLS && !IsLoopback(m.Bind) })
+// insecureHTTP reports whether the operator chose plain HTTP for the latest gateway off loopback, and has none with HTTPS.
+func (a *Authority) insecureHTTP() (plain bool) {
+	for _, m := range a.Members {
+		if m.Role == Gateway && m.PublicTLS && !m.Removed {
+			return false
+		} else if m.Role == Gateway && !IsLoopback(m.Bind) {
+			plain = !m.PublicTLS
+		}
+	}
+	return plain
 }
 
 func (a *Authority) hostFor(n NodeSpec) (Host, error) {

@@ -58,7 +58,7 @@ func (a *Authority) Learn(records []NodeRecord) (unknown []string) {
 		m.Removed = m.Removed || record.Removed
 		for i := range a.Members {
 			if other := &a.Members[i]; other.ID == m.ID && other != m {
-				other.Removed = true // This copy gave the id to a node that can never join.
+				other.Removed, other.Void = true, true // This copy gave the id to a node that can never join.
 			}
 		}
 	}

@@ -40,6 +40,8 @@ type Member struct {
 	Replaces string `json:"replaces,omitempty"`
 	// Removed members stay in the authority, so that no id, name or port is given out twice.
 	Removed bool `json:"removed,omitempty"`
+	// Void is set beside Removed if its id was given out twice. It never joined, so its place in the plan is still to be filled.
+	Void bool `json:"void,omitempty"`
 }
 
 // number is the 4 of "store-4".
@@ -103,7 +105,9 @@ func (p Plan) place(members []Member) ([]Member, error) {
 	members = slices.Clone(members)
 	unmatched, numbers, lastID := map[slot]int{}, map[Role]int{}, uint64(0)
 	for _, member := range members {
-		unmatched[slot{member.Host, member.Role}]++
+		if !member.Void {
+			unmatched[slot{member.Host, member.Role}]++
+		}
 		numbers[member.Role], lastID = max(numbers[member.Role], member.number()), max(lastID, member.ID)
 	}
 	founded := len(members) > 0

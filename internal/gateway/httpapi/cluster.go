@@ -1,5 +1,10 @@
 package httpapi
 
+import "fernhill.example/quarry/internal/base/config"
+
+// maxIdentityBytes keeps a removal from swelling the roster.
+const maxIdentityBytes = 1024
+
 func (x *exchange) listNodes() error {
 	list, err := x.Members.List(x.ctx)
 	if err != nil {
@@ -11,6 +16,17 @@ func (x *exchange) listNodes() error {
 func (x *exchange) drainNode() error   { return x.Members.Drain(x.ctx, x.name) }
 func (x *exchange) undrainNode() error { return x.Members.Undrain(x.ctx, x.name) }
 func (x *exchange) removeNode() error  { return x.Members.Remove(x.ctx, x.name) }
+
+func (x *exchange) revokeIdentity() error {
+	var record config.NodeRecord
+	if err := x.readJSON(&record, maxIdentityBytes); err != nil {
+		return err
+	}
+	if record.ID == 0 || record.Name != x.name || record.Role == "" {
+		return invalid("the body must have the node's id, name and role")
+	}
+	return x.Members.RevokeIdentity(x.ctx, record)
+}
 
 func (x *exchange) acceptLoss() error { return x.Members.AcceptLoss(x.ctx) }
 

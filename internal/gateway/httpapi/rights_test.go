@@ -62,6 +62,8 @@ var attempts = []attempt{
 	{"begin_rotation", "POST /v1/rotations/none?begin", "", "", "cluster", ""},
 	{"finish_rotation", "POST /v1/rotations/none?finish", `{"keep": ""}`, "", "cluster", ""},
 	{"sync_rotations", "POST /v1/rotations?sync", "", "", "cluster", ""},
+	{"sync_rotations", "POST /v1/rotations?confirm", "", "", "cluster", ""},
+	{"remove_node", "POST /v1/nodes/store-99?revoke", `{"id": 1, "name": "store-99", "role": "store"}`, "", "cluster", ""},
 	{"records", "GET /v1/records", "", "", "authority", ""},
 	{"list_nodes", "GET /v1/nodes", "", "", "cluster", ""},
 	{"change_node", "POST /v1/nodes/store-1?undrain", "", "", "cluster", ""},

@@ -28,6 +28,14 @@ func (x *exchange) finishRotation() error {
 
 func (x *exchange) syncRotations() error { return x.Keys.Sync(x.ctx) }
 
+func (x *exchange) confirmRotations() error {
+	lagging, err := x.Members.Meta.ConfirmRotations(x.ctx)
+	if err != nil {
+		return err
+	}
+	return x.answerReport(map[string]map[string]string{"lagging": lagging})
+}
+
 func (x *exchange) records() error {
 	records, current := x.Members.Records(x.ctx)
 	records.Keys = x.Keys.ClusterTokens(current)

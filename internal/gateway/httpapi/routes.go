@@ -55,8 +55,11 @@ var routes = map[string][]route{
 		{"create_key", "POST", "", nil, runsTheCluster, (*exchange).createKey},
 		{"list_keys", "GET", "", nil, runsTheCluster, (*exchange).listKeys},
 	},
-	"/v1/keys/":     {{"revoke_key", "DELETE", "", nil, runsTheCluster, (*exchange).revokeKey}},
-	"/v1/rotations": {{"sync_rotations", "POST", "sync", nil, runsTheCluster, (*exchange).syncRotations}},
+	"/v1/keys/": {{"revoke_key", "DELETE", "", nil, runsTheCluster, (*exchange).revokeKey}},
+	"/v1/rotations": {
+		{"sync_rotations", "POST", "sync", nil, runsTheCluster, (*exchange).syncRotations},
+		{"sync_rotations", "POST", "confirm", nil, runsTheCluster, (*exchange).confirmRotations},
+	},
 	"/v1/rotations/": {
 		{"begin_rotation", "POST", "begin", nil, runsTheCluster, once((*exchange).beginRotation)},
 		{"finish_rotation", "POST", "finish", nil, runsTheCluster, once((*exchange).finishRotation)},
@@ -66,6 +69,7 @@ var routes = map[string][]route{
 	"/v1/nodes/": {
 		{"change_node", "POST", "drain", nil, runsTheCluster, once((*exchange).drainNode)},
 		{"change_node", "POST", "undrain", nil, runsTheCluster, once((*exchange).undrainNode)},
+		{"remove_node", "POST", "revoke", nil, runsTheCluster, once((*exchange).revokeIdentity)},
 		{"remove_node", "DELETE", "", nil, runsTheCluster, once((*exchange).removeNode)},
 	},
 	"/v1/replicas": {{"set_replicas", "PUT", "count", nil, runsTheCluster, once((*exchange).setReplicas)}},

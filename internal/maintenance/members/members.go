@@ -83,6 +83,21 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	return err
 }
 
+// RevokeIdentity shuts out for good a node that has an identity and has never joined.
+func (o Operator) RevokeIdentity(ctx context.Context, record config.NodeRecord) error {
+	node := roster.NodeOf(record)
+	current, _, err := o.change(ctx, "revoke", "node "+node.Name, &roster.Command{Kind: &roster.Command_RevokeIdentity{RevokeIdentity: node}})
+	switch {
+	case err != nil:
+		return err
+	case current.Node(node.Name) != nil:
+		return fmt.Errorf("%w: %s has joined, so it must be drained and removed", ErrRefused, node.Name)
+	case current.ConflictingNode(node) == nil: // An identity with another node's id is shut out as it is.
+		return errOvertaken
+	}
+	return nil
+}
+
 // SetReplicas has every group grow or shrink to so many replicas. It returns once that has begun.
 func (o Operator) SetReplicas(ctx context.Context, count int) error {
 	current, err := o.Meta.RefreshRoster(ctx)

@@ -2,7 +2,8 @@
 //
 // The keys that an administrator makes are in the roster, of which each gateway has
 // a copy, so a request waits for no other node. The roster also says which versions of
-// the keys of cluster.json are valid. For those, a gateway goes by its copy however old it is.
+// the keys of cluster.json are valid. For those, a gateway goes by its copy however old it is,
+// unless another node shows it a proof that one has ended.
 package keyring
 
 import (
@@ -27,7 +28,9 @@ type Key struct {
 	id string
 	// secret is behind a pointer, so that printing a Key by mistake does not show it.
 	secret *string
-	right  Right
+	// salt is set for a key of cluster.json.
+	salt  string
+	right Right
 	// buckets is sorted, and empty for all.
 	buckets []string
 	// cluster is the right to the cluster itself: its status, its nodes and its keys.
@@ -121,7 +124,7 @@ func (k *Key) FlowKey() flow.Key {
 // Revocation returns ErrUnknown if the gateway has heard that the key is revoked. Unlike
 // Check it never blocks, and so it knows nothing while the gateway is cut off.
 func (k *Key) Revocation() error {
-	if k != nil && k.ring != nil && k.ring.current().byID[k.id] == nil {
+	if k != nil && k.ring != nil && (k.ring.current().byID[k.id] == nil || k.ring.hasEnded(k)) {
 		return ErrUnknown
 	}
 	return nil
@@ -162,7 +165,7 @@ func From(ctx context.Context) *Key {
 func (r *Ring) keyOf(record *roster.Key) *Key {
 	right := Right(record.Right)
 	return &Key{
-		id: record.Id, secret: new(deriveSecret(r.secrets.KeySeed, record.Id)), right: right, buckets: record.Buckets,
+		id: record.Id, secret: new(deriveSecret(r.secrets.KeySeed, record.Id+record.Salt)), right: right, buckets: record.Buckets,
 		cluster: right == Admin && len(record.Buckets) == 0, ring: r,
 	}
 }

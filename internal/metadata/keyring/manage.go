@@ -34,7 +34,7 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, right Ri
 		return nil, nil, err
 	}
 	receipt := NewReceipt(ctx, r.rt, "create a key", idempotencyKey, rpc.Marshal(record))
-	record.Id, record.CreatedAt = newID(), r.rt.Now().Unix()
+	record.Id, record.Salt, record.CreatedAt = newID(), newSalt(), r.rt.Now().Unix()
 	receipt.Note = rpc.Marshal(record)
 	revocations := r.root.Roster().Revocations
 	for range addAttempts {

@@ -23,6 +23,9 @@ const authorityName = "authority_token"
 
 // Ring is a gateway's keys.
 type Ring struct {
+	// Gateway is the name of this gateway. It may be set before the first request.
+	Gateway string
+
 	rt        task.Runtime
 	root      Root
 	secrets   config.Secrets
@@ -31,6 +34,8 @@ type Ring struct {
 	trust    *trust
 	indexing sync.Mutex
 	index    atomic.Pointer[index]
+	// ended has the ids of versions that the roster may still list.
+	ended sync.Map
 }
 
 // index is the keys of a roster, with their secrets worked out.
@@ -75,20 +80,27 @@ func (r *Ring) ByToken(ctx context.Context, token string) (*Key, error) {
 
 // founding returns the first version of a key of cluster.json. Once ended, it never comes back.
 func (r *Ring) founding(ctx context.Context, name string) (*Key, error) {
-	if key := r.clusterKey(ctx, clusterKeys[name].foundingID); key != nil {
-		return key, nil
+	if key, err := r.clusterKey(ctx, clusterKeys[name].foundingID); key != nil || err != nil {
+		return key, err
 	}
 	return nil, ErrUnknown
 }
 
 // clusterKey returns the valid version of a key of cluster.json that has this id, or nil.
 // A gateway that has been away may have missed a rotation, so it first gives the root group a moment to say.
-func (r *Ring) clusterKey(ctx context.Context, id string) *Key {
+func (r *Ring) clusterKey(ctx context.Context, id string) (*Key, error) {
 	if key := r.current().byID[id]; key == nil || key.name == "" {
-		return nil
+		return nil, nil
 	}
 	r.trust.tryToRenew(ctx)
-	return r.current().byID[id]
+	switch key := r.current().byID[id]; {
+	case key == nil || r.hasEnded(key):
+		return nil, ErrUnknown
+	case r.Gateway != "" && !r.trust.holds() && r.root.Roster().Node(r.Gateway) == nil:
+		return nil, errNotJoined // No rotation has waited for this gateway.
+	default:
+		return key, nil
+	}
 }
 
 // ByAccessKey returns the key with an id, and errors as ByToken does. The caller
@@ -97,7 +109,9 @@ func (r *Ring) ByAccessKey(ctx context.Context, id string) (*Key, error) {
 	if r.secrets.KeySeed == "" || !wellFormed(id) { // From no seed anyone could derive the secrets.
 		return nil, ErrUnknown
 	}
-	switch key := r.clusterKey(ctx, id); {
+	switch key, err := r.clusterKey(ctx, id); {
+	case err != nil:
+		return nil, err
 	case key == nil:
 		return r.find(ctx, id)
 	case key.bare:
@@ -136,7 +150,7 @@ func (r *Ring) current() *index {
 	next := &index{revocations: newest.Revocations, rotations: newest.Rotations, created: len(newest.Keys), byID: map[string]*Key{}}
 	for _, name := range config.ClusterKeys {
 		for _, id := range versionsOf(newest, name) {
-			next.byID[id] = r.clusterKeyOf(name, id)
+			next.byID[id] = r.versionIn(newest, name, id)
 		}
 	}
 	for _, record := range newest.Keys {

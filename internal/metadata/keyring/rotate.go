@@ -2,6 +2,7 @@ package keyring
 
 import (
 	"context"
+	"crypto/hmac"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,9 +51,13 @@ func versionsOf(current *roster.Roster, name string) []string {
 	return []string{clusterKeys[name].foundingID}
 }
 
-func (r *Ring) clusterKeyOf(name, id string) *Key {
+func (r *Ring) versionIn(current *roster.Roster, name, id string) *Key {
+	return r.clusterKeyOf(name, id, current.ClusterKeySalt(name, id))
+}
+
+func (r *Ring) clusterKeyOf(name, id, salt string) *Key {
 	kind := clusterKeys[name]
-	key := &Key{id: id, secret: new(deriveSecret(r.secrets.KeySeed, id)), right: kind.right, cluster: kind.cluster, name: name, ring: r}
+	key := &Key{id: id, secret: new(deriveSecret(r.secrets.KeySeed, id+salt)), salt: salt, right: kind.right, cluster: kind.cluster, name: name, ring: r}
 	if id == kind.foundingID && name != config.S3Key {
 		key.secret, key.bare = new(FoundingTokens(r.secrets)[name]), true
 	}
@@ -64,7 +69,7 @@ func (r *Ring) ClusterTokens(current *roster.Roster) map[string][]string {
 	tokens := map[string][]string{}
 	for _, name := range config.ClusterKeys {
 		for _, id := range versionsOf(current, name) {
-			tokens[name] = append(tokens[name], r.clusterKeyOf(name, id).Token())
+			tokens[name] = append(tokens[name], r.versionIn(current, name, id).Token())
 		}
 	}
 	return tokens
@@ -72,39 +77,49 @@ func (r *Ring) ClusterTokens(current *roster.Roster) map[string][]string {
 
 // BeginRotation gives a key of cluster.json a new version, which is valid beside the others.
 func (r *Ring) BeginRotation(ctx context.Context, name string) (*Key, error) {
-	id := newID()
+	next := r.clusterKeyOf(name, newID(), newSalt())
 	receipt := NewReceipt(ctx, r.rt, "begin to rotate "+name, "", nil)
-	receipt.Note = []byte(id)
-	first, err := r.changeVersions(ctx, name, receipt, func(ids []string) ([]string, error) {
-		if len(ids) >= roster.MaxClusterKeyVersions {
-			return nil, fmt.Errorf(`%w: %s has %d valid versions; end the others first, with "quarry key rotate %[2]s --finish"`, ErrInvalid, name, len(ids))
+	receipt.Note = []byte(next.id + next.salt)
+	first, err := r.changeVersions(ctx, name, receipt, func(valid []*Key) (kept, ended []*Key, _ error) {
+		if len(valid) < roster.MaxClusterKeyVersions {
+			return append(valid, next), nil, nil
 		}
-		return append(slices.Clone(ids), id), nil
+		// Interrupted rotations have left versions that nobody saved, and only a newer one can end them all.
+		// So one makes room that is neither the oldest, the newest nor the caller's.
+		i := len(valid) - 2
+		if caller := From(ctx); caller != nil && caller.id == valid[i].id {
+			i--
+		}
+		return slices.Concat(valid[:i], valid[i+1:], []*Key{next}), valid[i : i+1], nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return r.clusterKeyOf(name, string(first.Note)), nil
+	return r.clusterKeyOf(name, string(first.Note[:idLength]), string(first.Note[idLength:])), nil
 }
 
-// FinishRotation ends every version of a key of cluster.json but one. That one is
+// FinishRotation ends every version of a key of cluster.json but the newest. That one is
 // named by its token, so nobody can keep a version that they do not have.
 func (r *Ring) FinishRotation(ctx context.Context, name, keep string) error {
 	receipt := NewReceipt(ctx, r.rt, "finish rotating "+name, "", []byte(keep))
-	_, err := r.changeVersions(ctx, name, receipt, func(ids []string) ([]string, error) {
-		for _, id := range ids {
-			if matches(keep, r.clusterKeyOf(name, id).Token()) {
-				return []string{id}, nil
-			}
+	_, err := r.changeVersions(ctx, name, receipt, func(valid []*Key) (kept, ended []*Key, _ error) {
+		switch i := slices.IndexFunc(valid, func(version *Key) bool { return matches(keep, version.Token()) }); {
+		case i < 0:
+			return nil, nil, fmt.Errorf("%w: the one to keep is not a valid version of %s", ErrInvalid, name)
+		case i < len(valid)-1:
+			return nil, nil, fmt.Errorf(`%w: there is a newer version of %s than the one to keep; use the cluster.json that has it, or run "quarry key rotate %[2]s"`, ErrInvalid, name)
+		case valid[i].id == clusterKeys[name].foundingID:
+			return nil, nil, fmt.Errorf(`%w: no rotation of %s has begun; run "quarry key rotate %[2]s"`, ErrInvalid, name)
+		default:
+			return valid[i:], valid[:i], nil
 		}
-		return nil, fmt.Errorf("%w: the one to keep is not a valid version of %s", ErrInvalid, name)
 	})
 	return err
 }
 
 // changeVersions commits what change makes of a key's versions, and returns the receipt of the first attempt that did.
 // It does so even if that is no change, as the receipt keeps a late attempt from ending a version that was begun since.
-func (r *Ring) changeVersions(ctx context.Context, name string, receipt *roster.Receipt, change func(ids []string) ([]string, error)) (*roster.Receipt, error) {
+func (r *Ring) changeVersions(ctx context.Context, name string, receipt *roster.Receipt, change func(valid []*Key) (kept, ended []*Key, _ error)) (*roster.Receipt, error) {
 	if _, known := clusterKeys[name]; !known {
 		return nil, fmt.Errorf("%w: those of cluster.json are %q", ErrNoSuchKey, config.ClusterKeys)
 	}
@@ -118,9 +133,19 @@ func (r *Ring) changeVersions(ctx context.Context, name string, receipt *roster.
 		}
 		// After a refusal the command only asks for a receipt, as this may be a repeat.
 		command := &roster.Command{Receipt: receipt, Subject: "versions of " + name}
-		ids, refusal := change(versionsOf(current, name))
+		var valid []*Key
+		for _, id := range versionsOf(current, name) {
+			valid = append(valid, r.versionIn(current, name, id))
+		}
+		kept, ended, refusal := change(valid)
 		if refusal == nil {
-			set := &roster.SetClusterKey{Key: &roster.ClusterKey{Name: name, Ids: ids}, Rotations: current.Rotations}
+			set := &roster.SetClusterKey{Key: &roster.ClusterKey{Name: name}, Rotations: current.Rotations}
+			for _, version := range kept {
+				set.Key.Ids, set.Key.Salts = append(set.Key.Ids, version.id), append(set.Key.Salts, version.salt)
+			}
+			for _, version := range ended {
+				set.Ended = append(set.Ended, proofOfEnd(r.secrets.KeySeed, version))
+			}
 			command.Kind = &roster.Command_SetClusterKey{SetClusterKey: set}
 		}
 		if _, first, err := r.root.ChangeRosterOnce(ctx, command); err != nil || first != nil {
@@ -146,4 +171,25 @@ func (r *Ring) Sync(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// HearOfEnded ends the versions of the keys of cluster.json for which there is a proof among these. They may come from any node.
+func (r *Ring) HearOfEnded(proofs [][]byte) {
+	known := r.root.Roster()
+	for _, name := range config.ClusterKeys {
+		for _, id := range versionsOf(known, name) {
+			wanted := proofOfEnd(r.secrets.KeySeed, r.versionIn(known, name, id))
+			if slices.ContainsFunc(proofs, func(proof []byte) bool { return hmac.Equal(proof, wanted) }) {
+				r.ended.Store(id, true)
+			}
+		}
+	}
+}
+
+func (r *Ring) hasEnded(key *Key) bool {
+	if key.name == "" {
+		return false
+	}
+	_, ended := r.ended.Load(key.id)
+	return ended
 }

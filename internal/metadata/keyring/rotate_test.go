@@ -69,3 +69,72 @@ func TestAnEndedVersionNeitherComesBackNorMakesASuccessor(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheNewestVersionCanBeKept(t *testing.T) {
+	play(t, func(_ *sim.Process, maker, _ *Ring, _ *link, _ *Key) {
+		if err := maker.FinishRotation(t.Context(), config.UserKey, secrets.Token); !errors.Is(err, ErrInvalid) {
+			t.Errorf("finishing a rotation that has not begun: %v", err)
+		}
+		older := secrets.Token
+		for range 2 * roster.MaxClusterKeyVersions {
+			next, err := maker.BeginRotation(t.Context(), config.UserKey)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			for _, keep := range []string{secrets.Token, older} {
+				if err := maker.FinishRotation(t.Context(), config.UserKey, keep); !errors.Is(err, ErrInvalid) {
+					t.Errorf("keeping an older version: %v", err)
+				}
+				if _, err := maker.ByToken(t.Context(), keep); err != nil {
+					t.Errorf("the oldest version, or the one before the new one: %v", err)
+				}
+			}
+			older = next.Token()
+		}
+		if err := maker.FinishRotation(t.Context(), config.UserKey, older); err != nil {
+			t.Errorf("keeping the newest: %v", err)
+		}
+	})
+}
+
+func TestNoSecretFollowsFromTheSeedAndAnID(t *testing.T) {
+	play(t, func(_ *sim.Process, maker, _ *Ring, _ *link, created *Key) {
+		for _, key := range []*Key{created, rotate(t, maker, config.AdminKey), rotate(t, maker, config.UserKey), rotate(t, maker, config.S3Key)} {
+			if deriveSecret(secrets.KeySeed, key.id) == key.Secret() {
+				t.Errorf("a removed gateway can work out the secret of %s", key.id)
+			}
+		}
+	})
+}
+
+func TestOnlyAGatewaysProofEndsAVersion(t *testing.T) {
+	for name, old := range FoundingTokens(secrets) {
+		play(t, func(_ *sim.Process, maker, other *Ring, way *link, _ *Key) {
+			inUse, _ := other.ByToken(t.Context(), old)
+			way.cut = true
+			other.HearOfEnded([][]byte{nil, []byte(old), proofOfEnd("", inUse)})
+			if _, err := other.ByToken(t.Context(), old); err != nil {
+				t.Errorf("%s after forged proofs: %v", name, err)
+			}
+			rotate(t, maker, name)
+			other.HearOfEnded(way.roster.EndedKeys)
+			if _, err := other.ByToken(t.Context(), old); !errors.Is(err, ErrUnknown) || inUse.Check(t.Context()) == nil {
+				t.Errorf("the old %s: %v", name, err)
+			}
+		})
+	}
+}
+
+// No rotation has waited for it, so it cannot know that the tokens in its identity still count.
+func TestAGatewayThatHasNotJoinedLetsNoFoundingTokenIn(t *testing.T) {
+	play(t, func(p *sim.Process, _, _ *Ring, way *link, _ *Key) {
+		added, addedWay := way.gateway(p)
+		added.Gateway, addedWay.cut = "gateway-9", true
+		for name, token := range FoundingTokens(secrets) {
+			if _, err := added.ByToken(t.Context(), token); !errors.Is(err, errNotJoined) {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	})
+}

@@ -11,7 +11,8 @@ import (
 
 // No secret is stored. Each is derived from its key's id and the key seed, which
 // only gateways have: so the roster, which goes to every node, and the disks of the
-// meta nodes let nobody in.
+// meta nodes let nobody in. A gateway that was removed still has the seed, so a salt
+// from the roster goes in too, which it is not told.
 const (
 	// The lengths are those of AWS, which some S3 tools insist on.
 	idLength     = 20
@@ -21,11 +22,22 @@ const (
 	tokenSeparator = "."
 )
 
-func deriveSecret(seed, id string) string {
+// deriveSecret takes a key's id, followed by its salt.
+func deriveSecret(seed, saltedID string) string {
 	mac := hmac.New(sha256.New, []byte(seed))
-	mac.Write([]byte("quarry key " + id))
+	mac.Write([]byte("quarry key " + saltedID))
 	return base32.StdEncoding.EncodeToString(mac.Sum(nil))[:secretLength]
 }
+
+// proofOfEnd shows other gateways that the version with this secret has ended, and tells nothing of the secret.
+// The seed goes in so that a client, who has the secret, cannot make it.
+func proofOfEnd(seed string, version *Key) []byte {
+	mac := hmac.New(sha256.New, []byte(seed))
+	mac.Write([]byte("quarry ended " + version.Secret()))
+	return mac.Sum(nil)
+}
+
+func newSalt() string { return rand.Text() }
 
 func newID() string { return idPrefix + rand.Text()[:idLength-len(idPrefix)] }
 

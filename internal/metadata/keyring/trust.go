@@ -24,7 +24,10 @@ const (
 	answerWithin = time.Second
 )
 
-var errCrowded = errors.New("too many requests wait for their keys to be looked up")
+var (
+	errCrowded   = errors.New("too many requests wait for their keys to be looked up")
+	errNotJoined = errors.New("the gateway cannot tell whether the key is valid, as it has not joined its cluster yet")
+)
 
 // trust knows until when the gateway's copy of the roster may be believed. It
 // counts from when the root group was asked, as an answer may be late.

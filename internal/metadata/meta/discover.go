@@ -37,8 +37,13 @@ func (s *Server) knownRoster(_ context.Context, request *RosterRequest) (*Respon
 
 // GiveMetaAddresses lets any node ask this one where the meta nodes are.
 func (c *Client) GiveMetaAddresses(mux rpc.Mux) {
-	rpc.Handle(mux, metaAddressesRoute, func(context.Context, *MetaAddressesRequest) (*MetaAddresses, error) {
-		return metaAddressesIn(c.Roster()), nil
+	rpc.Handle(mux, metaAddressesRoute, func(_ context.Context, request *MetaAddressesRequest) (*MetaAddresses, error) {
+		known := c.Roster()
+		answer := metaAddressesIn(known)
+		if request.WithEndedKeys {
+			answer.EndedKeys = known.EndedKeys
+		}
+		return answer, nil
 	})
 }
 

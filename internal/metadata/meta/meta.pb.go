@@ -1011,15 +1011,54 @@ func (*AccessRequest) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
 }
 
-type MetaAddressesRequest struct {
+// SyncKeys has a gateway catch up with all rotations, and is also its answer.
+type SyncKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncKeys) Reset() {
+	*x = SyncKeys{}
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncKeys) ProtoMessage() {}
+
+func (x *SyncKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncKeys.ProtoReflect.Descriptor instead.
+func (*SyncKeys) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
+}
+
+type MetaAddressesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A gateway that cannot reach the root group also asks for these.
+	WithEndedKeys bool `protobuf:"varint,80,opt,name=with_ended_keys,json=withEndedKeys,proto3" json:"with_ended_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaAddressesRequest) Reset() {
 	*x = MetaAddressesRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1070,7 @@ func (x *MetaAddressesRequest) String() string {
 func (*MetaAddressesRequest) ProtoMessage() {}
 
 func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1083,14 @@ func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddressesRequest.ProtoReflect.Descriptor instead.
 func (*MetaAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *MetaAddressesRequest) GetWithEndedKeys() bool {
+	if x != nil {
+		return x.WithEndedKeys
+	}
+	return false
 }
 
 // MetaAddresses are the meta nodes that a node knows of, each an rpc.Target.
@@ -1052,14 +1098,16 @@ type MetaAddresses struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Targets []string               `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
 	// The names of those that were removed.
-	Removed       []string `protobuf:"bytes,80,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed []string `protobuf:"bytes,80,rep,name=removed,proto3" json:"removed,omitempty"`
+	// Those of the roster, if they were asked for. They tell nothing to anyone but a gateway.
+	EndedKeys     [][]byte `protobuf:"bytes,81,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaAddresses) Reset() {
 	*x = MetaAddresses{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1119,7 @@ func (x *MetaAddresses) String() string {
 func (*MetaAddresses) ProtoMessage() {}
 
 func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1132,7 @@ func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddresses.ProtoReflect.Descriptor instead.
 func (*MetaAddresses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MetaAddresses) GetTargets() []string {
@@ -1101,6 +1149,13 @@ func (x *MetaAddresses) GetRemoved() []string {
 	return nil
 }
 
+func (x *MetaAddresses) GetEndedKeys() [][]byte {
+	if x != nil {
+		return x.EndedKeys
+	}
+	return nil
+}
+
 // RefreshCordonsRequest asks a shard's leader to cordon the stores that the newest roster cordons.
 type RefreshCordonsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1111,7 +1166,7 @@ type RefreshCordonsRequest struct {
 
 func (x *RefreshCordonsRequest) Reset() {
 	*x = RefreshCordonsRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1178,7 @@ func (x *RefreshCordonsRequest) String() string {
 func (*RefreshCordonsRequest) ProtoMessage() {}
 
 func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1191,7 @@ func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshCordonsRequest.ProtoReflect.Descriptor instead.
 func (*RefreshCordonsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RefreshCordonsRequest) GetShard() uint32 {
@@ -1157,7 +1212,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1224,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1237,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcceptLossRequest) GetIncarnation() uint64 {
@@ -1202,7 +1257,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1269,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1282,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CompareRequest) GetPoints() []*timeline.Point {
@@ -1249,7 +1304,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1316,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1329,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Comparison) GetCurrent() []uint32 {
@@ -1368,11 +1423,16 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
 	"\x05alive\x18\x03 \x03(\x04R\x05alive\"\x15\n" +
 	"\x13AcknowledgedRequest\"\x0f\n" +
-	"\rAccessRequest\"\x16\n" +
-	"\x14MetaAddressesRequest\"C\n" +
+	"\rAccessRequest\"\n" +
+	"\n" +
+	"\bSyncKeys\">\n" +
+	"\x14MetaAddressesRequest\x12&\n" +
+	"\x0fwith_ended_keys\x18P \x01(\bR\rwithEndedKeys\"b\n" +
 	"\rMetaAddresses\x12\x18\n" +
 	"\atargets\x18\x01 \x03(\tR\atargets\x12\x18\n" +
-	"\aremoved\x18P \x03(\tR\aremoved\"-\n" +
+	"\aremoved\x18P \x03(\tR\aremoved\x12\x1d\n" +
+	"\n" +
+	"ended_keys\x18Q \x03(\fR\tendedKeys\"-\n" +
 	"\x15RefreshCordonsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"5\n" +
 	"\x11AcceptLossRequest\x12 \n" +
@@ -1404,7 +1464,7 @@ func file_internal_metadata_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(Status)(0),                   // 0: quarry.meta.Status
 	(*Response)(nil),              // 1: quarry.meta.Response
@@ -1422,40 +1482,41 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(*RosterRequest)(nil),         // 13: quarry.meta.RosterRequest
 	(*AcknowledgedRequest)(nil),   // 14: quarry.meta.AcknowledgedRequest
 	(*AccessRequest)(nil),         // 15: quarry.meta.AccessRequest
-	(*MetaAddressesRequest)(nil),  // 16: quarry.meta.MetaAddressesRequest
-	(*MetaAddresses)(nil),         // 17: quarry.meta.MetaAddresses
-	(*RefreshCordonsRequest)(nil), // 18: quarry.meta.RefreshCordonsRequest
-	(*AcceptLossRequest)(nil),     // 19: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),        // 20: quarry.meta.CompareRequest
-	(*Comparison)(nil),            // 21: quarry.meta.Comparison
-	(*catalog.Result)(nil),        // 22: quarry.catalog.Result
-	(*catalog.Answer)(nil),        // 23: quarry.catalog.Answer
-	(*roster.Roster)(nil),         // 24: quarry.roster.Roster
-	(*roster.Receipt)(nil),        // 25: quarry.roster.Receipt
-	(catalog.Outcome)(0),          // 26: quarry.catalog.Outcome
-	(*timeline.Point)(nil),        // 27: quarry.timeline.Point
-	(*catalog.Query)(nil),         // 28: quarry.catalog.Query
-	(*catalog.FileQuery)(nil),     // 29: quarry.catalog.FileQuery
-	(*roster.Node)(nil),           // 30: quarry.roster.Node
-	(*raftgroup.LogEnd)(nil),      // 31: quarry.raftgroup.LogEnd
+	(*SyncKeys)(nil),              // 16: quarry.meta.SyncKeys
+	(*MetaAddressesRequest)(nil),  // 17: quarry.meta.MetaAddressesRequest
+	(*MetaAddresses)(nil),         // 18: quarry.meta.MetaAddresses
+	(*RefreshCordonsRequest)(nil), // 19: quarry.meta.RefreshCordonsRequest
+	(*AcceptLossRequest)(nil),     // 20: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),        // 21: quarry.meta.CompareRequest
+	(*Comparison)(nil),            // 22: quarry.meta.Comparison
+	(*catalog.Result)(nil),        // 23: quarry.catalog.Result
+	(*catalog.Answer)(nil),        // 24: quarry.catalog.Answer
+	(*roster.Roster)(nil),         // 25: quarry.roster.Roster
+	(*roster.Receipt)(nil),        // 26: quarry.roster.Receipt
+	(catalog.Outcome)(0),          // 27: quarry.catalog.Outcome
+	(*timeline.Point)(nil),        // 28: quarry.timeline.Point
+	(*catalog.Query)(nil),         // 29: quarry.catalog.Query
+	(*catalog.FileQuery)(nil),     // 30: quarry.catalog.FileQuery
+	(*roster.Node)(nil),           // 31: quarry.roster.Node
+	(*raftgroup.LogEnd)(nil),      // 32: quarry.raftgroup.LogEnd
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	22, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	23, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	24, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	25, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	23, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	24, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	25, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	26, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
-	26, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
-	27, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
+	27, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
+	28, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
 	2,  // 8: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	28, // 9: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	29, // 10: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	29, // 11: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	29, // 9: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	30, // 10: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	30, // 11: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
 	12, // 12: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	30, // 13: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	27, // 14: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	31, // 15: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	31, // 13: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	28, // 14: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	32, // 15: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1474,7 +1535,7 @@ func file_internal_metadata_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_meta_meta_proto_rawDesc), len(file_internal_metadata_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

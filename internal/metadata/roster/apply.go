@@ -51,6 +51,8 @@ func (r *Roster) change(command *Command) bool {
 		return r.Node(c.Undrain).Draining() && r.setDrainedAt(c.Undrain, 0)
 	case *Command_Remove:
 		return r.remove(c.Remove)
+	case *Command_RevokeIdentity:
+		return r.revokeIdentity(c.RevokeIdentity)
 	case *Command_Replicas:
 		r.Replicas = c.Replicas
 		return r.CheckReplicas(int(c.Replicas)) == nil

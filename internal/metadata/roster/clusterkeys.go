@@ -5,6 +5,18 @@ import "slices"
 // MaxClusterKeyVersions bounds how many rotations of one key can be unfinished.
 const MaxClusterKeyVersions = 8
 
+// MaxEndedKeys is how many proofs of ended versions the roster keeps.
+const MaxEndedKeys = 64
+
+// ClusterKeySalt returns the salt of a valid version of a key of cluster.json.
+func (r *Roster) ClusterKeySalt(name, id string) string {
+	key := r.clusterKey(name)
+	if i := slices.Index(key.GetIds(), id); i >= 0 && i < len(key.Salts) {
+		return key.Salts[i]
+	}
+	return ""
+}
+
 // ClusterKeyIDs returns the ids of the valid versions of a key of cluster.json, the
 // oldest first. It returns none for a key that was never rotated.
 func (r *Roster) ClusterKeyIDs(name string) []string { return r.clusterKey(name).GetIds() }
@@ -20,7 +32,9 @@ func (r *Roster) setClusterKey(c *SetClusterKey) bool {
 	if versions := len(c.GetKey().GetIds()); c.GetRotations() != r.Rotations || versions == 0 || versions > MaxClusterKeyVersions {
 		return false
 	}
-	r.putClusterKey(&ClusterKey{Name: c.Key.Name, Ids: c.Key.Ids, Changes: r.clusterKey(c.Key.Name).GetChanges() + 1})
+	r.putClusterKey(&ClusterKey{Name: c.Key.Name, Ids: c.Key.Ids, Salts: c.Key.Salts, Changes: r.clusterKey(c.Key.Name).GetChanges() + 1})
+	ended := slices.Concat(r.EndedKeys, c.Ended)
+	r.EndedKeys = ended[max(len(ended)-MaxEndedKeys, 0):]
 	return true
 }
 

@@ -220,7 +220,9 @@ type Roster struct {
 	// Sorted. Stores that have been down for so long that a group may start without them.
 	ExcusedWitnesses []string `protobuf:"bytes,40,rep,name=excused_witnesses,json=excusedWitnesses,proto3" json:"excused_witnesses,omitempty"`
 	// Buckets that are gone, but may have left unfinished uploads. Their names are not used again until those have ended.
-	Leftovers     []*DeleteIntent `protobuf:"bytes,50,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	Leftovers []*DeleteIntent `protobuf:"bytes,50,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	// Proofs that the latest versions to be ended of those keys have ended. Only a gateway can make or check one.
+	EndedKeys     [][]byte `protobuf:"bytes,80,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *Roster) GetExcusedWitnesses() []string {
 func (x *Roster) GetLeftovers() []*DeleteIntent {
 	if x != nil {
 		return x.Leftovers
+	}
+	return nil
+}
+
+func (x *Roster) GetEndedKeys() [][]byte {
+	if x != nil {
+		return x.EndedKeys
 	}
 	return nil
 }
@@ -791,7 +800,7 @@ func (x *Node) GetSlabLimitBytes() int64 {
 	return 0
 }
 
-// Key holds no secret. Gateways derive that from the id.
+// Key holds no secret. Gateways derive that from the id, the salt and their key seed.
 type Key struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -800,7 +809,9 @@ type Key struct {
 	// Sorted. None means all, those made later too.
 	Buckets []string `protobuf:"bytes,4,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// Seconds since 1970.
-	CreatedAt     int64 `protobuf:"varint,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	CreatedAt int64 `protobuf:"varint,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// Random. Unlike the id it never leaves the meta nodes and gateways that are members.
+	Salt          string `protobuf:"bytes,80,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +881,13 @@ func (x *Key) GetCreatedAt() int64 {
 	return 0
 }
 
+func (x *Key) GetSalt() string {
+	if x != nil {
+		return x.Salt
+	}
+	return ""
+}
+
 // AddKey counts only while the roster has this many revocations, so that a late
 // copy of it cannot bring a revoked key back.
 type AddKey struct {
@@ -930,7 +948,9 @@ type ClusterKey struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Ids   []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
 	// How often the list has changed. Unlike the roster's counts, it does not skip ahead in a new timeline.
-	Changes       uint64 `protobuf:"varint,40,opt,name=changes,proto3" json:"changes,omitempty"`
+	Changes uint64 `protobuf:"varint,40,opt,name=changes,proto3" json:"changes,omitempty"`
+	// The salt of each version, as in a Key. The founding version has none.
+	Salts         []string `protobuf:"bytes,80,rep,name=salts,proto3" json:"salts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,12 +1006,21 @@ func (x *ClusterKey) GetChanges() uint64 {
 	return 0
 }
 
+func (x *ClusterKey) GetSalts() []string {
+	if x != nil {
+		return x.Salts
+	}
+	return nil
+}
+
 // SetClusterKey counts only while the roster has this many rotations, so that a
 // late copy of it cannot bring an ended version back.
 type SetClusterKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *ClusterKey            `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Rotations     uint64                 `protobuf:"varint,2,opt,name=rotations,proto3" json:"rotations,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       *ClusterKey            `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Rotations uint64                 `protobuf:"varint,2,opt,name=rotations,proto3" json:"rotations,omitempty"`
+	// A proof for each version that this ends.
+	Ended         [][]byte `protobuf:"bytes,80,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1069,13 @@ func (x *SetClusterKey) GetRotations() uint64 {
 	return 0
 }
 
+func (x *SetClusterKey) GetEnded() [][]byte {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -1062,6 +1098,7 @@ type Command struct {
 	//	*Command_SetClusterKey
 	//	*Command_KeepOut
 	//	*Command_ExcuseWitnesses
+	//	*Command_RevokeIdentity
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If it is set, the command takes effect only if none with this key has lately.
 	Receipt *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -1274,6 +1311,15 @@ func (x *Command) GetExcuseWitnesses() *ExcuseWitnesses {
 	return nil
 }
 
+func (x *Command) GetRevokeIdentity() *Node {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RevokeIdentity); ok {
+			return x.RevokeIdentity
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
@@ -1392,6 +1438,11 @@ type Command_ExcuseWitnesses struct {
 	ExcuseWitnesses *ExcuseWitnesses `protobuf:"bytes,41,opt,name=excuse_witnesses,json=excuseWitnesses,proto3,oneof"`
 }
 
+type Command_RevokeIdentity struct {
+	// Removes a node that has an identity and has never joined.
+	RevokeIdentity *Node `protobuf:"bytes,80,opt,name=revoke_identity,json=revokeIdentity,proto3,oneof"`
+}
+
 func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_PutBucket) isCommand_Kind() {}
@@ -1427,6 +1478,8 @@ func (*Command_SetClusterKey) isCommand_Kind() {}
 func (*Command_KeepOut) isCommand_Kind() {}
 
 func (*Command_ExcuseWitnesses) isCommand_Kind() {}
+
+func (*Command_RevokeIdentity) isCommand_Kind() {}
 
 // ExcuseWitnesses replaces the list of excused witnesses, if the roster still has the version that it was planned from.
 type ExcuseWitnesses struct {
@@ -1894,7 +1947,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xc8\x05\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xe7\x05\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -1912,7 +1965,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\fcluster_keys\x18\x14 \x03(\v2\x19.quarry.roster.ClusterKeyR\vclusterKeys\x12\x1c\n" +
 	"\trotations\x18\x15 \x01(\x04R\trotations\x12+\n" +
 	"\x11excused_witnesses\x18( \x03(\tR\x10excusedWitnesses\x129\n" +
-	"\tleftovers\x182 \x03(\v2\x1b.quarry.roster.DeleteIntentR\tleftovers\"a\n" +
+	"\tleftovers\x182 \x03(\v2\x1b.quarry.roster.DeleteIntentR\tleftovers\x12\x1d\n" +
+	"\n" +
+	"ended_keys\x18P \x03(\fR\tendedKeys\"a\n" +
 	"\fDeleteIntent\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1954,25 +2009,28 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\vhttp_listen\x18\x16 \x01(\tR\n" +
 	"httpListen\x12\x18\n" +
 	"\aemptied\x18< \x01(\bR\aemptied\x12(\n" +
-	"\x10slab_limit_bytes\x182 \x01(\x03R\x0eslabLimitBytes\"\x8e\x01\n" +
+	"\x10slab_limit_bytes\x182 \x01(\x03R\x0eslabLimitBytes\"\xa2\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
 	"\x05right\x18\x03 \x01(\x0e2\x14.quarry.roster.RightR\x05right\x12\x18\n" +
 	"\abuckets\x18\x04 \x03(\tR\abuckets\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x05 \x01(\x03R\tcreatedAt\"P\n" +
+	"created_at\x18\x05 \x01(\x03R\tcreatedAt\x12\x12\n" +
+	"\x04salt\x18P \x01(\tR\x04salt\"P\n" +
 	"\x06AddKey\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.quarry.roster.KeyR\x03key\x12 \n" +
-	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"L\n" +
+	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"b\n" +
 	"\n" +
 	"ClusterKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x18\n" +
-	"\achanges\x18( \x01(\x04R\achanges\"Z\n" +
+	"\achanges\x18( \x01(\x04R\achanges\x12\x14\n" +
+	"\x05salts\x18P \x03(\tR\x05salts\"p\n" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
-	"\trotations\x18\x02 \x01(\x04R\trotations\"\xd0\b\n" +
+	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\x90\t\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -1994,7 +2052,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"revoke_key\x18\x0e \x01(\tH\x00R\trevokeKey\x12F\n" +
 	"\x0fset_cluster_key\x18\x14 \x01(\v2\x1c.quarry.roster.SetClusterKeyH\x00R\rsetClusterKey\x127\n" +
 	"\bkeep_out\x18( \x01(\v2\x1a.quarry.roster.LostRostersH\x00R\akeepOut\x12K\n" +
-	"\x10excuse_witnesses\x18) \x01(\v2\x1e.quarry.roster.ExcuseWitnessesH\x00R\x0fexcuseWitnesses\x120\n" +
+	"\x10excuse_witnesses\x18) \x01(\v2\x1e.quarry.roster.ExcuseWitnessesH\x00R\x0fexcuseWitnesses\x12>\n" +
+	"\x0frevoke_identity\x18P \x01(\v2\x13.quarry.roster.NodeH\x00R\x0erevokeIdentity\x120\n" +
 	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12\x1a\n" +
 	"\bdeadline\x18G \x01(\x03R\bdeadline\x12\x19\n" +
@@ -2121,17 +2180,18 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	12, // 23: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
 	15, // 24: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
 	14, // 25: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
-	16, // 26: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	3,  // 27: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
-	3,  // 28: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
-	2,  // 29: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	22, // 30: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	20, // 31: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 26: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
+	16, // 27: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	3,  // 28: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 29: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 30: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	22, // 31: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	20, // 32: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -2158,6 +2218,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_SetClusterKey)(nil),
 		(*Command_KeepOut)(nil),
 		(*Command_ExcuseWitnesses)(nil),
+		(*Command_RevokeIdentity)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

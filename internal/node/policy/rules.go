@@ -21,6 +21,7 @@ var routes = map[string]route{
 	"node.directions": allow(&meta.MetaAddressesRequest{}, everyone).evenIfExcluded().withoutWaiting(),
 	"node.access":     allow(&meta.AccessRequest{}, metas).withoutWaiting(),
 
+	"gateway.sync_keys":    allow(&meta.SyncKeys{}, gateways),
 	"gateway.acknowledged": allow(&meta.AcknowledgedRequest{}, metas).withoutWaiting(),
 
 	"raft.envelope": allow(&raftgroup.Envelope{}, metas, isCaller("from")),
@@ -150,6 +151,7 @@ var rosterCommands = kindsOf(&roster.Command{}, map[string]rule{
 	"drain":                by(gateways),
 	"undrain":              by(gateways),
 	"remove":               by(gateways),
+	"revoke_identity":      by(gateways),
 	"replicas":             by(gateways),
 
 	"moves":     by(metas),
