@@ -537,3 +537,8 @@ Its last step demanded the bug `planted-link-leaks-deleted-file`: that deleting 
 
 It is unchanged, but its floods would starve the tests beside it, so it needs `QUARRY_HEAVY_TESTS=1`. CI had it only as an expected failure. CI runs
 `TestAMetaNodesLimitKeepsItsStatedMemoryAndLeavesRoomForGarbage`, which checks the rule and not the process.
+## The tests of a rotation that a gateway misses
+
+- `TestARotatedKeyEndsOnAGatewayThatIsCutOff` only logged what `quarry key rotate` said, slept for 25 s, and required that the old token delete nothing. That cannot be asked of a gateway which
+  no node can tell, but here the stores reach both sides, so the demand stays. It now also requires that the command fail and name the gateway, and that the old token get 401 within those 25 s, where a timeout used to pass.
+- `TestRotationUnderLoadSurvivesRestartsAndSparesOtherKeys` required a rotation to succeed, and to say that the old secrets had ended, while a gateway was down. That was the bug. It now requires the failure and the gateway's name. All its other checks are unchanged.

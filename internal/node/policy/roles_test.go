@@ -107,6 +107,9 @@ func rosterAttempts() []attempt {
 			key := &roster.AddKey{Key: &roster.Key{Id: t.Name, Right: roster.Right_RIGHT_ADMIN}}
 			return t.changeRoster(&roster.Command{Kind: &roster.Command_AddKey{AddKey: key}})
 		}},
+		{"change a bucket", "gateway", func(t attacker) error {
+			return t.changeRoster(&roster.Command{Kind: &roster.Command_PutBucket{PutBucket: &roster.PutBucket{Bucket: roster.DefaultBucket}}})
+		}},
 		{"revoke an identity", "gateway", func(t attacker) error {
 			return t.changeRoster(&roster.Command{Kind: &roster.Command_RevokeIdentity{RevokeIdentity: &roster.Node{}}})
 		}},

@@ -1,0 +1,14 @@
+# A removed gateway's identity gave the secret of every later key
+
+**How it showed.** An independent review removed a gateway, rotated all keys and made a new one. With the old identity and a key's id, which is public, it read a file.
+
+**Cause.** A secret was derived from the id and from a seed that every gateway has for the cluster's whole life.
+
+**Fix.** Each key, and each version of a key of `cluster.json`, has a random salt in the roster, which goes into its secret. Stores, repackers and removed nodes are not sent it, and meta nodes lack the seed.
+The identity still opens the keys of its own time, and has the founding tokens in plain. So removing a gateway now says what to rotate, and the runbook has the steps.
+
+**Tests.** `TestARemovedGatewaysIdentityOpensNoKey`, `TestNoSecretFollowsFromTheSeedAndAnID`.
+
+**Cost.** 28 bytes for each key in the roster, and so a new data format and protocol.
+
+**What remains.** The removed gateway's certificate is still good for HTTPS under its host's names. A gateway that was taken over while it ran may have seen the `authority_token`, which cannot be rotated.
