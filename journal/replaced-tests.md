@@ -541,4 +541,5 @@ It is unchanged, but its floods would starve the tests beside it, so it needs `Q
 
 - `TestARotatedKeyEndsOnAGatewayThatIsCutOff` only logged what `quarry key rotate` said, slept for 25 s, and required that the old token delete nothing. That cannot be asked of a gateway which
   no node can tell, but here the stores reach both sides, so the demand stays. It now also requires that the command fail and name the gateway, and that the old token get 401 within those 25 s, where a timeout used to pass.
+  The command's `cluster.json` now lacks that gateway, which it must name all the same.
 - `TestRotationUnderLoadSurvivesRestartsAndSparesOtherKeys` required a rotation to succeed, and to say that the old secrets had ended, while a gateway was down. That was the bug. It now requires the failure and the gateway's name. All its other checks are unchanged.

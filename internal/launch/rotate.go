@@ -93,14 +93,20 @@ func (r *Rotation) Finish(ctx context.Context, names []string) error {
 	if err := writeDescription(r.path, r.cluster); err != nil {
 		return err
 	}
+	if r.Lagging == nil { // Begin has not run, so find out which gateways answer.
+		if err := r.sync(ctx); err != nil {
+			return err
+		}
+	}
+	gateways := slices.DeleteFunc(slices.Clone(r.cluster.Gateways), func(gateway string) bool { return r.Lagging[gateway] != nil })
 	for _, name := range names {
-		err := r.call(r.cluster.Gateways, func(c *client.Client) error { return c.FinishRotation(ctx, name, tokenOf(r.cluster, name)) })
+		err := r.call(gateways, func(c *client.Client) error { return c.FinishRotation(ctx, name, tokenOf(r.cluster, name)) })
 		if err != nil {
 			return err
 		}
 	}
 	var lagging map[string]string
-	err := r.call(r.cluster.Gateways, func(c *client.Client) (err error) {
+	err := r.call(gateways, func(c *client.Client) (err error) {
 		lagging, err = c.ConfirmRotations(ctx)
 		return err
 	})

@@ -3,10 +3,13 @@ package lifecycle_test
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -21,7 +24,17 @@ func TestARotatedKeyEndsOnAGatewayThatIsCutOff(t *testing.T) {
 	far := []*testcluster.Node{cluster.Node("gateway-2"), cluster.Node("meta-4"), cluster.Node("meta-5"), cluster.Node("meta-6")}
 	testcluster.PauseTogether(t, far...)
 	time.Sleep(16 * time.Second) // Their connections are closed meanwhile.
-	rotation := testcluster.Invoke(t, "--cluster", cluster.Dir, "key", "rotate", "token", "admin_token", "--retry-for", "5s")
+	// The operator's file does not even list the gateway.
+	operators := filepath.Join(t.TempDir(), "cluster.json")
+	description, err := client.LoadCluster(filepath.Join(cluster.Dir, "cluster.json"))
+	if err == nil {
+		description.Gateways = description.Gateways[:1]
+		err = config.WriteJSON(operators, description)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	rotation := testcluster.Invoke(t, "--cluster", operators, "key", "rotate", "token", "admin_token")
 	if rotation.Succeeds() || !strings.Contains(rotation.Output(), "gateway-2 has not confirmed") || strings.Contains(rotation.Output(), "have ended") {
 		t.Errorf("quarry key rotate must fail, and name the gateway: %s", rotation.Output())
 	}
