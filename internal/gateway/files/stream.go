@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -64,8 +66,9 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 		return err
 	}
 	defer in.onDisk.remove()
+	destination := r.likelyShard(ctx, request.Name)
 	for i := range slabWriters {
-		slabWriters[i].SlabWriter = r.chunks.NewUploadWriter(r.shardOf(&catalog.Target{Name: request.Name}))
+		slabWriters[i].SlabWriter = r.chunks.NewUploadWriter(destination)
 		defer slabWriters[i].Close()
 	}
 	turn, hash := 0, xxhash.New()
@@ -103,6 +106,18 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 			return slabWriter.write(ctx, chunk.data)
 		})
 	}
+}
+
+// likelyShard returns the shard in which a write to a name will probably be committed.
+func (ro *router) likelyShard(ctx context.Context, name string) uint32 {
+	ctx, cancel := ro.rt.WithTimeout(ctx, time.Second)
+	defer cancel()
+	target := &catalog.Target{Name: name}
+	answer, _ := ro.meta.Ask(ctx, ro.shardOf(target), (&catalog.FileQuery{Target: target}).Query()) // Most files are in their name's shard.
+	if result := answer.GetResult(); result.GetOutcome() == catalog.Outcome_OUTCOME_ELSEWHERE {
+		return entry.ShardOf(result.Pointer.GetFile())
+	}
+	return ro.shardOf(target)
 }
 
 func checkLength(request *Request, total int64) error {

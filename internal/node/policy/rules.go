@@ -56,7 +56,7 @@ var routes = map[string]route{
 	"store.Delete": allow(&store.CopyList{}, metas),
 
 	"store.Progress": allow(&store.ProgressRequest{}, metas),
-	"store.Find":     allow(&store.FindRequest{}, metas),
+	"store.Find":     allow(&store.FindRequest{}, metas|writers),
 	"store.Reach":    allow(&store.ReachRequest{}, metas),
 
 	"store.Seen":    allow(&store.SeenRequest{}, metas).withoutWaiting(),

@@ -58,7 +58,9 @@ type Client struct {
 	suspected *lru.Cache[uint64, time.Duration]
 	// refreshed holds when each slab with an unreachable store was last looked up.
 	refreshed *lru.Cache[uint64, time.Duration]
-	gone      *lru.Cache[uint64, struct{}]
+	// searched holds when the stores were last asked for each slab.
+	searched *lru.Cache[uint64, time.Duration]
+	gone     *lru.Cache[uint64, struct{}]
 }
 
 // NewClient returns a Client that writes under the session's leases.
@@ -67,11 +69,12 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	places, _ := lru.New[uint64, []*catalog.Copy](cachedSlabs)
 	suspected, _ := lru.New[uint64, time.Duration](recentSuspects)
 	refreshed, _ := lru.New[uint64, time.Duration](recentSuspects)
+	searched, _ := lru.New[uint64, time.Duration](recentSuspects)
 	gone, _ := lru.New[uint64, struct{}](recentlyGone)
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
 		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
-		places: places, suspected: suspected, refreshed: refreshed, gone: gone,
+		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone,
 	}
 }
 

@@ -62,7 +62,12 @@ func (w *SlabWriter) open(ctx context.Context, stores []string) (slab *openSlab,
 	var tries []*task.Future[*openSlab]
 	shards := c.meta.Shards()
 	first := int(c.rt.Random() % uint64(shards))
-	for wait := max(2*c.meta.LateCommit(), shortestWait); len(tries) < shards; wait = wait * 3 / 2 {
+	wait := max(2*c.meta.LateCommit(), shortestWait)
+	if w.destination != 0 && !c.meta.IsDown(w.destination) {
+		// An upload may stay in its slab for good, and its repair should depend on no shard but its file's.
+		first, wait = int(w.destination)-1, longestWait
+	}
+	for ; len(tries) < shards; wait = wait * 3 / 2 {
 		shard := uint32((first+len(tries))%shards) + 1
 		tries = append(tries, task.Start(c.rt, func() (*openSlab, error) {
 			defer end()

@@ -13,13 +13,6 @@ import (
 	"fernhill.example/quarry/internal/storage/store"
 )
 
-func (c *Client) locate(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
-	if copies, ok := c.places.Get(id); ok {
-		return copies, nil
-	}
-	return c.lookUp(ctx, id)
-}
-
 func (c *Client) lookUp(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
 	records, err := c.meta.Slabs(ctx, []uint64{id})
 	if err != nil {

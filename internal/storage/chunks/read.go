@@ -219,7 +219,7 @@ func requestsFor(parts []Part) (requests [][]Part) {
 // the parts that are still to be filled, and the next try looks the slab up again.
 func (c *Client) readSlab(ctx context.Context, parts []Part) ([]Part, error) {
 	chunk := parts[0].Chunk
-	copies, err := c.locate(ctx, chunk.Slab)
+	copies, err := c.locate(ctx, chunk)
 	if err == nil && chunk.Code.Striped() {
 		err = c.readStripe(ctx, copies, parts)
 	} else if err == nil {
