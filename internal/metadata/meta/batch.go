@@ -24,10 +24,10 @@ type Reply[T any] struct {
 	Err       error
 }
 
-// essential reports whether commands renew a lease or record a new slab. Those are few, and
-// all reads and writes rest on them. So they have a queue of their own, and are never shed.
+// essential reports whether commands renew a lease, or record a new slab or its length. Those are few, and
+// all reads, writes and repairs rest on them. So they have a queue of their own, and are never shed.
 func essential(commands []*catalog.Command) bool {
-	return len(commands) > 0 && (commands[0].GetRenew() != nil || commands[0].GetCreateSlab() != nil)
+	return len(commands) > 0 && (commands[0].GetRenew() != nil || commands[0].GetCreateSlab() != nil || commands[0].GetLeaveSlab() != nil)
 }
 
 // ShardCommands are commands that are to be applied in one log entry, at least once.

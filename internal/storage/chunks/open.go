@@ -39,13 +39,21 @@ func (s *openSlab) release() {
 	}
 }
 
-// reportLength lets a slab that many shards may name be closed while one of them is down.
+// reportLength lets a slab that many shards may name be closed while one of them is down. Few reports
+// can wait at a time, because a home that takes none records no new slab either.
 func (s *openSlab) reportLength() {
-	ctx, cancel := s.client.rt.WithTimeout(context.Background(), retryTimeout)
+	const longestReport = time.Hour
+	c := s.client
+	ctx, cancel := c.rt.WithTimeout(context.Background(), longestReport)
 	defer cancel()
 	leave := &catalog.LeaveSlab{Slab: s.record.Id, Writer: s.record.Writer, Length: s.length}
-	// If this is lost, the slab closes once all those shards have answered.
-	_, _ = s.client.meta.Do(ctx, entry.ShardOf(leave.Slab), &catalog.Command{Kind: &catalog.Command_LeaveSlab{LeaveSlab: leave}})
+	// If it never arrives, the reclaimer asks the stores.
+	for backoff := (task.Backoff{First: time.Second, Longest: 10 * time.Second}); ; {
+		_, err := c.meta.Do(ctx, entry.ShardOf(leave.Slab), &catalog.Command{Kind: &catalog.Command_LeaveSlab{LeaveSlab: leave}})
+		if !errors.Is(err, meta.ErrUnavailable) || !backoff.Sleep(ctx, c.rt) {
+			return
+		}
+	}
 }
 
 // open records a new slab in its home shard, before any byte of it is written.
