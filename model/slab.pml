@@ -63,6 +63,7 @@ byte written;			/* What all copies have acknowledged to the writer. */
 byte onStores;			/* What the copies have now. */
 bool reported, closed;		/* In its record: whether each of these two is known. */
 byte reportedLength, closedLength;
+bool stopped;			/* A copy takes no more appends. */
 byte silences;
 
 /* The reading gateway's lease on shard 0, and its one read. */
@@ -120,7 +121,7 @@ end:	do
 		record[slab].exists = true
 #endif
 	}
-	:: atomic { slab != NONE && commits < COMMITS ->
+	:: atomic { slab != NONE && commits < COMMITS && !stopped ->
 		commits++;
 		written = written + (SILENCES > 0); onStores = written;
 #ifdef WITHOUT_TOMBSTONES
@@ -311,6 +312,13 @@ end:	do
 	:: delete(0)
 	:: delete(1)
 	:: delete(OLD)
+	/* Without a report, it ends the copies' appends and reports their length itself. */
+	:: d_step { SILENCES && record[0].exists && !reported && !closed ->
+		reported = true; reportedLength = onStores;
+#ifndef WITHOUT_STOPPING_THE_COPIES
+		stopped = true
+#endif
+	}
 	:: d_step { closed && onStores > closedLength -> onStores = closedLength }	/* A seal, or a repair. */
 	od
 }

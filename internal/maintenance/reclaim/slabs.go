@@ -30,12 +30,19 @@ func (s *shardGC) close(ctx context.Context, slabs []*catalog.Slab) error {
 	results, fenceErr := s.fanOut(fencing, fences)
 
 	var commands []*catalog.Command
+	var unreported []*catalog.Slab
 	for _, slab := range slabs {
-		if closing := closingOf(slab, slab.AwaitedFences(shards), results); closing != nil {
+		closing := closingOf(slab, slab.AwaitedFences(shards), results)
+		if closing == nil {
+			continue
+		}
+		if slab.Final() || len(closing.SilentShards) == 0 || slab.WrittenLength != nil {
 			commands = append(commands, &catalog.Command{Kind: &catalog.Command_CloseSlab{CloseSlab: closing}})
+		} else if !slices.Contains(closing.SilentShards, s.shard) && slices.ContainsFunc(closing.SilentShards, s.Meta.IsDown) {
+			unreported = append(unreported, slab) // A later pass closes it.
 		}
 	}
-	_, err := s.Meta.DoEach(ctx, s.shard, commands)
+	_, err := s.Meta.DoEach(ctx, s.shard, append(commands, s.measure(ctx, unreported)...))
 	return errors.Join(fenceErr, err)
 }
 
@@ -55,9 +62,8 @@ func closingOf(slab *catalog.Slab, asked []uint32, results map[uint32][]*catalog
 			closing.Length, closing.Holders = max(closing.Length, hold.End), append(closing.Holders, shard)
 		}
 	}
-	lengthUnknown := !slab.Final() && len(closing.SilentShards) > 0 && slab.WrittenLength == nil
 	noNews := slab.Final() && len(closing.SilentShards) == len(asked)
-	if refused || lengthUnknown || noNews {
+	if refused || noNews {
 		return nil
 	}
 	return closing

@@ -12,13 +12,11 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/storage/slab"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // The file and the record of its slab are both in the first shard. The gateway runs this script, so it is cut off and not killed.
 func TestADeadWritersSlabIsRepairedWhileAnotherShardIsDown(t *testing.T) {
-	knownbug.Open(t, "dead-writers-slab-waits-for-every-shard")
 	for name, otherShardStops := range map[string]bool{"control": false, "the other shard stops": true} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 4}, func(c *rig.Cluster) {
@@ -51,4 +49,27 @@ func TestADeadWritersSlabIsRepairedWhileAnotherShardIsDown(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The stopped shard's bytes are the slab's last, and nobody is left who knows of them.
+func TestADeadWritersSlabKeepsAStoppedShardsBytes(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 4}, func(c *rig.Cluster) {
+		c.Must(c.Repacker.Pause(context.Background()))
+		near, far, content := c.NameIn(1), c.NameIn(2), bytes.Repeat([]byte{7}, 100)
+		stageTogetherInFirstShard(c, content, near, far)
+		holders, node := c.Stores(near), c.Meta.Roster().NodeByID(c.Meta.Roster().Groups[2].Replicas[0]).Name
+		c.CutPower(node)
+		c.Isolate("gateway-1")
+		c.CutPower(holders[0])
+		c.Sleep(5 * time.Minute)
+		c.CutPower(holders[1])
+		c.CutPower(holders[2])
+		c.Heal()
+		c.Check(bytes.Equal(c.Read(near), content), "the running shard's file is wrong")
+		c.Start(holders[0])
+		c.Start(holders[1])
+		c.Start(node)
+		c.Sleep(time.Minute)
+		c.Check(bytes.Equal(c.Read(far), content), "the stopped shard's file is wrong")
+	})
 }

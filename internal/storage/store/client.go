@@ -2,11 +2,13 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/storage/slab"
 )
 
 // Client talks to stores. It tries each request once.
@@ -74,6 +76,18 @@ func (c Client) ReadPooled(ctx context.Context, address string, request *ReadReq
 func (c Client) Seal(ctx context.Context, address string, request *ShapeRequest) error {
 	request.Timeline = c.timelineOf(request.Id)
 	return c.call(ctx, address, sealRoute, request, &Ack{})
+}
+
+// Stop ends a copy's appends for good, cuts nothing off, and describes it. It is a seal to a length that no copy has.
+func (c Client) Stop(ctx context.Context, address string, id *CopyID) (*CopyInfo, error) {
+	if err := c.Seal(ctx, address, &ShapeRequest{Id: id, Shape: &Shape{Length: slab.MaxLength}}); err != nil && !errors.Is(err, ErrMissing) {
+		return nil, err
+	}
+	infos, err := c.Stat(ctx, address, []*CopyID{id})
+	if err != nil {
+		return nil, err
+	}
+	return infos[0], nil
 }
 
 // Verify has the store check every frame of a copy.

@@ -140,7 +140,7 @@ func inventoryHandler[Request any](limit *flow.Limit, work func(Request) ([]slab
 		for i, info := range found {
 			response.Copies[i] = &CopyInfo{
 				Id:      &CopyID{Slab: info.ID.Slab, Copy: info.ID.Copy},
-				Present: info.Present, SizeBytes: info.SizeBytes, ModifiedUnix: info.ModifiedUnix, Growing: info.Growing,
+				Present: info.Present, SizeBytes: info.SizeBytes, ModifiedUnix: info.ModifiedUnix, Growing: info.Growing, Uninterrupted: info.Uninterrupted,
 			}
 		}
 		return response, err

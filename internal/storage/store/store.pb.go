@@ -857,7 +857,9 @@ type CopyInfo struct {
 	SizeBytes    int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	ModifiedUnix int64                  `protobuf:"varint,4,opt,name=modified_unix,json=modifiedUnix,proto3" json:"modified_unix,omitempty"`
 	// It has taken appends since the store started, and has not been sealed since.
-	Growing       bool `protobuf:"varint,5,opt,name=growing,proto3" json:"growing,omitempty"`
+	Growing bool `protobuf:"varint,5,opt,name=growing,proto3" json:"growing,omitempty"`
+	// It is growing, and the store has not restarted since its first append.
+	Uninterrupted bool `protobuf:"varint,80,opt,name=uninterrupted,proto3" json:"uninterrupted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +925,13 @@ func (x *CopyInfo) GetModifiedUnix() int64 {
 func (x *CopyInfo) GetGrowing() bool {
 	if x != nil {
 		return x.Growing
+	}
+	return false
+}
+
+func (x *CopyInfo) GetUninterrupted() bool {
+	if x != nil {
+		return x.Uninterrupted
 	}
 	return false
 }
@@ -1513,14 +1522,15 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\btimeline\x18\x0f \x01(\x06R\btimeline\"N\n" +
 	"\bCopyList\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.quarry.store.CopyIDR\x03ids\x12\x1a\n" +
-	"\btimeline\x18\x0f \x01(\x06R\btimeline\"\xa8\x01\n" +
+	"\btimeline\x18\x0f \x01(\x06R\btimeline\"\xce\x01\n" +
 	"\bCopyInfo\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\bR\apresent\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12#\n" +
 	"\rmodified_unix\x18\x04 \x01(\x03R\fmodifiedUnix\x12\x18\n" +
-	"\agrowing\x18\x05 \x01(\bR\agrowing\"o\n" +
+	"\agrowing\x18\x05 \x01(\bR\agrowing\x12$\n" +
+	"\runinterrupted\x18P \x01(\bR\runinterrupted\"o\n" +
 	"\fCopyInfoList\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12.\n" +
 	"\x06copies\x18\x02 \x03(\v2\x16.quarry.store.CopyInfoR\x06copies\"O\n" +

@@ -273,6 +273,7 @@ func (m *CopyInfo) CloneVT() *CopyInfo {
 	r.SizeBytes = m.SizeBytes
 	r.ModifiedUnix = m.ModifiedUnix
 	r.Growing = m.Growing
+	r.Uninterrupted = m.Uninterrupted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -832,6 +833,9 @@ func (this *CopyInfo) EqualVT(that *CopyInfo) bool {
 		return false
 	}
 	if this.Growing != that.Growing {
+		return false
+	}
+	if this.Uninterrupted != that.Uninterrupted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1741,6 +1745,18 @@ func (m *CopyInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Uninterrupted {
+		i--
+		if m.Uninterrupted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Growing {
 		i--
 		if m.Growing {
@@ -2527,6 +2543,9 @@ func (m *CopyInfo) SizeVT() (n int) {
 	}
 	if m.Growing {
 		n += 2
+	}
+	if m.Uninterrupted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4273,6 +4292,26 @@ func (m *CopyInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Growing = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uninterrupted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Uninterrupted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6912,6 +6951,26 @@ func (m *CopyInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Growing = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uninterrupted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Uninterrupted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
