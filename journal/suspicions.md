@@ -37,3 +37,6 @@ in the code ("read"). This is what became of each. One that was real has its own
 - read 42: `quarry init` cannot add a node again whose id an old authority gave out twice. Real, and fixed ([clashing-node-is-not-added-again](bugs/clashing-node-is-not-added-again.md)). `TestANodeWhoseIDWasGivenOutTwiceIsAddedAgain`.
 - known 18: a recovery brings back revoked keys and removed nodes. Fixed before ([recover-revives-revoked-access](bugs/recover-revives-revoked-access.md)). `TestRecoverLetsNobodyBackIn`.
 - known 19: an identity that never ran cannot be removed, and a restarted store obeys a removed meta node while the root group is out of reach. Both real, and fixed. `TestAnIdentityThatNeverRanCanBeRemoved`, `TestAStoreThatMissedTheRemovalOfAMetaNodeIsNotCapturedByIt`. That a repacker's certificate can read and spoil every file is what its role needs, and stays.
+- seen 4: real. A read with its layout broke without a slab's home shard. Fixed with [stopped-shard-blocks-other-shards-files](bugs/stopped-shard-blocks-other-shards-files.md); `TestAReadWithItsLayoutNeedsNoShard`.
+- read 25: real. A write without a key waited for a stopped shard to which its name had lately led. [Fixed](bugs/keyless-write-waits-for-a-previous-shard.md); `TestAWriteWithoutAKeyDoesNotWaitForItsNamesPreviousShard`.
+- read 33: real. A batch asked the root group once for each name in an unknown bucket. [Fixed](bugs/unknown-buckets-use-up-a-batch.md); `TestUnknownBucketsDoNotUseUpABatchsTime`.

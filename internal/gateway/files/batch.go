@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -115,7 +116,7 @@ func (s *Service) appendAll(ctx context.Context, appends []Append) []Appended {
 func (s *Service) groupByName(ctx context.Context, appends []Append, batched []batchedAppend) (groups []*orderedAppends, writes []*write) {
 	byName, requests := make(map[string]*orderedAppends, len(appends)), make([]Request, len(appends))
 	attempt, sender := s.rt.Random()>>1+1, keyring.From(ctx)
-	leaseless := make([]error, s.meta.Shards()+1)
+	unreachable, buckets := make([]error, s.meta.Shards()+1), batchBuckets{router: s.router}
 	for i, a := range appends {
 		b, group := &batched[i], byName[a.Name]
 		if b.Err = cmp.Or(a.Refusal, checkBatched(a.Data), checkTags(sender, a.Conditions)); b.Err != nil {
@@ -124,10 +125,11 @@ func (s *Service) groupByName(ctx context.Context, appends []Append, batched []b
 		if group == nil {
 			group = &orderedAppends{route: s.newRoute(&catalog.Target{Name: a.Name})}
 			shard := s.shardOf(group.route.target)
-			if leaseless[shard] == nil {
-				leaseless[shard] = s.session.Ensure(ctx, shard)
+			// An append that waited for a stopped shard would keep the whole batch's memory, and all its answers.
+			if unreachable[shard] = cmp.Or(unreachable[shard], s.meta.CheckUp(shard)); unreachable[shard] == nil {
+				unreachable[shard] = s.session.Ensure(ctx, shard)
 			}
-			group.refusal = cmp.Or(s.checkName(ctx, a.Name), leaseless[shard])
+			group.refusal = cmp.Or(buckets.checkName(ctx, a.Name), unreachable[shard])
 			byName[a.Name], groups = group, append(groups, group)
 		}
 		if b.Err = group.refusal; b.Err != nil {
@@ -144,6 +146,31 @@ func (s *Service) groupByName(ctx context.Context, appends []Append, batched []b
 		group.appends, writes = append(group.appends, b), append(writes, &b.write)
 	}
 	return groups, writes
+}
+
+// batchBuckets checks a batch's names with at most one call to the root group.
+type batchBuckets struct {
+	*router
+	asked bool
+	// failure is why the root group did not answer.
+	failure error
+}
+
+func (b *batchBuckets) checkName(ctx context.Context, name string) error {
+	bucket, key, _ := strings.Cut(name, "/")
+	if err := checkKey(key); err != nil || b.meta.Roster().HasBucket(bucket) {
+		return err
+	}
+	if !b.asked {
+		ctx, cancel := b.rt.WithTimeout(ctx, turnWait) // The other appends need the rest of the batch's time.
+		defer cancel()
+		_, b.failure = b.meta.RefreshRosterFor(ctx, flowKeyOf(ctx))
+		b.asked = true
+	}
+	if b.meta.Roster().HasBucket(bucket) {
+		return nil
+	}
+	return cmp.Or(b.failure, noSuchBucket(bucket))
 }
 
 func checkBatched(data []byte) error {

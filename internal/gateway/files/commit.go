@@ -58,6 +58,9 @@ func (w *write) take(reply commitReply) (*catalog.Result, error) {
 	return reply.One()
 }
 
+// mayBeRepeat reports whether some shard could have the write's receipt. Nobody else knows a random key.
+func (w *write) mayBeRepeat() bool { return w.request.IdempotencyKey != "" || w.uncertain }
+
 // explain keeps an error from promising that nothing changed, unless that is known.
 func (w *write) explain(err error) error {
 	switch {
@@ -75,10 +78,19 @@ type committer struct {
 	stager *stager
 	// changes has a limit for each shard, so that a stopped shard holds up no other.
 	changes []*flow.Limit
+	// stranded counts the writes that wait for shards that are down, as they keep their part of the limits that all shards share.
+	stranded *flow.Limit
 }
 
 func (c *committer) attempt(ctx context.Context, w *write) (*catalog.Result, error) {
 	shard, weight := c.shardOf(w.route.target), changeWeight(w.request.Verb)
+	if down := c.meta.CheckUp(shard); down != nil {
+		permit, ok := c.stranded.TryAcquire(w.request.sender.FlowKey(), int64(8*w.commandBytes()+len(w.body.small)))
+		if !ok {
+			return nil, down
+		}
+		defer permit.Release()
+	}
 	staged := len(w.body.small) > 0 && w.body.written == nil
 	if !staged || weight > 1 {
 		permit, err := c.changes[shard].Acquire(ctx, w.request.sender.FlowKey(), weight+lengthWeight(w.commandBytes()))
@@ -144,7 +156,14 @@ func (c *committer) checkPreviousShards(ctx context.Context, r *route, binding *
 	for i, w := range writes {
 		commands[i] = &catalog.Command{Kind: &catalog.Command_Replay{Replay: &catalog.Replay{Key: w.key, Fingerprint: w.fingerprint}}}
 	}
+	mayBeRepeat := slices.ContainsFunc(writes, (*write).mayBeRepeat)
 	for _, previous := range binding.PreviousShards {
+		if !mayBeRepeat {
+			break
+		}
+		if err := c.meta.CheckUp(previous.Shard); err != nil {
+			return replayed, err
+		}
 		results, err := c.meta.DoAll(ctx, previous.Shard, commands)
 		if err != nil {
 			return replayed, err

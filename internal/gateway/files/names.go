@@ -14,14 +14,23 @@ import (
 // checkName accepts "bucket/key" in a bucket that exists.
 func (ro *router) checkName(ctx context.Context, name string) error {
 	bucket, key, _ := strings.Cut(name, "/")
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	return ro.checkBucket(ctx, bucket)
+}
+
+func checkKey(key string) error {
 	if len(key) > MaxKeyBytes {
 		return ErrLongKey
 	}
 	if key == "" || !utf8.ValidString(key) {
 		return fmt.Errorf("%w: a name is bucket/key, and a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
 	}
-	return ro.checkBucket(ctx, bucket)
+	return nil
 }
+
+func noSuchBucket(bucket string) error { return fmt.Errorf("%w: %.80q", ErrNoSuchBucket, bucket) }
 
 func (ro *router) checkBucket(ctx context.Context, bucket string) error {
 	if ro.meta.Roster().HasBucket(bucket) {
@@ -35,7 +44,7 @@ func (ro *router) checkBucket(ctx context.Context, bucket string) error {
 func RosterWith(ctx context.Context, metadata *meta.Client, bucket string) (*roster.Roster, error) {
 	current, err := metadata.RefreshRosterFor(ctx, flowKeyOf(ctx))
 	if err == nil && !current.HasBucket(bucket) {
-		err = fmt.Errorf("%w: %.80q", ErrNoSuchBucket, bucket)
+		err = noSuchBucket(bucket)
 	}
 	return current, err
 }

@@ -63,6 +63,9 @@ func (c *committer) commitInOrder(ctx context.Context, group *orderedAppends) {
 		} else {
 			err = c.redirect(ctx, &group.route, group.redirect)
 		}
+		if err == nil {
+			err = c.meta.CheckUp(c.shardOf(group.route.target))
+		}
 		if err != nil {
 			for _, a := range group.appends {
 				a.conclude(nil, err)

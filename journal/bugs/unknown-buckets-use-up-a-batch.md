@@ -1,0 +1,12 @@
+# Unknown buckets used up a batch's time
+
+**How it showed.** While the root group was down, two names in unknown buckets took all of a batch's 20 s, and its good
+appends that needed a redirect got 503.
+
+**Cause.** The root group was asked once for each such name, one after the other.
+
+**Fix.** A batch asks once, for at most five seconds.
+
+**Tests.** `TestUnknownBucketsDoNotUseUpABatchsTime` in `gateway/files`.
+
+**Cost.** None.
