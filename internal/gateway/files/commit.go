@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
@@ -29,6 +30,8 @@ type write struct {
 	uncertain bool
 	// attempt numbers the attempts of a write that others must not overtake.
 	attempt uint64
+	// patience is twice what the steps of its slowest transaction took.
+	patience time.Duration
 }
 
 func (w *write) command(shard uint32, writer uint64) *catalog.Command {
@@ -38,6 +41,7 @@ func (w *write) command(shard uint32, writer uint64) *catalog.Command {
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
 		Attempt: w.attempt, Confined: r.sender.Scoped(), Attributes: w.attributes, MayBeMissing: r.MayBeMissing, Fields: r.Fields, Decoded: r.Decoded,
 		OtherFingerprints: w.otherFingerprints, Deadline: times.Deadline, BeganAt: times.BeganAt, AwaitedAt: times.AwaitedAt,
+		Patience: int64(w.patience),
 	}}}
 }
 

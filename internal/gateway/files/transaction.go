@@ -12,8 +12,9 @@ import (
 // lays out. It never waits while it holds a lock, so two cannot deadlock: one that
 // is blocked gives up, and its request starts over.
 func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transaction) (*catalog.Result, error) {
-	held := &catalog.Blocker{Transaction: t.Id, Name: t.Destination}
+	held, began := &catalog.Blocker{Transaction: t.Id, Name: t.Destination}, c.rt.Elapsed()
 	defer func() {
+		w.patience = max(w.patience, 2*(c.rt.Elapsed()-began))
 		// If this fails, whoever meets the transaction next finishes it.
 		_ = c.meta.Finish(context.WithoutCancel(ctx), held)
 	}()

@@ -1158,6 +1158,8 @@ type Change struct {
 	Decoded bool `protobuf:"varint,17,opt,name=decoded,proto3" json:"decoded,omitempty"`
 	// The fingerprints of repeats that leave out the conditions, an append's expiry, or both.
 	OtherFingerprints []uint64 `protobuf:"fixed64,18,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
+	// How long a link or a rename asks to be left alone, in nanoseconds.
+	Patience int64 `protobuf:"varint,80,opt,name=patience,proto3" json:"patience,omitempty"`
 	// See late.go.
 	Deadline      int64 `protobuf:"fixed64,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	BeganAt       int64 `protobuf:"fixed64,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
@@ -1320,6 +1322,13 @@ func (x *Change) GetOtherFingerprints() []uint64 {
 		return x.OtherFingerprints
 	}
 	return nil
+}
+
+func (x *Change) GetPatience() int64 {
+	if x != nil {
+		return x.Patience
+	}
+	return 0
 }
 
 func (x *Change) GetDeadline() int64 {
@@ -3638,7 +3647,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12$\n" +
-	"\x0ewrite_began_at\x18F \x01(\x03R\fwriteBeganAt\"\x8e\x06\n" +
+	"\x0ewrite_began_at\x18F \x01(\x03R\fwriteBeganAt\"\xaa\x06\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -3663,6 +3672,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06fields\x18\x10 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x18\n" +
 	"\adecoded\x18\x11 \x01(\bR\adecoded\x12-\n" +
 	"\x12other_fingerprints\x18\x12 \x03(\x06R\x11otherFingerprints\x12\x1a\n" +
+	"\bpatience\x18P \x01(\x03R\bpatience\x12\x1a\n" +
 	"\bdeadline\x18F \x01(\x10R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18G \x01(\x10R\abeganAt\x12\x1d\n" +
 	"\n" +

@@ -481,6 +481,7 @@ func (m *Change) CloneVT() *Change {
 	r.Confined = m.Confined
 	r.MayBeMissing = m.MayBeMissing
 	r.Decoded = m.Decoded
+	r.Patience = m.Patience
 	r.Deadline = m.Deadline
 	r.BeganAt = m.BeganAt
 	r.AwaitedAt = m.AwaitedAt
@@ -2367,6 +2368,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		return false
 	}
 	if this.AwaitedAt != that.AwaitedAt {
+		return false
+	}
+	if this.Patience != that.Patience {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4431,6 +4435,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Patience != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Patience))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AwaitedAt != 0 {
 		i -= 8
@@ -7353,6 +7364,9 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.AwaitedAt != 0 {
 		n += 10
+	}
+	if m.Patience != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Patience))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10521,6 +10535,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AwaitedAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patience", wireType)
+			}
+			m.Patience = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Patience |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17759,6 +17792,25 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AwaitedAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patience", wireType)
+			}
+			m.Patience = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Patience |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 )
@@ -77,10 +78,13 @@ func (v *View) stalledTransactions(after uint64) (stalled []uint64, last uint64)
 	seen := 0
 	v.r.Scan(transactionSpace.key(after+1), transactionSpace.end(), func(key, value []byte) bool {
 		t := decode[Transaction](key, value)
-		if !t.stalled(v.now) {
+		age := time.Duration(v.now - t.BeganAt)
+		if age <= transactionTimeout {
 			return false // The rest began later.
 		}
-		stalled = append(stalled, t.Id)
+		if t.Committed || age > abandonedAfter {
+			stalled = append(stalled, t.Id)
+		}
 		if seen++; seen == pendingGCPage {
 			last = t.Id
 		}

@@ -1208,7 +1208,9 @@ type Transaction struct {
 	Displaced         uint64   `protobuf:"varint,11,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	OtherFingerprints []uint64 `protobuf:"fixed64,12,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
 	// Present if the destination keeps its file, which gets this instead.
-	Relabel       *Relabel `protobuf:"bytes,13,opt,name=relabel,proto3" json:"relabel,omitempty"`
+	Relabel *Relabel `protobuf:"bytes,13,opt,name=relabel,proto3" json:"relabel,omitempty"`
+	// That of its Change.
+	Patience      int64 `protobuf:"varint,80,opt,name=patience,proto3" json:"patience,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1334,13 @@ func (x *Transaction) GetRelabel() *Relabel {
 		return x.Relabel
 	}
 	return nil
+}
+
+func (x *Transaction) GetPatience() int64 {
+	if x != nil {
+		return x.Patience
+	}
+	return 0
 }
 
 // Relabel is what an upload gives to a file of which it is a verbatim copy.
@@ -2357,7 +2366,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x03H\x00R\x04size\x88\x01\x01\x12\x17\n" +
 	"\x04file\x18\x04 \x01(\x04H\x01R\x04file\x88\x01\x01B\a\n" +
 	"\x05_sizeB\a\n" +
-	"\x05_file\"\xf1\x03\n" +
+	"\x05_file\"\x8d\x04\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06source\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\x06source\x12 \n" +
@@ -2374,7 +2383,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	" \x01(\x06R\vfingerprint\x12\x1c\n" +
 	"\tdisplaced\x18\v \x01(\x04R\tdisplaced\x12-\n" +
 	"\x12other_fingerprints\x18\f \x03(\x06R\x11otherFingerprints\x121\n" +
-	"\arelabel\x18\r \x01(\v2\x17.quarry.catalog.RelabelR\arelabel\"\xa0\x01\n" +
+	"\arelabel\x18\r \x01(\v2\x17.quarry.catalog.RelabelR\arelabel\x12\x1a\n" +
+	"\bpatience\x18P \x01(\x03R\bpatience\"\xa0\x01\n" +
 	"\aRelabel\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\n" +

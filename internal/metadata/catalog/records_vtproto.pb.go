@@ -363,6 +363,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Fingerprint = m.Fingerprint
 	r.Displaced = m.Displaced
 	r.Relabel = m.Relabel.CloneVT()
+	r.Patience = m.Patience
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1221,6 +1222,9 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 		}
 	}
 	if !this.Relabel.EqualVT(that.Relabel) {
+		return false
+	}
+	if this.Patience != that.Patience {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2618,6 +2622,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Patience != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Patience))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Relabel != nil {
 		size, err := m.Relabel.MarshalToSizedBufferVT(dAtA[:i])
@@ -4017,6 +4028,9 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.Relabel != nil {
 		l = m.Relabel.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Patience != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Patience))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7040,6 +7054,25 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patience", wireType)
+			}
+			m.Patience = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Patience |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12023,6 +12056,25 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patience", wireType)
+			}
+			m.Patience = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Patience |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,8 +17,13 @@ import (
 //
 // Whoever meets a lock or a frozen link resolves the transaction and tidies up.
 
-// transactionTimeout is how long a transaction may take before a request that it blocks may abort it.
-const transactionTimeout = 2 * time.Second
+const (
+	// transactionTimeout is how long a transaction may take before a request that it blocks may abort it.
+	// One whose last attempt was slow asks for more, up to longestTransaction.
+	transactionTimeout, longestTransaction = 2 * time.Second, 10 * time.Second
+	// abandonedAfter is when the reclaimer aborts one that is in nobody's way.
+	abandonedAfter = time.Minute
+)
 
 // transactionTable keeps the transactions that this shard coordinates, which are those on its own files.
 type transactionTable struct{ *core }
@@ -35,7 +40,7 @@ func (tt *transactionTable) begin(c *Change, e *entry.Entry, link *entry.Link) *
 	t := &Transaction{
 		Id: tt.newID(), Source: &Pointer{File: e.Id, Generation: link.Generation}, Destination: c.Destination,
 		KeepsSource: c.Verb == Verb_VERB_LINK, Conditions: c.Conditions, BeganAt: tt.summary.Now,
-		Key: c.Key, Fingerprint: c.Fingerprint, OtherFingerprints: c.OtherFingerprints,
+		Key: c.Key, Fingerprint: c.Fingerprint, OtherFingerprints: c.OtherFingerprints, Patience: min(c.Patience, int64(longestTransaction)),
 	}
 	tt.save(t)
 	return &Result{Transaction: t}
@@ -53,7 +58,9 @@ func (tt *transactionTable) resolve(c *Resolve) *Result {
 	}
 }
 
-func (t *Transaction) stalled(now int64) bool { return now-t.BeganAt > int64(transactionTimeout) }
+func (t *Transaction) stalled(now int64) bool {
+	return now-t.BeganAt > max(t.Patience, int64(transactionTimeout))
+}
 
 func (s *Shard) lock(c *Lock) *Result {
 	if refused := s.superseded(c.AwaitedAt, s.tombstone(c.Name, c.AwaitedAt)); refused != nil {
