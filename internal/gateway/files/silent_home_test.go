@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,6 +30,19 @@ func placedExtentsOf(c *rig.Cluster, name string) (extents []files.PlacedExtent)
 	return extents
 }
 
+// readUncached reads as a gateway would that has never met the slabs.
+func readUncached(c *rig.Cluster, extents ...files.PlacedExtent) []byte {
+	last := extents[len(extents)-1]
+	content := make([]byte, last.Offset+last.Length)
+	var parts []chunks.Part
+	for _, x := range extents {
+		parts = append(parts, chunks.Part{Extent: x.Extent, Into: content[x.Offset:][:x.Length]})
+	}
+	reader := chunks.NewClient(c.Runtime, c.Meta, nil, c.Inspector.Stores, slog.New(slog.DiscardHandler))
+	c.Must(reader.Read(context.Background(), parts))
+	return content
+}
+
 func noiseOfLength(length int) []byte {
 	data := make([]byte, length)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It cannot fail.
@@ -51,8 +65,7 @@ func TestAFileIsReadWhileItsSlabsHomeIsDown(t *testing.T) {
 				for _, store := range last.Stores[:deadStores] {
 					c.CutPower(store)
 				}
-				c.AddGateway("gateway-2")
-				c.Check(bytes.Equal(c.Read(file), content), "the file is wrong")
+				c.Check(bytes.Equal(readUncached(c, last), content), "the file is wrong")
 			})
 		})
 	}
@@ -73,14 +86,7 @@ func TestAReadWithItsLayoutNeedsNoShard(t *testing.T) {
 				cutPowerOfShard(c, 2)
 				c.CutPower(extents[0].Stores[0])
 				c.CutPower(extents[0].Stores[1])
-				c.AddGateway("gateway-2")
-				got := make([]byte, len(content))
-				var parts []chunks.Part
-				for _, x := range extents {
-					parts = append(parts, chunks.Part{Extent: x.Extent, Into: got[x.Offset:][:x.Length]})
-				}
-				c.Must(c.Chunks.Read(ctx, parts))
-				c.Check(bytes.Equal(got, content), "the file is wrong")
+				c.Check(bytes.Equal(readUncached(c, extents...), content), "the file is wrong")
 			})
 		})
 	}
