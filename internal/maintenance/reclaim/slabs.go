@@ -31,6 +31,7 @@ func (s *shardGC) close(ctx context.Context, slabs []*catalog.Slab) error {
 
 	var commands []*catalog.Command
 	var unreported []*catalog.Slab
+	var waiting []*catalog.CloseSlab
 	for _, slab := range slabs {
 		closing := closingOf(slab, slab.AwaitedFences(shards), results)
 		if closing == nil {
@@ -39,10 +40,15 @@ func (s *shardGC) close(ctx context.Context, slabs []*catalog.Slab) error {
 		if slab.Final() || len(closing.SilentShards) == 0 || slab.WrittenLength != nil {
 			commands = append(commands, &catalog.Command{Kind: &catalog.Command_CloseSlab{CloseSlab: closing}})
 		} else if !slices.Contains(closing.SilentShards, s.shard) && slices.ContainsFunc(closing.SilentShards, s.Meta.IsDown) {
-			unreported = append(unreported, slab) // A later pass closes it.
+			unreported, waiting = append(unreported, slab), append(waiting, closing)
 		}
 	}
-	_, err := s.Meta.DoEach(ctx, s.shard, append(commands, s.measure(ctx, unreported)...))
+	for i, length := range (inventory.Checker{Runtime: s.Runtime, Meta: s.Meta, Stores: s.Stores}).Measure(ctx, unreported) {
+		if waiting[i].MeasuredLength = length; length != nil {
+			commands = append(commands, &catalog.Command{Kind: &catalog.Command_CloseSlab{CloseSlab: waiting[i]}})
+		}
+	}
+	_, err := s.Meta.DoEach(ctx, s.shard, commands)
 	return errors.Join(fenceErr, err)
 }
 

@@ -2830,13 +2830,15 @@ func (x *LeaveSlab) GetLength() int64 {
 
 // CloseSlab records that the shards which may name a slab have fenced it, except the silent ones.
 type CloseSlab struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slab          uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
-	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
-	Holders       []uint32               `protobuf:"varint,3,rep,packed,name=holders,proto3" json:"holders,omitempty"`
-	SilentShards  []uint32               `protobuf:"varint,4,rep,packed,name=silent_shards,json=silentShards,proto3" json:"silent_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Slab         uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
+	Length       int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Holders      []uint32               `protobuf:"varint,3,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	SilentShards []uint32               `protobuf:"varint,4,rep,packed,name=silent_shards,json=silentShards,proto3" json:"silent_shards,omitempty"`
+	// What the copies have, now that they take no more appends. It stands in for the writer's LeaveSlab.
+	MeasuredLength *int64 `protobuf:"varint,80,opt,name=measured_length,json=measuredLength,proto3,oneof" json:"measured_length,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CloseSlab) Reset() {
@@ -2895,6 +2897,13 @@ func (x *CloseSlab) GetSilentShards() []uint32 {
 		return x.SilentShards
 	}
 	return nil
+}
+
+func (x *CloseSlab) GetMeasuredLength() int64 {
+	if x != nil && x.MeasuredLength != nil {
+		return *x.MeasuredLength
+	}
+	return 0
 }
 
 type MarkSealed struct {
@@ -3801,12 +3810,14 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\tLeaveSlab\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x03R\x06length\"v\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\"\xb8\x01\n" +
 	"\tCloseSlab\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x18\n" +
 	"\aholders\x18\x03 \x03(\rR\aholders\x12#\n" +
-	"\rsilent_shards\x18\x04 \x03(\rR\fsilentShards\" \n" +
+	"\rsilent_shards\x18\x04 \x03(\rR\fsilentShards\x12,\n" +
+	"\x0fmeasured_length\x18P \x01(\x03H\x00R\x0emeasuredLength\x88\x01\x01B\x12\n" +
+	"\x10_measured_length\" \n" +
 	"\n" +
 	"MarkSealed\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\"4\n" +
@@ -4103,6 +4114,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_ContinueEdit)(nil),
 	}
 	file_internal_metadata_catalog_commands_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

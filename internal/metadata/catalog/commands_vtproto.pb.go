@@ -1014,6 +1014,10 @@ func (m *CloseSlab) CloneVT() *CloseSlab {
 		copy(tmpContainer, rhs)
 		r.SilentShards = tmpContainer
 	}
+	if rhs := m.MeasuredLength; rhs != nil {
+		tmpVal := *rhs
+		r.MeasuredLength = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3038,6 +3042,9 @@ func (this *CloseSlab) EqualVT(that *CloseSlab) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if p, q := this.MeasuredLength, that.MeasuredLength; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5991,6 +5998,13 @@ func (m *CloseSlab) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeasuredLength != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MeasuredLength))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.SilentShards) > 0 {
 		var pksize2 int
 		for _, num := range m.SilentShards {
@@ -7905,6 +7919,9 @@ func (m *CloseSlab) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MeasuredLength != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MeasuredLength))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13920,6 +13937,26 @@ func (m *CloseSlab) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentShards", wireType)
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredLength", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MeasuredLength = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21190,6 +21227,26 @@ func (m *CloseSlab) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentShards", wireType)
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredLength", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MeasuredLength = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

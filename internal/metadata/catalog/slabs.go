@@ -124,6 +124,9 @@ func (t *slabTable) close(c *CloseSlab) *Result {
 	case slab.State != SlabState_SLAB_STATE_OPEN:
 		slab.addLateFences(c)
 	case len(c.SilentShards) > 0:
+		if slab.WrittenLength == nil && c.MeasuredLength != nil {
+			slab.WrittenLength = c.MeasuredLength
+		}
 		if slab.WrittenLength == nil {
 			return ended(Outcome_OUTCOME_STILL_OPEN)
 		}
