@@ -73,3 +73,27 @@ func TestADeadWritersSlabKeepsAStoppedShardsBytes(t *testing.T) {
 		c.Check(bytes.Equal(c.Read(far), content), "the stopped shard's file is wrong")
 	})
 }
+
+// The meta node restarts so often that the dead writer's lease never lapses.
+func TestADeadWritersSlabIsRepairedBeforeItsLeaseLapses(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 2}, func(c *rig.Cluster) {
+		c.Must(c.Repacker.Pause(context.Background()))
+		file, content := c.NameIn(1), bytes.Repeat([]byte{7}, 100)
+		c.Must(c.Append(file, content))
+		c.Isolate("gateway-1")
+		c.CutPower("store-1")
+		c.Wipe("store-1")
+		c.Start("store-1")
+		for range 3 {
+			c.Sleep(25 * time.Second)
+			c.CutPower("meta-1")
+			c.Start("meta-1")
+		}
+		c.Check(len(c.Copies("store-1")) > 0, "the emptied store has no copy")
+		c.Sleep(10 * time.Second)
+		c.CutPower("store-2")
+		c.CutPower("store-3")
+		c.Heal()
+		c.Check(bytes.Equal(c.Read(file), content), "the file is wrong")
+	})
+}
