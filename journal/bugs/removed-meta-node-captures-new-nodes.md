@@ -12,11 +12,11 @@ the accuser's roster, whatever the versions. A store obeys no meta node before i
 A new identity also names the founders that were removed or revived, and those are never called.
 
 **Tests.** `TestARemovedMetaNodeHasNoPowerOverNodesThatStartLater` on real processes. `TestAStoreThatMissedTheRemovalOfAMetaNodeIsNotCapturedByIt` tries four lies on a store that was down, was cut off,
-or starts with only the thief in reach.
+or starts with only the thief in reach. `TestAMetaNodeThatMissedARemovalTakesNoRaftMessageFromTheRemovedOne`.
 
 **Cost.** Each node makes one small call to each replica of the root group every five seconds. A start takes 0.1 s longer while one of them is silent. A node that reaches only one meta node
 takes no roster after a start, nor one that changes the meta nodes, and such a store takes no orders. A field in the protocol, and one in `node.json`.
 
 **What remains.** A running node that reaches only the removed one goes on believing it, and so does one that the removed node relays for, until its next poll.
-A meta node waits for its first poll for only a second, because the others may need its vote. Where the root group had one replica, that one's word counts.
+A meta node counts itself as one of the two, and waits for its first poll for only a second, because the others may need its vote. Where the root group had one replica, that one's word counts.
 Two stolen meta nodes can vouch for each other to a node that missed both removals.

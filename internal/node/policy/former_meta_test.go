@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
@@ -98,4 +99,23 @@ func missRemovalOfRelay(c *rig.Cluster, lie func(*roster.Roster, string) (*meta.
 	c.Check(refusal != nil && refusal.Reason == rpc.Removed, "the store has not learned of the removal: %v", refusal)
 	c.Check(c.Meta.Roster().Node(victim).Serving(), "the store is not back")
 	c.Check(c.Assembled(victim).Meta.Roster().Version <= c.Meta.Roster().Version+1, "the store keeps a forged roster")
+}
+
+func TestAMetaNodeThatMissedARemovalTakesNoRaftMessageFromTheRemovedOne(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 5, Replicas: 3}, func(c *rig.Cluster) {
+		c.Until("health", time.Minute, c.Healthy)
+		thief := stealing(c, "meta-2")
+		c.CutPower("meta-5")
+		c.Sleep(10 * time.Second)
+		c.Must(c.Operator().Drain(context.Background(), thief.Name))
+		c.Until("the removal", 10*time.Minute, func() bool { return c.Operator().Remove(context.Background(), thief.Name) == nil })
+		noNews := func(context.Context, []byte) (rpc.Message, error) { return &meta.Response{}, nil }
+		c.Impersonate(thief.Name, rpc.Mux{"meta.roster": noNews, "node.directions": noNews}, thief.Name)
+		c.Start("meta-5")
+		send := func() error { return thief.call("meta-5", "raft.envelope", &raftgroup.Envelope{From: thief.ID}) }
+		for range 100 {
+			c.Check(send() != nil, "a message of the removed node was taken")
+		}
+		c.Check(rpc.ReasonOf(send()) == rpc.Removed, "the meta node has not learned of the removal")
+	})
 }
