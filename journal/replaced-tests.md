@@ -543,3 +543,9 @@ It is unchanged, but its floods would starve the tests beside it, so it needs `Q
   no node can tell, but here the stores reach both sides, so the demand stays. It now also requires that the command fail and name the gateway, and that the old token get 401 within those 25 s, where a timeout used to pass.
   The command's `cluster.json` now lacks that gateway, which it must name all the same.
 - `TestRotationUnderLoadSurvivesRestartsAndSparesOtherKeys` required a rotation to succeed, and to say that the old secrets had ended, while a gateway was down. That was the bug. It now requires the failure and the gateway's name. All its other checks are unchanged.
+## Tests that met the stores being told before each answer
+
+- `TestBatchesArePacedUnderLoadButNotForALoneWriter` bounds the time of an append, to see whether it was paced. Each now has [one more round trip](bugs/recent-meta-backup-loses-writes.md).
+  The test measures that round trip, takes it off both times, and keeps its limits.
+- `TestAGatewayStopsWholeMachinesThatGoBackByAMoment` cuts the meta nodes off from the stores during the write, or a store would object before the gateway. Its checks are unchanged.
+- `TestWrongMetadata` no longer waits before whole machines go back. In half of its runs the stores and gateways lose power too, and in some only the marks can tell.

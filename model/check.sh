@@ -58,6 +58,7 @@ runs() {
 	bounds 'comeback.pml -DMARKS -DTERMS=2 -DRESTARTS=0 -DROLLBACKS=3' MARKED_ENDS MARKED_TERMS
 	bounds 'comeback.pml -DTERMS=2 -DRESTARTS=3'
 	bounds 'comeback.pml'
+	bounds 'witnesses.pml' TELLING_FIRST MAJORITY_TOLD FSYNC MAJORITY_ASKED ASKING_IN_READS STAMPS CHECK_BEFORE_MOVING
 	bounds 'members.pml -DCANDIDATE_BITS=2' ONE_CHANGE_AT_A_TIME
 	bounds 'members.pml -DCANDIDATE_BITS=2 -DWITHOUT_UNKNOWN_INCARNATIONS_ANSWERS' VOTELESS_ANSWERS # Here either rule covers for the other.
 	bounds 'members.pml -DENTRIES=2 -DROLLBACKS=2' ONE_STALE_DISK

@@ -11,9 +11,18 @@ A node that is told of a number which it has not reached has gone back. Before i
 
 **Cost.** Two more numbers in each envelope.
 
-**What remains.** A majority in which no node has known a later state of another cannot tell: all were reverted together, or the one that lags was cut off ever since the snapshot.
-It answers until it next talks to a store, and its log may then differ from that of a node which did not go back. From inside, such a revert looks exactly like a pause.
-Only a question to the stores in every read and commit could tell the two apart, and reads and failovers must work without most stores.
-`TestMetaNodesThatAllResumeFromMemorySnapshotsDenyNoWrite` shows it, and is expected to fail.
+**Second fix,** for a majority in which no node has known a later state of another. From inside, such a revert looks exactly like a pause, so the stores must tell.
+
+- [They know of each change](recent-meta-backup-loses-writes.md) before its client does. Each read of a file, a listing or the roster now asks a majority of them, three at most, while it asks the followers (`meta/witnessed.go`).
+  A store whose point the leader lacks stops the groups, and neither the read nor a change is answered.
+- Reverted nodes keep their timeline, so their next entries took the lost ones' indexes and passed for them. A point now has its entry's time stamp, and is compared with the log by term and stamp.
+  A store moves on only from a point that the leader has checked.
+
+Its tests are `TestMetaNodesThatAllResumeFromMemorySnapshotsDenyNoWrite`, `TestMetaNodesThatResumeFromMemoryAcknowledgeNothing`, `TestMetaNodesThatResumeFromMemoryDoNotWriteOverALostChange` and `model/witnesses.pml`.
+It costs up to five calls to stores for each round of reads, without an fsync, and eight bytes in a point.
+
+**What remains.** Reads must go on without most stores, so reverted nodes that reach no store which knows better give old answers. They are then exactly like paused nodes whose stores are down.
+`TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite` shows it, and is expected to fail. In a cluster of over five stores, the three that are asked may not have heard of the last seconds.
+A log that has passed the lost entries can be told from the right one only while it still has those indexes, which is until its second restart.
 
 **Review.** The reproduction passes. By reading: a reverted node also goes unnoticed if it writes more often before it hears from a peer than that peer had known it to.

@@ -19,8 +19,23 @@ Writing the mark beside the log, and not after it, would hide the second fsync. 
 
 **Cost.** Each fsync of a meta node's log is followed by a second, small one in its identity. A meta node stops if it cannot write there. Votes and the answers to changes have one more field, and gateways one more call. An election among restarted replicas always asks the other meta nodes and the gateways, which takes a second if one is silent.
 
-**What remains.** If whole machines go back, identities included, and the gateways that passed the lost answers on have restarted or are out of reach, only the stores can notice, as before.
-Closing that window would take a write to a majority of the stores inside every commit, and no change could be made without them. `TestWholeMachinesThatGoBackByAMomentDenyNoWrite` shows it, and is expected to fail.
+**Second fix,** for whole machines. A leader holds back the answer to each change until a majority of the stores has its point on disk (`meta/witnessed.go`, `meta/polls.go`).
+Restarted replicas ask a majority too, so one of those knows. The window of up to two seconds is gone, and so is the simulation's wait for it.
+
+- Each store has one call from a meta node at a time, for all the changes that wait. It saves points that only move forward with one fsync (`store/recent.go`).
+- Two spare stores are told, so one that is lost or slow delays nothing. In a cluster of over nine stores five are enough, in different racks.
+- A change goes on without a majority once all other stores have answered, failed or been silent for a second. A store that was silent is still told, but not waited for.
+- The gateway's disk was the other candidate. But a start would then have to wait for every gateway, as any one may be the only one to know.
+
+Its tests are `TestWholeMachinesThatGoBackByAMomentDenyNoWrite`, `TestAnyMajorityOfTheStoresKnowsOfAnAcknowledgedChange`, `TestStoresThatHangHoldUpAtMostOneChange`,
+the planted bug "a change is acknowledged before the stores know", and `model/witnesses.pml`.
+It costs each change one more round trip and one more fsync, after its commit, and up to seven calls for each round of commits. When so many stores hang that no majority is left, the
+changes of that moment wait one second, or two. Stores have two more files, and updates two more fields.
+
+**What remains.** A change that no majority could be told of is protected only by the stores that were told, and by its gateway's memory. If all of those are down when the old machines start,
+everything that is up is as it would be had the change never been made, so no rule at the start can tell. The change would have to be refused. But deletes must go on without stores, and writes with any three,
+so that would trade a promise which holds for a case that the promises exclude. Likewise five stores are no majority of eleven, and telling a majority of hundreds in every commit is not affordable.
+`TestWholeMachinesThatGoBackDenyNoWriteThatNoStoreCouldBeToldOf` shows it, and is expected to fail.
 
 **Review.** Sixty power cuts of five meta nodes under load, at random moments, never made a current folder look old, and left no orphan. Four things were mended:
 

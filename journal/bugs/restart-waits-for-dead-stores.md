@@ -25,6 +25,9 @@ counted stores down from before the excused ones returned, and no gateway that r
 
 Every disk and identity that is up holds the same in both, and the gateways have restarted. A cluster that starts in the first starts in the second, and deletes that file.
 The marks do not help, as they went back with the machines. So the cluster waits, and the status says that no majority of the stores answers. On current folders `quarry recover` loses nothing.
+Now that [stores are told before each answer](recent-meta-backup-loses-writes.md), two more rules were weighed. Half of the stores would be enough at a start if no change were ever made without a majority,
+but then the cluster that has started on two stores of four could not delete a file, nor one with three of six write. And half would be enough together with all gateways, if those kept their last answers on disk.
+But a gateway often shares a machine with a meta node, and would go back with it, so that lets old metadata start which is stopped today.
 `TestMetaNodesRestartThoughHalfOfTheStoresDoNotComeBack` shows it, and is expected to fail.
 
 **Review.** The reproduction's first case passes, and its second fails. In 24 random histories, four to seven stores came and went, whole machines went back, and exactly those stores were up that had missed a later write.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -50,7 +51,7 @@ type machine struct {
 // copies names all that a store has on its disk, but for the two files with its record of how far the metadata has come.
 func (m *machine) copies() []string {
 	return slices.DeleteFunc(m.disk.Names(), func(name string) bool {
-		return slices.Contains([]string{store.WitnessFile, store.WitnessFile + ".copy", store.WitnessFile + ".emptied"}, name)
+		return slices.Contains([]string{"", ".copy", ".0", ".1", ".emptied"}, strings.TrimPrefix(name, store.WitnessFile))
 	})
 }
 

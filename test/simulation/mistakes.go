@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -23,9 +24,11 @@ type mistake struct {
 	identities bool
 }
 
+const runningFolders = "copies of the running nodes"
+
 func mistakes() []mistake {
 	return []mistake{
-		{"copies of the running nodes", (*nemesis).copyMetas, false, false},
+		{runningFolders, (*nemesis).copyMetas, false, false},
 		{"copies of the stopped nodes", (*nemesis).copyStoppedMetas, false, false},
 		{"empty folders, founded again", (*nemesis).emptyFolders, true, false},
 		{"copies of the running machines", (*nemesis).copyMetas, false, true},
@@ -63,6 +66,11 @@ func (n *nemesis) misrestore() {
 	n.staleMeta, n.storeLosses = metas[0], placement.Copies-1 // No other fault may make a node forget.
 	defer n.disturb(n.with(config.Gateway)...)()
 	n.sleepBetween(0, 10*time.Second)
+	mend := func() {}
+	if kind.name == runningFolders && n.world.Chance(0.5) {
+		n.change()                              // The groups need the stores to start.
+		mend = n.cut(n.waysFromMetasToStores()) // Only the marks can tell.
+	}
 	var identities []*sim.Disk
 	for _, m := range metas {
 		if kind.founding {
@@ -72,8 +80,11 @@ func (n *nemesis) misrestore() {
 		}
 	}
 	folders := kind.prepare(n)
-	if n.change(); kind.identities {
-		n.sleep(6 * time.Second) // The window in which some store may not have heard of it.
+	if n.change(); n.world.Chance(0.5) {
+		for _, m := range slices.Concat(n.with(config.Gateway), n.with(config.Store)) {
+			m.cutPower() // They forget what is not on their disks.
+			m.start()
+		}
 	}
 
 	swap := func(founding bool) {
@@ -89,6 +100,7 @@ func (n *nemesis) misrestore() {
 	n.note("mistake: %s", kind.name)
 	n.record.exercised["mistake: "+kind.name]++
 	swap(kind.founding)
+	mend()
 	if n.world.Chance(0.5) {
 		n.run()
 	}
@@ -100,6 +112,15 @@ func (n *nemesis) misrestore() {
 	n.record.exercised["check: the status names outdated metadata"]++
 	n.note("the right folders are back")
 	swap(false)
+}
+
+func (n *nemesis) waysFromMetasToStores() (ways []direction) {
+	for _, meta := range n.with(config.Meta) {
+		for _, store := range n.with(config.Store) {
+			ways = append(ways, direction{meta, store})
+		}
+	}
+	return ways
 }
 
 // change makes a change that the folders lack.

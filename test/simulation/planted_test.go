@@ -149,6 +149,9 @@ func plantedBugs() []plantedBug {
 		{"the marks never rise", wrongAnswer + `|` + wrongFolders, []edit{
 			{"metadata/raftgroup/walowner.go", "if !o.mark(o.host.marks.raise) {", "if false {"},
 		}},
+		{"a change is acknowledged before the stores know", wrongAnswer + `|` + wrongFolders, []edit{
+			{"metadata/meta/witnessed.go", "response.GetCommitted().GetTimeline() == 0", "response.GetCommitted().GetTimeline() != 1"},
+		}},
 		{"stores forget what they have witnessed", wrongAnswer + `|` + wrongFolders, []edit{
 			{"storage/store/witness.go", "if !wanted {", "if !wanted || true {"},
 		}},

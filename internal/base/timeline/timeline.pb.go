@@ -93,6 +93,8 @@ type Point struct {
 	Term       uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// The history's too.
 	Floor uint64 `protobuf:"varint,7,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The entry's time stamp, if known. It tells two entries apart that a leader wrote before and after it went back to a memory snapshot.
+	Stamp uint64 `protobuf:"fixed64,60,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// On a point that a store was told: the proof that a meta node has said all the above.
 	Seal          []byte `protobuf:"bytes,50,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -174,6 +176,13 @@ func (x *Point) GetTerm() uint64 {
 func (x *Point) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
+	}
+	return 0
+}
+
+func (x *Point) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
 	}
 	return 0
 }
@@ -386,8 +395,10 @@ func (x *Timeline) GetTerm() uint64 {
 
 // Updates tells a store how far some groups have come.
 type Updates struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Updates       []*Update              `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Updates []*Update              `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	// A client waits, so the store saves them in the quickest way.
+	Urgent        bool `protobuf:"varint,60,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,15 +440,24 @@ func (x *Updates) GetUpdates() []*Update {
 	return nil
 }
 
+func (x *Updates) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
 type Update struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Latest *Point                 `protobuf:"bytes,1,opt,name=latest,proto3" json:"latest,omitempty"`
 	// The store's own point, if the leader has looked it up in the group's history.
 	Checked *Point `protobuf:"bytes,2,opt,name=checked,proto3" json:"checked,omitempty"`
 	// The history does not contain that point.
-	LacksChecked  bool `protobuf:"varint,3,opt,name=lacks_checked,json=lacksChecked,proto3" json:"lacks_checked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksChecked bool `protobuf:"varint,3,opt,name=lacks_checked,json=lacksChecked,proto3" json:"lacks_checked,omitempty"`
+	// Even within a timeline, the store moves on only from the checked point.
+	OnlyFromChecked bool `protobuf:"varint,60,opt,name=only_from_checked,json=onlyFromChecked,proto3" json:"only_from_checked,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -491,11 +511,18 @@ func (x *Update) GetLacksChecked() bool {
 	return false
 }
 
+func (x *Update) GetOnlyFromChecked() bool {
+	if x != nil {
+		return x.OnlyFromChecked
+	}
+	return false
+}
+
 var File_internal_base_timeline_timeline_proto protoreflect.FileDescriptor
 
 const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\n" +
-	"%internal/base/timeline/timeline.proto\x12\x0fquarry.timeline\"\xc9\x01\n" +
+	"%internal/base/timeline/timeline.proto\x12\x0fquarry.timeline\"\xdf\x01\n" +
 	"\x05Point\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x06R\bfounding\x12\x1e\n" +
@@ -505,7 +532,8 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05floor\x18\a \x01(\x04R\x05floor\x12\x12\n" +
+	"\x05floor\x18\a \x01(\x04R\x05floor\x12\x14\n" +
+	"\x05stamp\x18< \x01(\x06R\x05stamp\x12\x12\n" +
 	"\x04seal\x182 \x01(\fR\x04seal\"l\n" +
 	"\x06Points\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\x12\x18\n" +
@@ -522,13 +550,15 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"<\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"T\n" +
 	"\aUpdates\x121\n" +
-	"\aupdates\x18\x01 \x03(\v2\x17.quarry.timeline.UpdateR\aupdates\"\x8f\x01\n" +
+	"\aupdates\x18\x01 \x03(\v2\x17.quarry.timeline.UpdateR\aupdates\x12\x16\n" +
+	"\x06urgent\x18< \x01(\bR\x06urgent\"\xbb\x01\n" +
 	"\x06Update\x12.\n" +
 	"\x06latest\x18\x01 \x01(\v2\x16.quarry.timeline.PointR\x06latest\x120\n" +
 	"\achecked\x18\x02 \x01(\v2\x16.quarry.timeline.PointR\achecked\x12#\n" +
-	"\rlacks_checked\x18\x03 \x01(\bR\flacksChecked*\x8e\x01\n" +
+	"\rlacks_checked\x18\x03 \x01(\bR\flacksChecked\x12*\n" +
+	"\x11only_from_checked\x18< \x01(\bR\x0fonlyFromChecked*\x8e\x01\n" +
 	"\tObjection\x12\x12\n" +
 	"\x0eOBJECTION_NONE\x10\x00\x12\x1c\n" +
 	"\x18OBJECTION_TOO_FEW_STORES\x10\x01\x12\x19\n" +

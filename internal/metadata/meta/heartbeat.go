@@ -83,7 +83,7 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 	var view *raftgroup.View
 	var err error
 	if request.Node == nil && len(request.Alive) == 0 {
-		view, err = s.host.Read(ctx, roster.RootGroup)
+		view, err = s.readWitnessed(ctx, roster.RootGroup)
 	} else {
 		view, err = s.host.Peek(roster.RootGroup)
 	}

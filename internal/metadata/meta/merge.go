@@ -25,7 +25,7 @@ func (s *Server) newMerger() *task.Batcher[[]proposal] {
 	return task.NewBatcher(s.rt, limits, func(_ int, rounds [][]proposal) {
 		entries := mergeByShard(slices.Concat(rounds...))
 		s.timeRound(times, entries)
-		s.host.ProposeAll(entries)
+		s.proposeWitnessed(entries)
 	})
 }
 

@@ -76,7 +76,7 @@ func (s *Server) start(proposals []proposal) {
 		}
 	}
 	if len(admitted) == 0 || admitted[0].Group == roster.RootGroup || s.gateways.Load() <= 1 {
-		s.host.ProposeAll(mergeByShard(admitted))
+		s.proposeWitnessed(mergeByShard(admitted))
 	} else if !s.merger.Add(admitted, bytes) {
 		for _, p := range admitted {
 			p.done(respond(nil, raftgroup.ErrOverloaded))

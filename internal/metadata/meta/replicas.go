@@ -31,7 +31,7 @@ func (s *Server) reconcile(ctx context.Context) {
 		statuses := s.host.Status()
 		if slices.ContainsFunc(statuses, func(status raftgroup.GroupStatus) bool { return !s.isInPlace(status, current.Groups) }) {
 			s.followRoster(ctx, statuses)
-		} else {
+		} else if !slices.ContainsFunc(current.Groups, func(g *roster.Group) bool { return slices.Contains(g.Joining, s.id) }) { // Or its replica is about to appear.
 			calmUnder, calmUntil = current, now+calmPause
 		}
 	})

@@ -84,6 +84,24 @@ func TestBatchesArePacedUnderLoadButNotForALoneWriter(t *testing.T) {
 			return (c.Runtime.Elapsed() - began) / each
 		}
 		alone, crowded := meanTime(1), meanTime(50)
+		told := timeToTellStores(c)
+		alone, crowded = alone-told, crowded-told
 		c.Check(alone < 1500*time.Microsecond && crowded > 2*time.Millisecond, "an append took %v alone, and %v among many", alone, crowded)
 	})
+}
+
+// timeToTellStores is the mean time until two of three stores have answered a call, which each commit waits for.
+func timeToTellStores(c *rig.Cluster) (mean time.Duration) {
+	const rounds = 200
+	for range rounds {
+		began, took := c.Runtime.Elapsed(), make([]time.Duration, len(allStores))
+		task.Each(c.Runtime, len(took), len(took), func(i int) {
+			_, err := c.Inspector.Stores.Seen(context.Background(), allStores[i])
+			c.Must(err)
+			took[i] = c.Runtime.Elapsed() - began
+		})
+		slices.Sort(took)
+		mean += took[1] / rounds
+	}
+	return mean
 }

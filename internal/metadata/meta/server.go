@@ -63,6 +63,8 @@ type Server struct {
 
 	witnesses Witnesses
 	identity  disk.Dir
+	// changePolls and readPolls hold answers back until the stores have had their say.
+	changePolls, readPolls *polls
 	// changedAt holds, for each group, the log index of the last change that the stores should hear of.
 	changedAt []atomic.Uint64
 	// recoveringUntil is the elapsed time until which the operator's acceptance of a loss holds.
@@ -92,6 +94,8 @@ func Open(c Config) (*Server, error) {
 	s.incarnation, s.limits = c.Incarnation, newQueryLimits(s.rt)
 	s.witnesses, s.identity = sealingWitnesses{c.Witnesses, []byte(c.Node.WitnessKey)}, c.Identity
 	s.changedAt = make([]atomic.Uint64, entry.MaxShards+1)
+	s.changePolls = &polls{server: s, ask: s.tellChanges, most: mostTold}
+	s.readPolls = &polls{server: s, ask: s.compareForReads, most: mostAsked}
 	s.merger = s.newMerger()
 	s.relayed = task.NewBatcher(s.rt, relayLimits, s.passOn)
 	var founding map[uint32][]uint64

@@ -55,8 +55,12 @@ func (s *Server) ask(ctx context.Context, request *AskRequest) (*Response, error
 func (s *Server) answer(ctx context.Context, shard uint32, class queryClass, queries ...*catalog.Query) (shardView, []*catalog.Answer, error) {
 	s.load.Add(int64(len(queries)))
 	answers := make([]*catalog.Answer, len(queries))
+	read := s.host.Read
+	if slices.ContainsFunc(queries, isForClients) {
+		read = s.readWitnessed
+	}
 	for ctx.Err() == nil {
-		snapshot, err := s.host.Read(ctx, shard)
+		snapshot, err := read(ctx, shard)
 		if err != nil {
 			return shardView{}, nil, err
 		}

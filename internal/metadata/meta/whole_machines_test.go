@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -17,8 +16,10 @@ func TestAGatewayStopsWholeMachinesThatGoBackByAMoment(t *testing.T) {
 		c.Must(c.Append("default/old", []byte("old")))
 		c.Sleep(5 * time.Second)
 		backup := backUpMachines(c, allMetas)
+		cutMetasFromStores(c)
 		c.Must(c.Append("default/saved", []byte("saved")))
 		right := restartMachines(c, allMetas, backup)
+		c.Heal()
 		c.GatewayForgets = false
 		c.Until("the status to say so", 10*time.Second, says(c, "gateway-1 has seen later changes"))
 		c.Check(status(c).OutdatedGroups == 3, "the status says %q", status(c).Problems)
@@ -31,7 +32,7 @@ func TestAGatewayStopsWholeMachinesThatGoBackByAMoment(t *testing.T) {
 
 // The gateway has restarted too.
 func TestWholeMachinesThatGoBackByAMomentDenyNoWrite(t *testing.T) {
-	knownbug.Open(t, "recent-meta-backup-loses-writes")
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		c.Must(c.Append("default/old", []byte("old")))
 		c.Sleep(5 * time.Second)
@@ -46,7 +47,7 @@ func TestWholeMachinesThatGoBackByAMomentDenyNoWrite(t *testing.T) {
 
 // No node is left that has known a later state of another.
 func TestMetaNodesThatAllResumeFromMemorySnapshotsDenyNoWrite(t *testing.T) {
-	knownbug.Open(t, "memory-snapshot-of-one-meta-node")
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
 		c.ForbidStorms()
 		var reverts []func()

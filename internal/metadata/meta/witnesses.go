@@ -15,12 +15,14 @@ import (
 )
 
 // The stores are the witnesses of how far each group has come (see package timeline).
-// Each second, a meta node tells a few of them about the groups that it leads. So the
-// latest point has as many copies as the data, at the same cost in a cluster of any size.
+// Some are told of each change before its client is (see polls.go). Each second, a meta node also tells
+// a few others about the groups that it leads, at the same cost in a cluster of any size.
 const (
 	witnessPause     = time.Second
 	witnessesAtATime = 3
 	witnessTimeout   = time.Second
+	// informTries allows for learning a store's point, and for its moving on once meanwhile.
+	informTries = 3
 	// idleCommitPause is how often a group commits an empty entry, so that the stores can tell an old copy even of an idle one.
 	idleCommitPause = time.Minute
 )
@@ -150,6 +152,8 @@ type witness struct {
 	store  *roster.Node
 	seen   *timeline.Points
 	failed bool
+	// urgent is set if clients wait for what it is told.
+	urgent bool
 	// upAt is the elapsed time at which the roster last had it as up, or at which this node first heard of it.
 	upAt time.Duration
 }
@@ -220,48 +224,66 @@ func precedes(seen, latest *timeline.Point) bool {
 	return seen.GetTimeline() == latest.Timeline && seen.Index <= latest.Index
 }
 
-// inform tells a store the latest points. Where its own do not simply precede them, it
-// looks those up in the groups' histories, and tells the store what it has found.
+// inform tells a store the latest points. It moves on only from a point that has been found in its
+// group's log or history, so that nobody overwrites the proof of a loss unseen.
 func (s *Server) inform(ctx context.Context, w *witness, latest []*timeline.Point) error {
 	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	tell := func(updates []*timeline.Update) error {
-		if len(updates) == 0 {
-			return nil
-		}
-		seen, err := s.witnesses.Witness(ctx, w.store.Target(), &timeline.Updates{Updates: updates})
-		if err == nil {
-			w.seen = seen
-		}
-		return err
-	}
 	updates := make([]*timeline.Update, len(latest))
 	for i, p := range latest {
-		updates[i] = &timeline.Update{Latest: p}
+		updates[i] = &timeline.Update{Latest: p, OnlyFromChecked: true}
+		if seen := w.seen.Of(p.Group); precedes(seen, p) && s.host.Holds(seen) {
+			updates[i].Checked = seen
+		}
 	}
-	if err := tell(updates); err != nil {
-		return err
+	var unchecked error
+	for try := 1; len(updates) > 0; try++ {
+		seen, err := s.witnesses.Witness(ctx, w.store.Target(), &timeline.Updates{Updates: updates, Urgent: w.urgent})
+		if err != nil {
+			return err
+		}
+		if w.seen = seen; try == informTries || updates[0].LacksChecked || unchecked != nil {
+			break
+		}
+		updates, unchecked = s.checkPoints(ctx, w, updates)
 	}
-	updates = slices.DeleteFunc(updates, func(u *timeline.Update) bool {
-		u.Checked = w.seen.Of(u.Latest.Group)
-		return u.Checked == nil || precedes(u.Checked, u.Latest)
-	})
+	return unchecked
+}
+
+func (s *Server) isHeard(w *witness) bool { return len(s.withoutExcluded(w.store)) > 0 }
+
+// hasReached reports whether a store's point, which may be nil, is one of this node's log, and no earlier than another.
+func (s *Server) hasReached(seen, p *timeline.Point) bool {
+	return seen.GetTimeline() == p.Timeline && seen.Index >= p.Index && s.host.Holds(seen)
+}
+
+// checkPoints returns the updates that a store has not taken, with what has been found out about its own points.
+func (s *Server) checkPoints(ctx context.Context, w *witness, sent []*timeline.Update) (updates []*timeline.Update, _ error) {
+	for _, u := range sent {
+		if own := w.seen.Of(u.Latest.Group); own != nil && !s.hasReached(own, u.Latest) {
+			updates = append(updates, &timeline.Update{Latest: u.Latest, Checked: own, OnlyFromChecked: true})
+		}
+	}
 	errs := make([]error, len(updates))
 	task.Each(s.rt, len(updates), len(updates), func(i int) {
-		var contained bool
-		if contained, errs[i] = s.host.Contains(ctx, updates[i].Checked); errs[i] != nil {
-			updates[i].Checked = nil
+		u := updates[i]
+		if precedes(u.Checked, u.Latest) && s.host.Holds(u.Checked) {
+			return
 		}
-		updates[i].LacksChecked = !contained
+		var contained bool
+		if contained, errs[i] = s.host.Contains(ctx, u.Checked); errs[i] != nil {
+			u.Checked = nil
+		} else {
+			u.LacksChecked = !contained
+		}
 	})
-	lacking := slices.DeleteFunc(slices.Clone(updates), func(u *timeline.Update) bool { return u.Checked == nil || !u.LacksChecked })
-	if len(lacking) > 0 {
-		if len(s.withoutExcluded(w.store)) > 0 {
+	if lacking := slices.DeleteFunc(slices.Clone(updates), func(u *timeline.Update) bool { return !u.LacksChecked }); len(lacking) > 0 {
+		if s.isHeard(w) {
 			s.host.Dispute()
 		}
 		updates = lacking // The store is not to follow the other groups either.
 	}
-	return errors.Join(append(errs, tell(updates))...)
+	return updates, errors.Join(errs...)
 }
 
 // Timeline returns the id of the timeline that this node's replica of a group is in, or zero.

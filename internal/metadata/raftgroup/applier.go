@@ -168,7 +168,7 @@ func (g *group) reportApplied(state *State, history *timeline.History, jobs []jo
 			g.confirm()
 		}
 		if result, ok := o.result.(PointedResult); ok && history != nil && len(g.proposals.waiting) > 0 {
-			result.SetPoint(history.Point(g.id, o.index, o.term))
+			result.SetPoint(g.point(o.index, o.term))
 		}
 		g.proposals.answer(o, g.notLeader)
 	}

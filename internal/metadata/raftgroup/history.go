@@ -72,7 +72,7 @@ func (h *Host) LatestPoints() (points []*timeline.Point) {
 	for _, g := range h.allGroups() {
 		g.do(func() {
 			if g.established() && g.history != nil {
-				points = append(points, g.history.Point(g.id, g.applied.Index, g.applied.Term))
+				points = append(points, g.point(g.applied.Index, g.applied.Term))
 			}
 		})
 	}
@@ -82,10 +82,48 @@ func (h *Host) LatestPoints() (points []*timeline.Point) {
 // Contains reports whether a group has passed through a point. It asks a quorum first,
 // because a leader that has been replaced lacks later points without being outdated.
 func (h *Host) Contains(ctx context.Context, p *timeline.Point) (bool, error) {
+	g, recovering, forked := h.group(p.Group), false, false
+	if g.do(func() { recovering = g.acceptedRecoveries() > 0 }); recovering {
+		return false, &NotLeaderError{} // It is about to contain every point.
+	}
 	view, err := h.Read(ctx, p.Group)
 	if err != nil {
 		return false, err
 	}
 	defer view.Close()
-	return readHistory(view).Contains(p, view.Index), nil
+	g.do(func() { forked = g.contradicts(p) })
+	return readHistory(view).Contains(p, view.Index) && !forked, nil
+}
+
+// Holds reports whether this node's replica has a point's entry. It asks nobody.
+func (h *Host) Holds(p *timeline.Point) (held bool) {
+	g := h.group(p.Group)
+	g.do(func() { held = g.holds(p) })
+	return held
+}
+
+// point describes an entry that has been applied.
+func (g *group) point(index, term uint64) *timeline.Point {
+	p := g.history.Point(g.id, index, term)
+	p.Stamp = g.log.stampAt(index)
+	return p
+}
+
+// contradicts reports whether the log has another entry in a point's place. Replicas that
+// resume from snapshots of their memory stay in their timeline, and perhaps in their term.
+func (g *group) contradicts(p *timeline.Point) bool {
+	term, logged := g.log.termAt(p.Index)
+	if !logged || p.Recoveries < g.history.GetRecoveries() {
+		return false
+	}
+	stamp := g.log.stampAt(p.Index)
+	return term != p.Term || stamp != 0 && p.Stamp != 0 && stamp != p.Stamp
+}
+
+// stampAt returns the number in an entry's payload, or zero if the log does not have it.
+func (l *replicaLog) stampAt(index uint64) (stamp uint64) {
+	if index > l.baseIndex && index <= l.lastIndex() {
+		_, stamp, _ = decodePayload(l.entries[index-l.baseIndex-1].data)
+	}
+	return stamp
 }

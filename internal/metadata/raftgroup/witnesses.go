@@ -189,6 +189,9 @@ func (g *group) objectionIn(t WitnessReport) (objection Objection) {
 
 // holds reports whether the replica has an entry, which it may not have applied yet.
 func (g *group) holds(p *timeline.Point) bool {
+	if g.contradicts(p) {
+		return false
+	}
 	if g.history.Contains(p, g.applied.Index) {
 		return true
 	}

@@ -32,3 +32,15 @@ func (e *Engine) WriteFile(name string, content []byte) error {
 	}
 	return e.syncDirectory()
 }
+
+// OverwriteFile writes the start of such a file durably, with one fsync if the file exists. A crash may tear it.
+func (e *Engine) OverwriteFile(name string, content []byte) error {
+	file, err := e.dir.Open(name)
+	if err != nil {
+		return e.WriteFile(name, content)
+	}
+	if _, err = file.WriteAt(content, 0); err == nil {
+		err = e.sync(file)
+	}
+	return writeError(errors.Join(err, file.Close()))
+}

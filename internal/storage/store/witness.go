@@ -30,10 +30,14 @@ type witness struct {
 	logger *slog.Logger
 	// saving lets one request at a time write the file.
 	saving *flow.Limit
+	recent recentFiles
 
 	mu      sync.Mutex
 	seen    *timeline.Points
 	unsaved bool
+	// saved is what WitnessFile holds, and changes counts those of seen.
+	saved   *timeline.Points
+	changes uint64
 	// disputed holds the groups whose leaders lack the point that the store has seen.
 	// While there are any, the store's copies belong to other metadata, and it serves nobody.
 	disputed map[uint32]bool
@@ -53,6 +57,9 @@ func openWitness(rt task.Runtime, engine *slab.Engine, logger *slog.Logger) (*wi
 		}
 	}
 	w.unsaved = intact < 2
+	if err := w.openRecent(rt); err != nil {
+		return nil, err
+	}
 	if w.seen.Partial = w.seen.Partial || intact == 0 && engine.Usage().Copies > 0; intact == 0 && w.seen.Partial {
 		logger.Warn("the record of how far the metadata had come is lost, so this store vouches for none until it has heard from every group", "file", WitnessFile)
 	}
@@ -84,17 +91,21 @@ func (w *witness) record(ctx context.Context, request *timeline.Updates) (*timel
 	for _, update := range request.Updates {
 		w.update(update.CloneVT())
 	}
-	seen := w.seen.CloneVT()
+	seen, changes, quick := w.seen.CloneVT(), w.changes, request.Urgent && w.onlyMovedForward()
 	w.mu.Unlock()
-	err := w.save(ctx)
+	var err error
+	if quick {
+		err = w.saveRecent(ctx, changes)
+	} else {
+		err = w.save(ctx)
+	}
 	if seen.Unsaved = errors.Is(err, slab.ErrFull); seen.Unsaved {
 		return seen, nil // Without the answer no leader could bring it into a new timeline, and it would never delete again.
 	}
 	return seen, err
 }
 
-// update moves forward within a timeline on any leader's word. To change timelines, the
-// leader must have checked the very point that the store has.
+// update moves a group's point forward. To change timelines, the leader must have checked the very point that the store has.
 func (w *witness) update(u *timeline.Update) {
 	group, wasDisputed := u.Latest.Group, len(w.disputed) > 0
 	seen := w.seen.Of(group)
@@ -103,9 +114,10 @@ func (w *witness) update(u *timeline.Update) {
 	switch {
 	case checked && u.LacksChecked:
 		w.disputed[group] = true
-	case seen == nil, later && checked && !sameTimeline, later && sameTimeline && !w.disputed[group]:
+	case seen == nil, later && checked && !sameTimeline, later && sameTimeline && !w.disputed[group] && (checked || !u.OnlyFromChecked):
 		w.seen.Set(u.Latest)
 		w.unsaved = true
+		w.changes++
 		delete(w.disputed, group)
 	}
 	if disputed := len(w.disputed) > 0; disputed != wasDisputed {
@@ -124,19 +136,22 @@ func (w *witness) save(ctx context.Context) error {
 	}
 	defer turn.Release()
 	w.mu.Lock()
-	encoded, wanted := rpc.Marshal(w.seen), w.unsaved && len(w.disputed) == 0
+	seen, wanted := w.seen.CloneVT(), w.unsaved && len(w.disputed) == 0
 	w.unsaved = w.unsaved && !wanted
 	w.mu.Unlock()
 	if !wanted {
 		return nil
 	}
+	encoded := rpc.Marshal(seen)
 	if err = w.engine.WriteFile(WitnessFile, disk.WithChecksum(encoded)); err == nil {
 		err = w.engine.WriteFile(witnessCopy, disk.WithChecksum(encoded))
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if err != nil {
-		w.mu.Lock()
 		w.unsaved = true
-		w.mu.Unlock()
+	} else {
+		w.saved = seen
 	}
 	return err
 }

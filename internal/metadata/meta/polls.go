@@ -1,0 +1,180 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+const (
+	// spareStores are asked besides those that are needed, so that a slow or lost one delays nothing.
+	spareStores = 2
+	// longestPoll keeps a request from waiting for one silent store after another.
+	longestPoll = 2 * witnessTimeout
+)
+
+// verdict is what a store makes of one group.
+type verdict int
+
+const (
+	silent   verdict = iota
+	abstains         // It has answered, but knows too little or could not save it.
+	agrees
+	doubts // It has seen what this node's replica lacks.
+)
+
+// polls hold requests until a majority of the stores has agreed. Each store has one call at a time, which serves all who
+// came since its last. If too few stores answer, a request goes on with those that do, unless one of them doubts.
+type polls struct {
+	server *Server
+	// ask returns a verdict for each point.
+	ask func(context.Context, *witness, []*timeline.Point) []verdict
+	// most stores are enough, even if they are no majority.
+	most int
+
+	mu sync.Mutex
+	// stores and enough follow from roster.
+	roster  *roster.Roster
+	stores  []*polledStore
+	enough  int
+	tickets uint64
+	waiting []*heldRequest
+}
+
+type heldRequest struct {
+	ticket  uint64
+	point   *timeline.Point
+	began   time.Duration
+	agreed  int
+	doubted bool
+	done    func(doubted bool)
+}
+
+type polledStore struct {
+	// witness belongs to the call under way.
+	witness      witness
+	node         *roster.Node
+	busy, silent bool
+	// settled is the last ticket that a finished call was made for.
+	settled uint64
+}
+
+// add neither blocks nor calls the host, and neither may done.
+func (p *polls) add(point *timeline.Point, done func(doubted bool)) {
+	p.change(func() {
+		p.tickets++
+		p.waiting = append(p.waiting, &heldRequest{ticket: p.tickets, point: point, began: p.server.rt.Elapsed(), done: done})
+	})
+}
+
+// change runs under the mutex. Then it ends the polls that are decided, and starts the calls that the others need.
+func (p *polls) change(change func()) {
+	p.mu.Lock()
+	change()
+	p.followRoster()
+	chosen, leastSettled := p.choose()
+	var ended []*heldRequest
+	p.waiting = slices.DeleteFunc(p.waiting, func(w *heldRequest) bool {
+		if w.agreed >= p.enough {
+			w.doubted = false // Whether that store stops the groups is decided elsewhere.
+		} else if w.ticket > leastSettled && p.server.rt.Elapsed()-w.began < longestPoll {
+			return false
+		}
+		ended = append(ended, w)
+		return true
+	})
+	for _, store := range chosen {
+		switch {
+		case store.busy:
+		case store.silent: // No poll waits for it, so it might never be tried again.
+			p.call(store, slices.Concat(ended, p.waiting))
+		default:
+			p.call(store, p.waiting)
+		}
+	}
+	p.mu.Unlock()
+	for _, w := range ended {
+		w.done(w.doubted || p.server.lifetime.Err() != nil)
+	}
+}
+
+// choose returns the stores to ask, and the last ticket that all have settled which are worth waiting for.
+// A silent one is still asked, but another is asked too.
+func (p *polls) choose() (chosen []*polledStore, leastSettled uint64) {
+	leastSettled, left := p.tickets, p.enough+spareStores
+	for i, store := range p.stores {
+		if store.silent {
+			continue
+		}
+		leastSettled = min(leastSettled, store.settled)
+		if left--; left == 0 {
+			return p.stores[:i+1], leastSettled
+		}
+	}
+	return p.stores, leastSettled
+}
+
+// call asks a store about those of some polls that it has not settled.
+func (p *polls) call(store *polledStore, polls []*heldRequest) {
+	points, last := &timeline.Points{}, p.tickets
+	for _, w := range polls {
+		if w.ticket > store.settled && w.point.Index >= points.Of(w.point.Group).GetIndex() {
+			points.Set(w.point)
+		}
+	}
+	if len(points.Points) == 0 {
+		return
+	}
+	store.busy, store.witness.store = true, store.node
+	p.server.rt.Go(func() {
+		verdicts := p.ask(p.server.lifetime, &store.witness, points.Points)
+		p.change(func() {
+			for _, w := range p.waiting {
+				if w.ticket > store.settled && w.ticket <= last {
+					v := verdicts[slices.Index(points.Points, points.Of(w.point.Group))]
+					if w.doubted = w.doubted || v == doubts; v == agrees {
+						w.agreed++
+					}
+				}
+			}
+			store.busy, store.silent, store.settled = false, !slices.ContainsFunc(verdicts, func(v verdict) bool { return v != silent }), last
+		})
+	})
+}
+
+// followRoster lines up the stores that serve and count at a restart. Neighbours
+// in that line are in different racks, and each meta node begins at another place.
+func (p *polls) followRoster() {
+	known := p.server.client.Roster()
+	if known == p.roster {
+		return
+	}
+	before := map[string]*polledStore{}
+	for _, store := range p.stores {
+		before[store.node.Name] = store
+	}
+	all, inRack, rank := witnessesIn(known), map[string]int{}, map[*polledStore]int{}
+	p.roster, p.enough, p.stores = known, min(len(all)/2+1, p.most), nil
+	for _, node := range all {
+		if !node.Serving() || slices.Contains(known.ExcusedWitnesses, node.Name) {
+			continue
+		}
+		store := cmp.Or(before[node.Name], &polledStore{witness: witness{urgent: true}})
+		store.silent = store.silent && store.node.Incarnation == node.Incarnation
+		store.node, rank[store] = node, inRack[node.Rack]
+		p.stores = append(p.stores, store)
+		inRack[node.Rack]++
+	}
+	slices.SortStableFunc(p.stores, func(a, b *polledStore) int {
+		return cmp.Or(cmp.Compare(rank[a], rank[b]), cmp.Compare(a.node.Rack, b.node.Rack))
+	})
+	if count := uint64(len(p.stores)); count > 0 {
+		first := p.server.id % count * (mostTold + spareStores) % count
+		p.stores = slices.Concat(p.stores[first:], p.stores[:first])
+	}
+}

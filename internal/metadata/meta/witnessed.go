@@ -1,0 +1,115 @@
+package meta
+
+import (
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+)
+
+// Whole machines can go back, with their identities and even their memory, and nothing on them can tell. So a majority
+// of the stores has each change on disk before its client hears of it. Restarted replicas ask
+// a majority too. So does each read, as replicas that resume from memory have not restarted.
+
+const (
+	// mostTold and mostAsked keep the cost the same in a cluster of any size.
+	mostTold  = 5
+	mostAsked = 3
+)
+
+// proposeWitnessed starts to commit some entries, and holds back the answer to each change until the stores know of it.
+func (s *Server) proposeWitnessed(entries []raftgroup.Proposal) {
+	for i, entry := range entries {
+		entries[i].Done = func(result any, err error) {
+			response, _ := result.(*Response)
+			if err != nil || response.GetCommitted().GetTimeline() == 0 {
+				entry.Done(result, err)
+				return
+			}
+			s.changePolls.add(response.Committed, func(doubted bool) {
+				if doubted {
+					entry.Done(nil, raftgroup.ErrUnknown)
+				} else {
+					entry.Done(result, nil)
+				}
+			})
+		}
+	}
+	s.host.ProposeAll(entries)
+}
+
+func (s *Server) tellChanges(ctx context.Context, w *witness, points []*timeline.Point) (verdicts []verdict) {
+	err := s.inform(ctx, w, points)
+	for _, p := range points {
+		switch seen := w.seen.Of(p.Group); {
+		case s.hasReached(seen, p) && !w.seen.Unsaved:
+			verdicts = append(verdicts, agrees)
+		case seen != nil && !s.host.Holds(seen) && s.isHeard(w):
+			verdicts = append(verdicts, doubts)
+		case err != nil:
+			verdicts = append(verdicts, silent)
+		default:
+			verdicts = append(verdicts, abstains)
+		}
+	}
+	return verdicts
+}
+
+// isForClients reports whether a query tells what is in a file or a bucket. The others are about slabs.
+func isForClients(q *catalog.Query) bool {
+	return q.GetFileQuery() != nil || q.GetList() != nil || q.GetParts() != nil
+}
+
+// readWitnessed is the host's Read, which asks the stores while it asks the followers.
+func (s *Server) readWitnessed(ctx context.Context, group uint32) (*raftgroup.View, error) {
+	polled, doubted := make(chan struct{}), false
+	poll := func() {
+		s.readPolls.add(&timeline.Point{Group: group}, func(d bool) {
+			doubted = d
+			close(polled)
+		})
+	}
+	_, leading := s.host.Leading(group)
+	if leading {
+		poll()
+	}
+	view, err := s.host.Read(ctx, group)
+	if err != nil {
+		return nil, err
+	}
+	if !leading {
+		poll()
+	}
+	if !s.rt.Wait(ctx, polled, task.Forever) || doubted {
+		view.Close()
+		return nil, &raftgroup.NotLeaderError{}
+	}
+	return view, nil
+}
+
+func (s *Server) compareForReads(ctx context.Context, w *witness, groups []*timeline.Point) []verdict {
+	asking, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	seen, err := s.witnesses.Seen(asking, w.store.Target())
+	if err != nil {
+		return slices.Repeat([]verdict{silent}, len(groups))
+	}
+	verdicts := make([]verdict, len(groups))
+	for i, p := range groups {
+		switch own := seen.Of(p.Group); {
+		case own != nil && s.host.Holds(own):
+			verdicts[i] = agrees
+		case own != nil && s.isHeard(w):
+			verdicts[i] = doubts
+		default:
+			verdicts[i] = abstains
+		}
+	}
+	if slices.Contains(verdicts, doubts) {
+		_ = s.inform(ctx, w, s.host.LatestPoints()) // It stops the groups, unless this node has merely been replaced.
+	}
+	return verdicts
+}

@@ -1,0 +1,146 @@
+package meta_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/rig"
+)
+
+func storeNames(count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprint("store-", i+1))
+	}
+	return names
+}
+
+func cutMetasFromStores(c *rig.Cluster) {
+	for _, meta := range allMetas {
+		for _, store := range allStores {
+			c.Cut(meta, store)
+		}
+	}
+}
+
+func wantNotDenied(c *rig.Cluster, name string) {
+	_, err := c.Files.Stat(context.Background(), name)
+	c.Check(!errors.Is(err, files.ErrNotFound), "a file that was acknowledged is not found")
+}
+
+// The power fails everywhere as soon as the answer is out, and only a bare majority of the stores returns.
+func TestAnyMajorityOfTheStoresKnowsOfAnAcknowledgedChange(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{3, 4, 7} {
+		for first := range count {
+			rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: count}, func(c *rig.Cluster) {
+				stores := storeNames(count)
+				c.Must(c.Write(catalog.Verb_VERB_PUT, "default/old", 0, nil))
+				c.Sleep(3 * time.Second)
+				backup := backUpMachines(c, allMetas)
+				c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
+				for _, store := range stores {
+					c.CutPower(store)
+				}
+				right := restartMachines(c, allMetas, backup)
+				for _, store := range slices.Concat(stores, stores)[first:][:count/2+1] {
+					c.Start(store)
+				}
+				c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
+				restartMachines(c, allMetas, right)
+				c.Until("the file", time.Minute, func() bool {
+					_, err := c.Files.Stat(context.Background(), "default/saved")
+					return err == nil
+				})
+			})
+		}
+	}
+}
+
+func TestStoresThatHangHoldUpAtMostOneChange(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		timeOfOne := func() time.Duration {
+			began := c.Runtime.Elapsed()
+			c.Must(c.Write(catalog.Verb_VERB_PUT, "default/empty", 0, nil))
+			c.Stat("default/empty")
+			return c.Runtime.Elapsed() - began
+		}
+		timeOfOne()
+		for hung, store := range allStores {
+			c.Processes[store].Pause()
+			first, second := timeOfOne(), timeOfOne()
+			c.Check(second < 100*time.Millisecond && (first < 100*time.Millisecond || hung > 0 && first < 3*time.Second),
+				"with %d stores hung, changes took %v and %v", hung+1, first, second)
+		}
+	})
+}
+
+func snapshotAllMetas(c *rig.Cluster) (revert func()) {
+	var reverts []func()
+	for _, name := range allMetas {
+		reverts = append(reverts, c.SnapshotMachine(name))
+	}
+	return func() {
+		for _, revert := range reverts {
+			revert()
+		}
+	}
+}
+
+// The first changes after the revert take the lost one's place in the log, and then pass it.
+func TestMetaNodesThatResumeFromMemoryDoNotWriteOverALostChange(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		c.ForbidStorms()
+		c.GatewayForgets = true
+		revert := snapshotAllMetas(c)
+		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
+		cutMetasFromStores(c)
+		revert()
+		for range 50 {
+			_, _ = c.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_Renew{Renew: &catalog.Renew{}}})
+		}
+		c.Heal()
+		c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
+		c.Check(c.Write(catalog.Verb_VERB_PUT, "default/later", 0, nil) != nil, "old metadata took a write")
+		wantNotDenied(c, "default/saved")
+	})
+}
+
+func TestMetaNodesThatResumeFromMemoryAcknowledgeNothing(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		revert := snapshotAllMetas(c)
+		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
+		revert()
+		c.Check(c.Write(catalog.Verb_VERB_PUT, "default/later", 0, nil) != nil, "old metadata took a write")
+	})
+}
+
+// The gateway has restarted too.
+func TestWholeMachinesThatGoBackDenyNoWriteThatNoStoreCouldBeToldOf(t *testing.T) {
+	knownbug.Open(t, "recent-meta-backup-loses-writes")
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		unnoticed(c, quietBackup(c), func() { c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil)) })
+		c.Sleep(time.Minute)
+		wantNotDenied(c, "default/saved")
+	})
+}
+
+func TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite(t *testing.T) {
+	knownbug.Open(t, "memory-snapshot-of-one-meta-node")
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		revert := snapshotAllMetas(c)
+		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
+		cutMetasFromStores(c)
+		revert()
+		wantNotDenied(c, "default/saved")
+	})
+}
