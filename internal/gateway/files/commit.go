@@ -114,7 +114,9 @@ func (c *committer) commit(ctx context.Context, w *write) (*catalog.Info, error)
 	for {
 		result, err := c.attempt(ctx, w)
 		if err == nil && result.Transaction != nil {
+			began := c.rt.Elapsed()
 			result, err = c.transact(ctx, w, result.Transaction)
+			w.route.backoff.First = c.rt.Elapsed() - began // After a shorter pause, two that blocked each other would do so again.
 		}
 		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS {
 			var replayed []*catalog.Result
