@@ -574,3 +574,99 @@ and before cd4da87, which changes how the lead is handed over.
 
 1,000 seeds each of `TestSeeds`, `TestReshaping` and `TestWrongMetadata` ran once on cd4da87, from seed 8451000, and as many once on a4d4cb2,
 which changes the sweep, from seed 8461000. All 6,000 passed, in 345 simulated hours.
+
+## The CI, the check and the reproductions on 389eabe
+
+The code's author made these runs, so they are no check by someone else.
+
+| run | result |
+|---|---|
+| `.ci/run`, twice | passed both times |
+| the check of the promises, seed 97785 | ten parts held. That with three replicas gave **no verdict**: in its last seconds the checker's 10 GB for the nodes' disks were full |
+| that part again, with the same seed and 24 GB | held: 128 faults, and 2,906,979 appends saved |
+| on e59de24, the review's own reproductions of the 85 worst bugs and of seven others | 90 of 92 were gone. `restart-waits-for-dead-stores` and `lagging-replica-stops-other-shards` were still there |
+
+### Did the fixes fill those disks?
+
+No sign of that was found. That part ran on 0742b95 and on 1beb101 side by side, with seed 97785, and the files on the nodes' disks were measured every ten seconds.
+1beb101 is 389eabe with the protocol's number raised. The seed does not fix the timing, so a second pair of runs had only power cuts of everything, the same 15 in each. All four held.
+
+| | all faults, 0742b95 | all faults, 1beb101 | power cuts, 0742b95 | power cuts, 1beb101 |
+|---|--:|--:|--:|--:|
+| faults | 77 | 117 | 15 | 15 |
+| appends saved | 2,281,528 | 1,884,791 | 224,890 | 236,387 |
+| MiB that all clients wrote | 925 | 708 | 334 | 292 |
+| MiB on all disks, at the most | 3,335 | 3,953 | 2,084 | 2,043 |
+| that, for each byte written | 3.6 | 5.6 | 6.2 | 7.0 |
+| bytes on the stores for each byte written, a minute after the load | 0.85 | 0.94 | | |
+| the same for each byte that files still held | 1.88 | 1.83 | | |
+| bytes on the stores once every file was deleted | 3,255 | 6,870 | | |
+
+- **Nothing leaks.** Once the faults end, both come down to the same size for what the files hold, and to nothing when those are deleted.
+- **Both keep their garbage for as long as leaders keep changing.** In the second pair neither freed much until 50 s after the last cut. In the first pair they grew alike for 160 s.
+  Then 0742b95 did not turn healthy for 45 s, so the checker made no faults, and it used that calm to free a gigabyte. 1beb101 healed sooner, got half as many faults again, and had no such calm.
+- **The meta nodes' logs did grow,** from about 360 to about 510 bytes for each small append, over three replicas. They are truncated, and never passed 300 MiB.
+
+The 10 GB were not reached again. This machine was busy, and the general workload, which makes much of the garbage, ran at a fraction of its rate. The same 10 GB had run full twice on 0742b95.
+
+## The check of the promises on 1beb101
+
+Someone who had not written the code ran the same check against the same list, once, with the new seed 4798 and 24 GB for the disks, at a load average of 50 to 210. All eleven parts ran, and **no promise was broken.**
+
+| part | faults | appends saved | verdict |
+|---|--:|--:|---|
+| three replicas | 50 | 2,306,828 | held |
+| long faults | 38 | 695,630 | held |
+| five replicas, nine stores in three racks | 49 | 1,540,714 | held |
+| old and empty disks in turn | 6 | 242,951 | held |
+| two meta disks 10 s old | 1 | 51,542 | held: the cluster stopped, and with the right folders back had lost nothing |
+| all meta disks 10 s old | 1 | 48,218 | held, in the same way |
+| all meta disks 1 s old | 1 | 29,532 | held, in the same way |
+| two meta disks 0.1 s old, beside one that lagged | 1 | 30,761 | held, in the same way |
+| all meta disks 10 s old, and no store had been told of those seconds | 1 | 48,048 | held, in the same way |
+| all meta disks and three stores 10 s old, and the other stores late | 1 | 49,094 | held, in the same way |
+| three stores of five empty | 1 | 68,767 | no wrong answer. One file could not be read, and the status and fsck said so |
+
+The heavy load gave a verdict on 37 of the list's promises: 1 to 3, 18, 20, 25, 31, 42, 44, 45, 47, 48, 50, 53, 55 to 57, 61 to 63, 68, 70, 71, 74, 77, 81, 82, 85, 87, 89, 90, 103, 105, 107, 116, 118 and 119.
+The general workload exercised all 32 of its own checks in each of the first four parts; those cover repacks, expiry, links, listings and orphans. The gaps are those of the run on 8d8e331, so this run says nothing of the known issues.
+
+Twelve slow reads of a retired layout broke off during faults, which the check allows and does not judge. It does judge them where only meta nodes fail, and that had never been run by itself.
+On e52a2e7, with seed 30551, it held: 70 faults, 325,889 appends saved, and no read broke.
+
+### Files without any copy
+
+With three stores of five empty, some slabs have no copy left, and the check passes over each file that it cannot read whole. So its "no wrong answer" did not cover those files, 383 of them in earlier runs.
+A copy of the checker was made to hold every answer about them against their acknowledged appends. On 1beb101, with seed 97785, there were 256 such files among 384, and 71,189 appends saved.
+
+| request, at both doors unless it says otherwise | right | 503 | wrong, short, or 404 |
+|---|--:|--:|--:|
+| `HEAD`, in the HTTP API | 256 | 0 | 0 |
+| the whole file | 20 | 492 | 0 |
+| the range of one acknowledged append | 1,529 | 7 | 0 |
+| reads and follows during the load | 4,580 | | 0 |
+
+Each 503 took 20 to 30 s. Ten files came whole at both doors after the check's own reads had failed. Another 105 reads during the load covered an append in doubt, and could not be compared.
+
+### `faultload` on one machine
+
+On dafc978, with seed 112232, the same 24 nodes and the same 18 faults as on 0742b95, at a load average of 135 to 430. **It passed:** in 270,633 operations, the 37 promises other than `full cluster` were exercised, and held.
+No power was cut, no clock set and no disk filled.
+
+## More drills
+
+| drill | on 0742b95 | bug |
+|---|---|---|
+| copies that cannot be opened | **failed**: the store did not start | `one-bad-file-stops-store`, and behind it `unopenable-copy-never-replaced` |
+| stores without their disks | **failed** twice: an old file was lost | `unmounted-store-disks-lose-old-data` |
+| meta disks that go back by a moment, and machines by seconds | **failed**: 48 of 48 files were gone, and the status said healthy | `recent-meta-backup-loses-writes` |
+| machines that go back by a moment as the gateways restart | passed, since a store had heard in time. It **failed** on 1beb101, with 48 of 48 files gone | the same |
+| a recovery from old folders | **failed**: the revoked key was let in | `recover-revives-revoked-access` |
+| a recovery on current folders | passed | none: nothing had checked that promise under load |
+| rotations under load | **failed**: one key's append was taken for another's | `cluster-keys-share-idempotency-keys` |
+| shards that stay down | **failed**: 41 of 99 files of running shards could not be read. On 1beb101, 57 of 105 | `stopped-shard-blocks-other-shards-files` |
+| names, headers and conditions | **failed**: a bare plus was taken for a space | `plus-in-a-query-means-space` |
+
+The first draft of the drill without disks had six stores, and passed once on 0742b95, since a repack's copies often land on the one real disk; a second run was broken off. It now has eight.
+A drill of a rotation beside a gateway that is cut off was dropped. It passed on both commits, because it gave the command less time than that takes, and `test/lifecycle` has the case.
+
+The seven drills that carry no mark passed every time: once on 1beb101, four times on 060d79d, three times on dafc978 with all seven on two cores of the busy machine, and once on e52a2e7. Each takes 10 to 40 s, beside the long trials.
