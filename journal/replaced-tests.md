@@ -549,3 +549,7 @@ It is unchanged, but its floods would starve the tests beside it, so it needs `Q
   The test measures that round trip, takes it off both times, and keeps its limits.
 - `TestAGatewayStopsWholeMachinesThatGoBackByAMoment` cuts the meta nodes off from the stores during the write, or a store would object before the gateway. Its checks are unchanged.
 - `TestWrongMetadata` no longer waits before whole machines go back. In half of its runs the stores and gateways lose power too, and in some only the marks can tell.
+## `TestTruncatingLongChunksMakesRoomOnTinyDisks`
+
+It shrank the disks under running stores and wrote its files before their next heartbeat, so no gateway could know of tiny disks. A real store tells its size
+before it takes a byte. The test now waits five seconds after the shrinking, and is otherwise unchanged. With the wait it still fails on the code before the fix.

@@ -42,3 +42,20 @@ in the code ("read"). This is what became of each. One that was real has its own
 - read 33: real. A batch asked the root group once for each name in an unknown bucket. [Fixed](bugs/unknown-buckets-use-up-a-batch.md); `TestUnknownBucketsDoNotUseUpABatchsTime`.
 - seen 3: real. Slabs that a killed gateway had left open were repaired only once its leases had lapsed. [Fixed](bugs/repair-waits-for-a-dead-writers-lease.md) for gateways, not for repackers; `TestADeadWritersSlabIsRepairedBeforeItsLeaseLapses`.
 - read 1: real, and fixed. A log that forked within one timeline passed the stores once it had overtaken their index; points are now compared by term and stamp ([memory-snapshot-of-one-meta-node](bugs/memory-snapshot-of-one-meta-node.md)). `TestMetaNodesThatResumeFromMemoryDoNotWriteOverALostChange`.
+- read 3: slabs that would die with a rack are not counted. Already fixed; `TestTheStatusNamesStripesThatWouldBeLostWithARack`.
+- read 4: a store that can be read but not sealed is no source. Real for a seal that hangs, [fixed](bugs/hung-seal-hides-a-source.md); `TestADiskWhoseWritesHangIsStillASource`.
+- read 5: a second failure waits for the batch. Real for a store that comes back empty, [fixed](bugs/second-failure-waits-for-a-batch.md); `TestASlabThatLosesASecondCopyGoesBeforeTheRestOfABatch`.
+- read 6: a store whose folder vanishes is called full. Already fixed: its probe fails, which makes it `unusable` whatever its space; `TestTheCopiesOnADeadDiskAreReplaced`.
+- read 7: the scrub skips silently. Real, [fixed](bugs/scrub-skips-silent-copies.md); `TestTheScrubComesBackForAStoreThatDidNotAnswer`. Each copy already had a time limit of its own.
+- read 19: ENOSPC from an fsync takes a disk out of service. True and intended: the kernel may have dropped the pages, whatever the error. Nothing is deleted, and a restart brings the disk back. The probe makes no fsync on a full disk.
+- read 20: a store out of inodes or over a quota is not full. Real, [fixed](bugs/store-without-inodes-is-not-full.md); `TestAStoreWithoutInodesOrOverItsQuotaIsFull`.
+- read 22: one starved shard keeps a repacker from the others. Real, [fixed](bugs/starved-shard-keeps-the-turn.md); `TestAShardWithoutRoomLetsTheOthersOfAFullClusterRepack`.
+- read 23: with too few stores for stripes, a full cluster moves no cold file. Already fixed for slabs that are over half dead, by reading `Repacker.survey`. Copies of any other would take more room than they free, which guarantees.md says.
+- read 27: no alert for slabs that the metadata has forgotten. Already fixed: `QuarrySlabsLost`, in `monitoring/alerts_test.yml`.
+- read 28: any repair hides a stuck slab, and no alert names a full store. Real, [fixed](bugs/alerts-miss-stuck-slabs-and-full-stores.md); `monitoring/alerts_test.yml`.
+- seen 12: an unfinished upload keeps stores draining. Real, [fixed](bugs/unfinished-upload-holds-up-a-drain.md); `TestAnUnfinishedUploadHoldsUpNoDrain`.
+- seen 16: a failed disk gives 507. Already fixed: that now takes a store that is full; `TestDisksThatAllStallComeBackByThemselves`.
+- seen 18: a read of a lost slab waits long. True and intended: it tries for 20 s, as a store may be restarting or a copy moving, and then fails. A slab whose record is gone fails at once. `TestAReadOfALostSlabCausesNoStormOfRequests` ends by that limit.
+- seen 25: on disks of a few MiB a repack retries in vain. Batches already kept to the slab limit, and [chunks now do too](bugs/chunk-exceeds-a-tiny-disks-emergency-space.md); `TestTruncatingLongChunksMakesRoomOnTinyDisks`.
+- known 17: other ways in which a full cluster stays full. All three were already fixed; `TestAFullClusterOfSmallDisksEmptiesALongSlab`, `TestAFullClusterMakesRoomWithoutOneStoresEmergencySpace`, `TestARacksOutageDuringADrainDoesNotFillTheCluster`.
+- known 22: a read fails if three fragments are damaged in different frames. Already fixed; `TestScatteredDamageDoesNotAddUpInACompressedFile` with six stores.

@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: Slabs lack a good copy, and none is being mended. Add stores, or free space on them.
 
+      - alert: QuarrySlabsStayEndangered
+        expr: max by (shard) (quarry_repair_endangered_slabs) >= max by (shard) (quarry_repair_endangered_slabs offset 30m) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Slabs of shard {{ $labels.shard }} lack a good copy, and their number does not fall. Run quarry status.
+
       - alert: QuarrySlabsBoundToARack
         expr: sum(quarry_repair_rack_bound_slabs) > 0
         for: 1h
@@ -77,6 +84,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The disk of {{ $labels.instance }} is out of service. Replace it.
+
+      - alert: QuarryStoreFull
+        expr: quarry_store_full == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} takes no new bytes. Delete files, or add stores. If its disk has free space, check its inodes and quota.'
 
       - alert: QuarryDiskNearlyFull
         expr: quarry_disk_free_bytes / quarry_disk_size_bytes < 0.1

@@ -121,6 +121,33 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'quarry_repair_endangered_slabs{shard="1"}', values: 1x70}
+      - {series: 'quarry_repair_endangered_slabs{shard="2"}', values: 100-1x70}
+      - {series: 'quarry_repair_endangered_slabs{shard="3"}', values: 0x70}
+      - {series: 'quarry_repair_mended_slabs_total', values: 0+1x70}
+    alert_rule_test:
+      - {alertname: QuarrySlabsStayEndangered, eval_time: 55m}
+      - alertname: QuarrySlabsStayEndangered
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, shard: '1'}
+            exp_annotations:
+              summary: Slabs of shard 1 lack a good copy, and their number does not fall. Run quarry status.
+
+  - interval: 1m
+    input_series:
+      - {series: 'quarry_store_full{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: QuarryStoreFull, eval_time: 19m}
+      - alertname: QuarryStoreFull
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: a takes no new bytes. Delete files, or add stores. If its disk has free space, check its inodes and quota.
+
+  - interval: 1m
+    input_series:
       - {series: 'quarry_repair_rack_bound_slabs{shard="1"}', values: 0x9 1x70}
     alert_rule_test:
       - {alertname: QuarrySlabsBoundToARack, eval_time: 60m}

@@ -1,14 +1,16 @@
-# A chunk can be larger than the emergency space of a tiny disk
+# A chunk could be larger than the emergency space of a tiny disk
 
 **How it showed.** An independent review filled disks of 37 MiB with files of 8 MiB, and truncated each to 6 MiB. No room
-came back.
+came back. On disks of 4 MiB, a repack had been seen to retry for 20 minutes.
 
-**Cause.** Slabs are kept short on small disks, but a chunk of up to 8 MiB is never split. On a disk under about 80 MiB, what
-lives of it may not fit into the emergency space, so its slab cannot be emptied. Deleting the file does free the slab.
+**Cause.** Slabs are kept short on small disks, but a chunk of up to 8 MiB was never split. On a disk under about 80 MiB, what
+lived of it did not fit into the emergency space, so its slab could not be emptied.
 
-**Fix.** None yet. Gateways and repackers would both have to cut their chunks by the smallest disk, and the repacker's plans
-would have to accept such chunks as final.
+**Fix.** Gateways and repackers cut their chunks to the third longest slab limit among the stores (`placement.ChunkLimit`), and the repacker's
+plans take such chunks for large. Small stores beside three large ones change nothing.
 
-**Tests.** `TestTruncatingLongChunksMakesRoomOnTinyDisks` in `maintenance/reclaim`, which is expected to fail.
+**Tests.** `TestTruncatingLongChunksMakesRoomOnTinyDisks` in `maintenance/reclaim`. It now [waits for the stores to tell their sizes](../replaced-tests.md).
 
-**Cost.** None.
+**Cost.** On disks under 128 MiB, files have more extents.
+
+**What remains.** A chunk keeps the length that it was written with, also if the disks are later swapped for tiny ones.

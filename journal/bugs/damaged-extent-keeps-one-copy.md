@@ -1,15 +1,16 @@
-# The sound frames of an extent with a lost frame get no new copies
-
-Open.
+# The sound frames of an extent with a lost frame got no new copies
 
 **How it showed.** Two disks of a slab were lost, and the third had one bad frame in an extent of 1 MiB. The extent's other
 frames could be read, but stayed on that disk, and were lost with it.
 
-**Cause.** Repair copies a whole slab, and a swap replaces whole extents.
+**Cause.** Repair copies a whole slab, and a swap replaced whole extents.
 
-**Fix.** None yet. [All other extents move](one-lost-frame-blocks-slab-repair.md). Moving the rest of this one needs a swap that
-cuts an extent, and a read that says which frames or compressed blocks it has missed. That has not been tried.
+**Fix.** A failed read says which frames or compressed blocks it has missed (`ReadError.Filled`). A swap may begin and end inside an
+extent, as an overwrite does; its digest still covers the whole extent. At each look the repacker moves the longest sound run
+of a damaged extent, until only the lost frames are left. It cuts nothing when a read has failed for another reason than damage.
 
-**Tests.** `TestTheSoundFramesOfADamagedExtentGetTheirCopiesBack` in `maintenance/repair`, expected to fail.
+**Tests.** `TestTheSoundFramesOfADamagedExtentGetTheirCopiesBack`, and for stripes and compressed files `TestOnlyTheLostFramesOfAnExtentStayInTheirSlab`, in `maintenance/repair`.
 
-**What remains.** All of it. The status, fsck and an alert report the slab, and a drain of its stores waits.
+**Cost.** Up to two more extents for each lost frame. The moved bytes are checked by their frames' checksums, as in any read of a range.
+
+**What remains.** The lost frames keep their slab, in case a disk with them turns up. So it is reported, and holds up a drain, until those bytes are overwritten or deleted.

@@ -20,7 +20,11 @@ When the listed copies on serving stores do not suffice, repair asks every store
 `suspects` in a shard's answer. Stores may call `store.Stat`, which tells them the lengths of copies. A scan spends up to
 two seconds more on each page that has unreadable slabs. While a replaced copy lies beside its successor, each round of the sweep reads that successor, without pacing.
 
-**What remains.** The sweep does not read the listed copies, so it does not know of rot that nobody has reported yet.
+**Rot that nobody has reported.** The sweep went by the lengths of the listed copies, so it deleted the last sound one if all of those had rotted unnoticed.
+It now has them verified until enough have proved sound, which as a rule takes one (`TestAReplacedCopyOutlivesListedOnesThatHaveRottedUnnoticed`). Stores may call `store.Verify` for that.
+
+**What remains.** A round verifies for 15 s, which is some gigabytes. Behind that it goes by the lengths, or a store that was long away would keep its replaced copies for hours.
+A loss then needs the same frame to rot in all listed copies between two scrubs, which loses a slab without a replaced copy too.
 
 **Review.** An independent review put real disks back in stages, and after drains and repacks. What it found lay with [repacks and moves](unmounted-store-disks-lose-old-data.md), and nothing with the sweep.
 

@@ -57,11 +57,12 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 	if request.Length > maxBodyBytes {
 		return errLongBody
 	}
-	chunkLength, slabWriters := int64(chunks.MaxLength), make([]streamWriter, streamWriters)
+	chunkLength, slabWriters := r.chunks.LongestChunk(), make([]streamWriter, streamWriters)
 	if request.Length >= 0 && request.Length <= 2*chunkLength {
 		chunkLength, slabWriters = min(chunkLength, request.Length), slabWriters[:1]
 	}
-	in, err := r.newChunker(ctx, from, chunkLength)
+	source := &tendedReader{Reader: from}
+	in, err := r.newChunker(ctx, source, chunkLength)
 	if err != nil {
 		return err
 	}
@@ -72,10 +73,22 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 		defer slabWriters[i].Close()
 	}
 	turn, hash := 0, xxhash.New()
-	defer func() {
+	var failed error
+	collectAll := func() error {
 		for i := range slabWriters {
-			err = cmp.Or(err, slabWriters[(turn+i)%len(slabWriters)].collect(b))
+			failed = cmp.Or(failed, slabWriters[(turn+i)%len(slabWriters)].collect(b))
 		}
+		return failed
+	}
+	checked := r.rt.Elapsed()
+	source.tend = func() {
+		if r.rt.Elapsed()-checked >= drainCheckPause && collectAll() == nil {
+			in.leaveDrainedStores(ctx, &slabWriters[0], b)
+			checked = r.rt.Elapsed()
+		}
+	}
+	defer func() {
+		err = cmp.Or(err, collectAll())
 		if b.hash = hash.Sum64(); err == nil {
 			err = in.restoreCopies(ctx, &slabWriters[0], b)
 		}
@@ -83,7 +96,7 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 
 	for total := int64(0); ; turn++ {
 		slabWriter := &slabWriters[turn%len(slabWriters)]
-		if err := cmp.Or(slabWriter.collect(b), request.sender.Check(ctx)); err != nil {
+		if err := cmp.Or(failed, slabWriter.collect(b), request.sender.Check(ctx)); err != nil {
 			return err
 		}
 		chunk, err := in.next(ctx)

@@ -37,21 +37,26 @@ type check struct {
 	extents map[uint64]int64
 	// damaged holds the suspects that were read, and found to have a damaged copy.
 	damaged map[uint64]damage
+	// readable counts, in the slabs that have lost a frame, the extents that do not need it.
+	readable map[uint64]int64
 }
 
 // Fsck walks all extents, all slab records and all stores, while the cluster runs.
 func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
-	c := &check{Inspector: in, extents: map[uint64]int64{}, damaged: map[uint64]damage{}}
+	c := &check{Inspector: in, extents: map[uint64]int64{}, damaged: map[uint64]damage{}, readable: map[uint64]int64{}}
 	if _, err := in.Meta.RefreshRoster(ctx); err != nil {
 		return Fsck{}, err
 	}
-	if err := in.Meta.EachShard(func(shard uint32) error { return c.audit(ctx, shard) }); err != nil {
+	if err := in.Meta.EachShard(func(shard uint32) error {
+		return in.EachPageOfSuspects(ctx, shard, func(slabs []*catalog.Slab) error { return c.survey(ctx, slabs) })
+	}); err != nil {
+		return Fsck{}, err
+	}
+	torn := c.tornSlabs()
+	if err := in.Meta.EachShard(func(shard uint32) error { return c.audit(ctx, shard, torn) }); err != nil {
 		return Fsck{}, err
 	}
 	if err := in.Meta.EachShard(func(shard uint32) error {
-		if err := in.EachPageOfSuspects(ctx, shard, func(slabs []*catalog.Slab) error { return c.survey(ctx, slabs) }); err != nil {
-			return err
-		}
 		return in.EachPage(ctx, shard, func(slabs []*catalog.Slab) error { return c.compare(ctx, slabs) })
 	}); err != nil {
 		return Fsck{}, err
@@ -67,12 +72,14 @@ func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
 	return c.result, err
 }
 
-func (c *check) audit(ctx context.Context, shard uint32) error {
+func (c *check) audit(ctx context.Context, shard uint32, torn []uint64) error {
 	for cursor := (&catalog.Audit{}); ; {
+		cursor.Slabs = torn
 		answer, err := c.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Audit{Audit: cursor}})
 		if err != nil {
 			return err
 		}
+		c.countReadable(ctx, answer.Extents)
 		c.mu.Lock()
 		for _, use := range answer.Uses {
 			c.extents[use.Slab] += use.Extents
@@ -108,7 +115,12 @@ func (c *check) compare(ctx context.Context, slabs []*catalog.Slab) error {
 	return c.countComplete(ctx, again, func(slab *catalog.Slab, copies int) {
 		id := slab.Id
 		if copies < slab.Code.Needed() {
-			c.result.MissingChunks += max(c.extents[id], 1)
+			readable := c.readable[id]
+			if !slices.EqualFunc(c.damaged[id].copies, slab.Copies, (*catalog.Copy).EqualVT) {
+				readable = 0
+			}
+			c.result.MissingChunks += max(c.extents[id], 1) - readable
+			c.result.UnderReplicatedChunks += readable
 		} else {
 			c.result.UnderReplicatedChunks += max(c.extents[id], 1)
 		}

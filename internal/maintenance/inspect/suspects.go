@@ -2,9 +2,12 @@ package inspect
 
 import (
 	"context"
+	"slices"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -13,6 +16,8 @@ type damage struct {
 	copies []*catalog.Copy
 	// usable counts the sound copies. Damaged ones that cover for each other count as just enough.
 	usable int
+	// request is that of the survey.
+	request *store.FetchRequest
 }
 
 // survey reads slabs of which a reader or the scrub has reported a copy. Sizes tell nothing about those.
@@ -37,9 +42,35 @@ func (c *check) survey(ctx context.Context, slabs []*catalog.Slab) error {
 		}
 		if sound < len(slab.Copies) {
 			c.mu.Lock()
-			c.damaged[slab.Id] = damage{slab.Copies, sound}
+			c.damaged[slab.Id] = damage{slab.Copies, sound, request}
 			c.mu.Unlock()
 		}
 	}
 	return nil
+}
+
+// tornSlabs returns, in order, the slabs that have enough copies to be read in part, but lack a frame in all of them.
+func (c *check) tornSlabs() (ids []uint64) {
+	for id, found := range c.damaged {
+		if needed := found.request.Code.Needed(); found.usable < needed && len(found.request.Sources) >= needed {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// countReadable reads extents of such slabs.
+func (c *check) countReadable(ctx context.Context, extents []*entry.Extent) {
+	if len(extents) == 0 {
+		return
+	}
+	coder := slab.NewErasureCoder()
+	for _, x := range extents {
+		if found, torn := c.damaged[x.GetChunk().GetSlab()]; torn && c.Stores.Readable(ctx, c.Runtime, coder, found.request, x) {
+			c.mu.Lock()
+			c.readable[x.Chunk.Slab]++
+			c.mu.Unlock()
+		}
+	}
 }

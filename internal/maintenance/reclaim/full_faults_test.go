@@ -11,7 +11,6 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -98,9 +97,9 @@ func TestAStoreThatRestartsOutOfTouchKeepsRoomForItsStagedBytes(t *testing.T) {
 
 // What is left of each file is one chunk, which is larger than the emergency space.
 func TestTruncatingLongChunksMakesRoomOnTinyDisks(t *testing.T) {
-	knownbug.Open(t, "chunk-exceeds-a-tiny-disks-emergency-space")
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		shrinkThreeStores(c, 37<<20)
+		c.Sleep(5 * time.Second) // A real store tells the size of its disk before it takes a byte.
 		for i := range 4 {
 			c.Must(c.Write(catalog.Verb_VERB_PUT, fmt.Sprint("default/long-", i), 0, incompressibleBytes(8<<20)))
 		}

@@ -13,14 +13,15 @@ import (
 	"fernhill.example/quarry/internal/maintenance/repack"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // The other slabs stand for the rest of an archive: they take the scrub as long as 4 GB on each store would. Without them it is the control.
 func TestAnAbortedRepackThatAnOldDiskBringsBackIsReclaimedInTime(t *testing.T) {
-	knownbug.Open(t, "orphans-outlive-ten-minutes")
 	for _, others := range []int{1, 20_000} {
+		if testing.Short() && others > 1 {
+			continue // It takes minutes under the race detector.
+		}
 		t.Run(fmt.Sprint(others), func(t *testing.T) {
 			rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
 				ctx, piece := context.Background(), make([]byte, 256<<10)

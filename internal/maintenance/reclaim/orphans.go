@@ -25,10 +25,13 @@ const (
 	longestOrphanPause  = 80 * time.Second
 	// orphanSweepTimeout bounds the comparing of inventory digests, and each question about a page of copies.
 	orphanSweepTimeout = 20 * time.Second
+	// A round has listed copies read for at most rotCheckTime, as orphans wait behind that.
+	rotCheckTime    = 15 * time.Second
+	rotChecksAtOnce = 8
 
 	// longestOrphanCopyLife holds for any number of copies: a round that a fault spoils, a
 	// pause, and one that finds the orphan. Only the orphans themselves take longer.
-	longestOrphanCopyLife = 2*orphanSweepTimeout + longestOrphanPause + time.Second + 2*orphanSweepTimeout
+	longestOrphanCopyLife = 2*orphanSweepTimeout + longestOrphanPause + time.Second + 2*orphanSweepTimeout + 2*rotCheckTime
 
 	_ = uint64(10*time.Minute/3 - longestOrphanCopyLife) // Asserts that the promised ten minutes have slack.
 )
@@ -69,18 +72,19 @@ func (s StoreSweeper) round(ctx context.Context) error {
 		return silence
 	}
 	var page []slab.ID
+	checkUntil := s.Runtime.Elapsed() + rotCheckTime
 	for id := range s.Inventory.Copies() {
 		if bins := doubtful[entry.ShardOf(id.Slab)]; bins == nil || !bins.Has(id.Slab) {
 			continue
 		}
 		if page = append(page, id); len(page) == catalog.MaxPage {
-			if err := s.sweep(ctx, page); err != nil {
+			if err := s.sweep(ctx, page, checkUntil); err != nil {
 				return err
 			}
 			page = nil
 		}
 	}
-	return errors.Join(silence, s.sweep(ctx, page))
+	return errors.Join(silence, s.sweep(ctx, page, checkUntil))
 }
 
 // compare returns the bins that differ, by shard, for the shards that answer.
@@ -107,12 +111,15 @@ func (s StoreSweeper) compare(ctx context.Context) (map[uint32]*entry.BinSet, er
 
 // sweep deletes a copy only on its home shard's word. Silence deletes nothing, and
 // neither does a digest that differs.
-func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID) error {
+func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID, checkUntil time.Duration) error {
 	asking, cancel := s.Runtime.WithTimeout(ctx, orphanSweepTimeout)
 	defer cancel()
 	records, err := s.Meta.Slabs(asking, slabsOf(copies))
 	orphans := slices.DeleteFunc(copies, func(held slab.ID) bool { return !records.Disowns(held.Slab, held.Copy) })
 	needy := s.lackingCopies(asking, records, slabsOf(orphans))
+	for _, id := range s.rotten(ctx, records, needy, checkUntil) {
+		needy[id] = true
+	}
 	orphans = slices.DeleteFunc(orphans, func(held slab.ID) bool {
 		return needy[held.Slab] && !s.hasSoundSuccessor(ctx, records.Found[held.Slab], held)
 	})
@@ -152,6 +159,41 @@ func (s StoreSweeper) lackingCopies(ctx context.Context, records meta.SlabRecord
 		lacking[record.Id] = len(whole) < wanted || records.Suspect[record.Id]
 	}
 	return lacking
+}
+
+// rotten has the listed copies read of the slabs that seem to lack none, and returns those of which too few prove sound.
+// A slab for which time runs out is judged by the lengths of its copies, or a store that was long away would not get its room back.
+func (s StoreSweeper) rotten(ctx context.Context, records meta.SlabRecords, lacking map[uint64]bool, until time.Duration) []uint64 {
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(lacking)), func(id uint64) bool { return lacking[id] })
+	if len(ids) == 0 || s.Runtime.Elapsed() >= until {
+		return nil
+	}
+	ctx, cancel := s.Runtime.WithTimeout(ctx, until-s.Runtime.Elapsed())
+	defer cancel()
+	task.Each(s.Runtime, len(ids), rotChecksAtOnce, func(i int) {
+		if !s.isRotten(ctx, records.Found[ids[i]]) {
+			ids[i] = 0
+		}
+	})
+	return slices.DeleteFunc(ids, func(id uint64) bool { return id == 0 })
+}
+
+func (s StoreSweeper) isRotten(ctx context.Context, record *catalog.Slab) bool {
+	sound, damaged := 0, false
+	for _, listed := range record.Copies {
+		if ctx.Err() != nil {
+			break
+		}
+		err := s.Stores.Verify(ctx, s.Meta.Roster().Node(listed.Store).Target(), inventory.Shape(record, listed))
+		if err == nil {
+			sound++
+		}
+		if sound == record.Code.Needed() {
+			return false
+		}
+		damaged = damaged || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing)
+	}
+	return damaged || ctx.Err() == nil
 }
 
 // hasSoundSuccessor reports whether this store has a listed copy with the same bytes as a replaced one, which then adds nothing.

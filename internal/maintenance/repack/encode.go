@@ -22,9 +22,10 @@ type output struct {
 // encode cuts the swaps' bytes into chunks, and compresses those where it pays.
 func (r *Repacker) encode(swaps []*swap) {
 	var outputs []*output
+	longest := int(r.chunks.LongestChunk())
 	for _, s := range swaps {
 		// Equal parts, so that a long range leaves no small extent.
-		count := (len(s.data) + chunks.MaxLength - 1) / chunks.MaxLength
+		count := (len(s.data) + longest - 1) / longest
 		for plain := range slices.Chunk(s.data, (len(s.data)+count-1)/count) {
 			s.outputs = append(s.outputs, &output{swap: s, plain: plain})
 		}

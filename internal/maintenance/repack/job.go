@@ -32,8 +32,8 @@ type swap struct {
 	effort  Effort
 	// remaining is how long the file has to live.
 	remaining int64
-	// narrow, if set, returns a swap of some of the extents, or nil if those may stay where they are.
-	narrow func(Range) *swap
+	// narrow, if set, returns a swap of a range that touches just the given extents, or nil if those may stay where they are.
+	narrow func(extents Range, from, to int64) *swap
 	// data lies in buffer, which is lent for one round, or in that of the swap that this was narrowed from.
 	data    []byte
 	buffer  *[]byte
@@ -103,15 +103,18 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 		j.code = r.coldCode(effort)
 	}
 	window := Window{Entry: e, Code: j.code, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}, Now: answer.Now}
+	window.LongestChunk = r.chunks.LongestChunk()
 	for _, hold := range answer.Holds {
 		window.Sparse[hold.Slab] = hold.Sparse
 	}
 	j.plan = NewPlan(window, effort)
-	narrow := func(extents Range) *swap {
+	narrow := func(extents Range, from, to int64) *swap {
 		if effort == Thorough || !slices.ContainsFunc(extents, window.mustMove) {
 			return nil
 		}
-		return r.newSwap(answer, extents, j.code, effort)
+		s := r.newSwap(answer, extents, j.code, effort)
+		s.request.From, s.request.To, s.request.Digest = from, to, entry.DigestOf(e, to, extents)
+		return s
 	}
 	for _, extents := range j.plan.Ranges {
 		s := r.newSwap(answer, extents, j.code, effort)

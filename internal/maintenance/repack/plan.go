@@ -1,6 +1,7 @@
 package repack
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,8 @@ type Window struct {
 	Sparse map[uint64]bool
 	// Code is what new chunks will be in.
 	Code entry.Code
+	// LongestChunk is the length at which they will be cut, or zero if that is no concern.
+	LongestChunk int64
 	// Now is the shard's time.
 	Now int64
 }
@@ -98,9 +101,9 @@ func NewPlan(w Window, effort Effort) Plan {
 			rest, plan.Incomplete = rest[1:], true
 			continue
 		}
-		run := nextRun(rest, budget, hot)
+		run := w.nextRun(rest, budget, hot)
 		rest = rest[len(run):]
-		last, grows := len(rest) == 0, run.Length() < catalog.LargeExtent
+		last, grows := len(rest) == 0, run.Length() < w.largeExtent()
 		plan.Tail = run.To()
 		if last && grows {
 			plan.Tail = run.From()
@@ -157,7 +160,12 @@ func (w Window) hotSpots(effort Effort) (hot []*entry.Extent) {
 	return hot
 }
 
-func large(x *entry.Extent) bool { return x.Length >= catalog.LargeExtent }
+// largeExtent is below all lengths that cutting a range can give, or those pieces would be merged for ever.
+func (w Window) largeExtent() int64 {
+	return min(catalog.LargeExtent, cmp.Or(w.LongestChunk*7/16, catalog.LargeExtent))
+}
+
+func (w Window) large(x *entry.Extent) bool { return x.Length >= w.largeExtent() }
 
 // mustMove leaves a cold file's stripes alone that are wider than new ones could be.
 func (w Window) mustMove(x *entry.Extent) bool {
@@ -170,15 +178,15 @@ func (w Window) mustMove(x *entry.Extent) bool {
 // a slow log has gathered become one when it goes cold.
 func (w Window) wouldShrink(x *entry.Extent) bool {
 	cooled := w.Entry.GetTier() == entry.Tier_TIER_COLD && !x.Chunk.Cold
-	return x.Chunk.Compressible || cooled && (!large(x) || x.Chunk.Compression != nil)
+	return x.Chunk.Compressible || cooled && (!w.large(x) || x.Chunk.Compression != nil)
 }
 
 // nextRun returns one large extent, or small ones up to the next large extent, the
 // next large hole, the next hot spot, or the limit.
-func nextRun(extents []*entry.Extent, limit int64, hot []*entry.Extent) Range {
+func (w Window) nextRun(extents []*entry.Extent, limit int64, hot []*entry.Extent) Range {
 	run := Range(extents[:1])
-	for !large(run[0]) && len(run) < len(extents) && run.Length() < limit {
-		if next := extents[len(run)]; large(next) || next.Offset-run.To() >= largeHole || slices.Contains(hot, next) {
+	for !w.large(run[0]) && len(run) < len(extents) && run.Length() < limit {
+		if next := extents[len(run)]; w.large(next) || next.Offset-run.To() >= largeHole || slices.Contains(hot, next) {
 			break
 		}
 		run = extents[:len(run)+1]

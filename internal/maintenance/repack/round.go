@@ -1,6 +1,7 @@
 package repack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -88,25 +89,34 @@ func (r *Repacker) read(ctx context.Context, swaps []*swap) (whole, rescues []*s
 		if !slices.ContainsFunc(s.extents, missed) {
 			whole = append(whole, s)
 		} else if s.narrow != nil {
-			rescues = append(rescues, s.around(missed)...)
+			rescues = append(rescues, s.around(unread)...)
 		}
 	}
 	return whole, rescues, err
 }
 
-// around returns swaps for the runs of extents that were read, and must move. They borrow
+// around returns swaps for the runs of bytes that were read, and must move. They borrow
 // the bytes of this one, which counts as failed, so that its file is looked at again.
-func (s *swap) around(missed func(*entry.Extent) bool) (rescues []*swap) {
+func (s *swap) around(unread *chunks.ReadError) (rescues []*swap) {
+	rescue := func(whole Range, from, to int64) {
+		if part := s.narrow(whole, from, to); part != nil {
+			part.data = s.data[from-s.extents.From():][: to-from : to-from]
+			rescues = append(rescues, part)
+		}
+	}
 	for rest := s.extents; len(rest) > 0; {
-		run := rest
-		if at := slices.IndexFunc(rest, missed); at >= 0 {
-			run = rest[:at]
+		count := slices.IndexFunc(rest, func(x *entry.Extent) bool { return unread.Missed(x.Chunk) })
+		if count < 0 {
+			count = len(rest)
 		}
-		if rescue := s.narrow(run); rescue != nil {
-			rescue.data = s.data[run.From()-s.extents.From():][:run.Length():run.Length()]
-			rescues = append(rescues, rescue)
+		if run := rest[:count]; count > 0 {
+			rescue(run, run.From(), run.To())
+		} else if runs := unread.Filled(rest[0]); len(runs) > 0 {
+			// A swap that cuts an extent spoils the digest for the next, so the other runs wait for the next look.
+			longest := slices.MaxFunc(runs, func(a, b *entry.Extent) int { return cmp.Compare(a.Length, b.Length) })
+			rescue(rest[:1], longest.Offset, longest.End())
 		}
-		rest = rest[min(len(run)+1, len(rest)):]
+		rest = rest[max(count, 1):]
 	}
 	return rescues
 }

@@ -73,14 +73,15 @@ func (r *Repacker) workOff(ctx context.Context, name string, shard uint32) {
 }
 
 // makeRoom serves a shard of a full cluster for as long as it has staged bytes to move.
-// Shards take turns, so that what has waited longest goes first.
+// Shards take turns, so that what has waited longest goes first. One that finds no room even for copies
+// gives up its turn, as the swaps of another may fit.
 func (r *Repacker) makeRoom(ctx context.Context, shard uint32) {
 	turn, err := r.reserves.Acquire(ctx, flow.NoKey, 1)
 	if err != nil {
 		return
 	}
 	defer turn.Release()
-	for stalled := time.Duration(0); placement.Full(r.meta.Roster()); {
+	for stalled := time.Duration(0); placement.Full(r.meta.Roster()) && stalled < 2*stripePatience; {
 		round, err := r.serve(ctx, shard, effortAfter(stalled))
 		if round.starved {
 			stalled += round.pause

@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -171,7 +170,6 @@ func TestScatteredDamageDoesNotAddUpInACompressedFile(t *testing.T) {
 }
 
 func TestTheSoundFramesOfADamagedExtentGetTheirCopiesBack(t *testing.T) {
-	knownbug.Open(t, "damaged-extent-keeps-one-copy")
 	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
 		const name = "default/file"
 		content := noise(1 << 20)
@@ -188,7 +186,6 @@ func TestTheSoundFramesOfADamagedExtentGetTheirCopiesBack(t *testing.T) {
 }
 
 func TestScatteredDamageInAFullClusterIsNotCalledUnreadable(t *testing.T) {
-	knownbug.Open(t, "readable-damage-is-reported-as-loss")
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const name = "default/file"
 		content := logText(2 << 20)
@@ -205,7 +202,6 @@ func TestScatteredDamageInAFullClusterIsNotCalledUnreadable(t *testing.T) {
 }
 
 func TestFsckCountsOnlyTheChunksThatALostFrameIsIn(t *testing.T) {
-	knownbug.Open(t, "readable-damage-is-reported-as-loss")
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		ctx, content := context.Background(), noise(1000)
 		packCold(c, content, "default/a", "default/b", "default/c")

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -16,21 +17,25 @@ const (
 	scrubBytesPerSecond = 4 << 20
 	leastScrubPause     = 50 * time.Millisecond
 	scrubRoundPause     = 30 * time.Second
+	// mostScrubTries is how often the scrub comes back to a slab for a store that did not answer. The next round may be a month away.
+	mostScrubTries = 4
 )
 
 // scrub reads every copy of every slab of the shards that this node leads, slowly and for ever.
 // A shard remembers how far it has come, so that a change of leader starves no slab.
 func (r *Repairer) scrub(ctx context.Context) {
+	tries := make([]int, r.Meta.Shards())
 	task.Poll(ctx, r.Runtime, scrubRoundPause, r.Meta.Shards(), func(i int) func() {
 		return func() {
 			for more := true; more; {
-				more = r.scrubPage(ctx, uint32(i+1))
+				more = r.scrubPage(ctx, uint32(i+1), &tries[i])
 			}
 		}
 	})
 }
 
-func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
+// scrubPage counts in tries how often the next slab could not be checked.
+func (r *Repairer) scrubPage(ctx context.Context, shard uint32, tries *int) (more bool) {
 	answer, leading := r.local.Peek(shard, &catalog.Query{Kind: &catalog.Query_Unscrubbed{Unscrubbed: &catalog.Page{}}})
 	if !leading || ctx.Err() != nil || len(answer.Slabs) == 0 && answer.Summary.ScrubbedTo == 0 {
 		return false
@@ -41,10 +46,18 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
 	began := r.Runtime.Elapsed()
 	for _, slab := range answer.Slabs {
 		// Slabs that are not sealed are read too: with a store down and none to spare, they stay unsealed.
-		if reached = slab.Id; !slab.Final() {
+		if !slab.Final() {
+			reached = slab.Id
 			continue
 		}
-		if p := r.verify(ctx, slab); len(p.bad) > 0 {
+		p := r.verify(ctx, slab)
+		if len(p.bad) == 0 && p.good < len(slices.DeleteFunc(slab.Stores(), r.lost)) {
+			if *tries++; *tries < mostScrubTries {
+				break
+			}
+			r.logger.Warn("the scrub passes over a copy that its store does not verify", "slab", slab.Id)
+		}
+		if reached, *tries = slab.Id, 0; len(p.bad) > 0 {
 			commands = append(commands, &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: slab.Id}})
 			break
 		}
@@ -53,8 +66,11 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32) (more bool) {
 			break
 		}
 	}
+	if reached == 0 && len(answer.Slabs) > 0 {
+		return false
+	}
 	_, err := r.Meta.DoAll(ctx, shard, append(commands, &catalog.Command{Kind: &catalog.Command_ScrubbedTo{ScrubbedTo: reached}}))
-	return err == nil && reached != 0
+	return err == nil && reached != 0 && *tries == 0
 }
 
 // verify has each store check all frames of its copy.

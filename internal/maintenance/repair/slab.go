@@ -21,8 +21,8 @@ const sealTimeout = 10 * time.Second
 func (r *Repairer) atOnce() int { return 1 + len(r.Meta.Roster().Nodes)/r.Meta.Shards() }
 
 // repairAll examines slabs afresh, and returns how many it repaired. The next scan
-// finds those again that it could not.
-func (r *Repairer) repairAll(ctx context.Context, ids []uint64) int64 {
+// finds those again that it could not. It begins no more once they are outdated.
+func (r *Repairer) repairAll(ctx context.Context, ids []uint64, outdated func() bool) int64 {
 	records, _ := r.Meta.Slabs(ctx, ids)
 	var slabs []*catalog.Slab
 	for _, id := range ids {
@@ -34,6 +34,9 @@ func (r *Repairer) repairAll(ctx context.Context, ids []uint64) int64 {
 	checked = slices.DeleteFunc(checked, func(p checkedSlab) bool { return !p.repairable() })
 	var repaired atomic.Int64
 	task.Each(r.Runtime, len(checked), r.atOnce(), func(i int) {
+		if outdated() {
+			return
+		}
 		if err := r.repair(ctx, checked[i]); err == nil {
 			repaired.Add(1)
 			r.repaired.Add(1)

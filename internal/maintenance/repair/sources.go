@@ -25,7 +25,7 @@ func lacksFrames(err error) bool {
 // do not suffice, any copy will do: one on a store that was given up, or one that was replaced.
 func (r *Repairer) fetch(ctx context.Context, slab *catalog.Slab) error {
 	usual := slices.DeleteFunc(slices.Clone(slab.Copies), func(held *catalog.Copy) bool { return !r.inStanding(held.Store) })
-	err := r.fetchFrom(ctx, slab, usual)
+	err := r.gather(ctx, slab, usual, slab.Pending, &store.FetchRequest{})
 	if !lacksFrames(err) {
 		return err
 	}
@@ -36,19 +36,28 @@ func (r *Repairer) fetch(ctx context.Context, slab *catalog.Slab) error {
 		return err
 	}
 	all := append(usual, others...)
-	return r.fetchFrom(ctx, slab, all[:min(len(all), store.MaxSources)])
+	return r.gather(ctx, slab, all[:min(len(all), store.MaxSources)], slab.Pending, &store.FetchRequest{})
 }
 
-func (r *Repairer) fetchFrom(ctx context.Context, slab *catalog.Slab, copies []*catalog.Copy) error {
+// survey has one of a slab's own stores find out whether the listed copies together have every frame. It needs no room.
+func (r *Repairer) survey(ctx context.Context, p checkedSlab) error {
+	usual := slices.DeleteFunc(slices.Clone(p.slab.Copies), func(held *catalog.Copy) bool { return !r.inStanding(held.Store) })
+	surveyor := p.bad[r.Runtime.Random()%uint64(len(p.bad))] // It has just answered.
+	return r.gather(ctx, p.slab, usual, surveyor, &store.FetchRequest{SurveyOnly: true})
+}
+
+// gather completes a request that has one copy's store read other copies, and waits for its end.
+func (r *Repairer) gather(ctx context.Context, slab *catalog.Slab, copies []*catalog.Copy, to *catalog.Copy, request *store.FetchRequest) error {
 	usable := make([]bool, len(copies))
 	task.Each(r.Runtime, len(copies), len(copies), func(i int) {
-		// Even a damaged or a short copy may have the frames that the others lack.
-		// Those refusals also show that its store has seen this timeline.
-		err := r.seal(ctx, slab, copies[i])
-		usable[i] = (err == nil || lacksFrames(err) || errors.Is(err, store.ErrFull)) && r.grant(ctx, slab, copies[i]) == nil
+		// Even a damaged or a short copy may have the frames that the others lack, and a disk on which
+		// the seal hangs may still be read. The grant shows that its store has seen this timeline.
+		var sealErr, grantErr error
+		task.All(r.Runtime, func() { sealErr = r.seal(ctx, slab, copies[i]) }, func() { grantErr = r.grant(ctx, slab, copies[i], to.Store) })
+		usable[i] = grantErr == nil && !errors.Is(sealErr, store.ErrFailed)
 	})
-	shape, target := inventory.Shape(slab, slab.Pending), r.address(slab.Pending)
-	request := &store.FetchRequest{Id: shape.Id, Shape: shape.Shape, Code: slab.Code}
+	shape, target := inventory.Shape(slab, to), r.address(to)
+	request.Id, request.Shape, request.Code = shape.Id, shape.Shape, slab.Code
 	for i, held := range copies {
 		if usable[i] {
 			request.Sources = append(request.Sources, &store.Source{Address: r.address(held), Copy: held.Id})
@@ -61,17 +70,17 @@ func (r *Repairer) fetchFrom(ctx context.Context, slab *catalog.Slab, copies []*
 	return r.whileProgressing(ctx, target, shape.Id, fetch, func(ctx context.Context) {
 		task.Each(r.Runtime, len(copies), len(copies), func(i int) {
 			if usable[i] {
-				_ = r.grant(ctx, slab, copies[i]) // Or the next renewal does.
+				_ = r.grant(ctx, slab, copies[i], to.Store) // Or the next renewal does.
 			}
 		})
 	})
 }
 
-// grant lets the store of a slab's pending copy read one of the others.
-func (r *Repairer) grant(ctx context.Context, slab *catalog.Slab, held *catalog.Copy) error {
+// grant lets a store read one of a slab's copies.
+func (r *Repairer) grant(ctx context.Context, slab *catalog.Slab, held *catalog.Copy, reader string) error {
 	ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
 	defer cancel()
-	return r.Stores.Grant(ctx, r.address(held), inventory.CopyID(slab, held), slab.Pending.Store)
+	return r.Stores.Grant(ctx, r.address(held), inventory.CopyID(slab, held), reader)
 }
 
 // search asks every store for copies of some slabs, listed or not, and returns those that are long enough.

@@ -71,15 +71,21 @@ func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *sus
 }
 
 // clear reports whether all copies of a suspect were found sound, or have been replaced.
-// It is lost if too few are sound, and no new one can be made.
+// It is lost if too few are sound, and they do not cover for each other.
 func (r *Repairer) clear(ctx context.Context, shard uint32, slab *catalog.Slab) (cleared, lost bool) {
 	if !slab.Final() {
 		return false, false
 	}
 	p := r.verify(ctx, slab)
 	err := r.repair(ctx, p)
-	if lost = err != nil && len(p.bad) > 0 && p.failuresTolerated() < 0; lost && lacksFrames(err) {
-		r.salvage(ctx, slab)
+	if err != nil && len(p.bad) > 0 && p.failuresTolerated() < 0 {
+		verdict := err
+		if !lacksFrames(err) { // The repair did not get far enough to tell, as in a full cluster.
+			verdict = r.survey(ctx, p)
+		}
+		if lost = verdict != nil; lacksFrames(verdict) {
+			r.salvage(ctx, slab)
+		}
 	}
 	if err != nil || p.good+len(p.bad) < len(slab.Copies) {
 		return false, lost

@@ -126,7 +126,10 @@ func (w *watch) repairNext(ctx context.Context) {
 	lostBefore := w.scannedAt.lostStores
 	ctx, end := w.untilUrgent(ctx, func(now topology) bool { return now.lostStores > lostBefore })
 	defer end()
-	repaired := w.repairAll(ctx, w.waiting.take(repairsPerCheck))
+	// A store that has come back empty may have left other slabs with a single copy, and only a scan puts those first.
+	began := w.Runtime.Elapsed()
+	outdated := func() bool { return w.Runtime.Elapsed()-began >= stuckAfter && w.observeStores() != w.scannedAt }
+	repaired := w.repairAll(ctx, w.waiting.take(repairsPerCheck), outdated)
 	w.repairedAny = w.repairedAny || repaired > 0
 	switch health := w.Health(w.shard); {
 	case len(w.waiting) > 0:

@@ -46,6 +46,9 @@ func (v *View) audit(q *Audit) *Answer {
 				uses[use.Slab] = use
 				a.Uses = append(a.Uses, use)
 			}
+			if _, wanted := slices.BinarySearch(q.GetSlabs(), use.Slab); wanted {
+				a.Extents = append(a.Extents, x.CloneVT())
+			}
 			use.Extents++
 			use.Bytes += x.Length
 			if v.holds.get(use.Slab).GetUntil() < e.ExpiresAt() {

@@ -819,9 +819,11 @@ func (x *Residents) GetAfter() uint64 {
 
 // Audit walks the extents of all files, a page at a time.
 type Audit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	File   uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The answer also has the extents that lie in these slabs. The list is sorted.
+	Slabs         []uint64 `protobuf:"varint,70,rep,packed,name=slabs,proto3" json:"slabs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +870,13 @@ func (x *Audit) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *Audit) GetSlabs() []uint64 {
+	if x != nil {
+		return x.Slabs
+	}
+	return nil
 }
 
 type Answer struct {
@@ -1448,10 +1457,11 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x11after_transaction\x18P \x01(\x04R\x10afterTransaction\"5\n" +
 	"\tResidents\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"3\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"I\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xb7\b\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
+	"\x05slabs\x18F \x03(\x04R\x05slabs\"\xb7\b\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +

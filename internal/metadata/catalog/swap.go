@@ -59,7 +59,7 @@ func (s *Shard) swap(c *Swap) *Result {
 			s.repacks.countRefusal(refusal.ChangedInput)
 		}
 		return refusal
-	case len(extents) == 0 || extents[0].Offset != c.From || extents[len(extents)-1].End() != c.To:
+	case len(extents) == 0 || extents[0].Offset > c.From || extents[len(extents)-1].End() < c.To: // It may cut an extent, but not end in a hole.
 		return ended(Outcome_OUTCOME_MALFORMED)
 	case c.Until < e.Horizon:
 		return ended(Outcome_OUTCOME_SHORT_LIVED)

@@ -50,7 +50,7 @@ var routes = map[string]route{
 	"store.List":   allow(&store.ListRequest{}, gateways),
 	"store.Tally":  allow(&store.InventoryDigestRequest{}, gateways|metas),
 	"store.Seal":   allow(&store.ShapeRequest{}, metas),
-	"store.Verify": allow(&store.ShapeRequest{}, metas),
+	"store.Verify": allow(&store.ShapeRequest{}, metas|stores),
 	"store.Grant":  allow(&store.GrantRequest{}, metas),
 	"store.Fetch":  allow(&store.FetchRequest{}, metas),
 	"store.Delete": allow(&store.CopyList{}, metas),

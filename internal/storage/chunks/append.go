@@ -41,6 +41,7 @@ func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset
 	}
 	for len(frames) > 0 {
 		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: held.Id}, Offset: offset, Durability: durability, SpaceClass: spaceClassFor(record, pace)}
+		request.MayGetGaps = record.Kind == catalog.SlabKind_SLAB_KIND_PACK
 		if offset == 0 {
 			request.ExpectedBytes, request.UnlessEmptied = to.expectedBytes, slices.Contains(to.anchors, held.Store)
 		}

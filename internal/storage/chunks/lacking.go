@@ -78,3 +78,9 @@ func (c *Client) sizes(ctx context.Context, name string, ids []*store.CopyID, ea
 	}
 	return sizes
 }
+
+// HoldsUpADrain reports whether a chunk lies on a store that is being drained. Its slab cannot move until the chunk is released.
+func (c *Client) HoldsUpADrain(w Written) bool {
+	nodes := c.meta.Roster()
+	return slices.ContainsFunc(w.slab.record.Stores(), func(name string) bool { return nodes.Node(name).Draining() })
+}

@@ -41,13 +41,13 @@ func (p Part) matchesCommit() bool {
 	return p.Length != p.Chunk.Length || slab.Checksum(0, p.Into) == p.Chunk.Checksum
 }
 
-// ReadError is the only error of Read. The parts of all chunks that it has not missed were filled.
+// ReadError is the only error of Read. All bytes that it has not missed were filled.
 type ReadError struct {
 	Slabs []uint64
 	Cause error
-	// chunks holds those of which some part was not filled. hopeless holds the slabs that
+	// chunks holds the ranges of their stored bytes that were not filled. hopeless holds the slabs that
 	// failed for another reason than damage, which would keep a further read waiting in vain.
-	chunks   map[chunkPlace]bool
+	chunks   map[chunkPlace][]slab.Span
 	hopeless map[uint64]bool
 }
 
@@ -61,32 +61,75 @@ func (e *ReadError) Unwrap() error { return e.Cause }
 
 // Missed reports whether some part of a chunk was not filled.
 func (e *ReadError) Missed(chunk *entry.Chunk) bool {
-	return e.chunks[chunkPlace{chunk.Slab, chunk.Offset}]
+	return e.missedStored(chunk, 0, chunk.Length)
 }
 
-func (e *ReadError) add(chunk *entry.Chunk, cause error) {
+func (e *ReadError) missedStored(chunk *entry.Chunk, from, to int64) bool {
+	return slices.ContainsFunc(e.chunks[chunkPlace{chunk.Slab, chunk.Offset}], func(s slab.Span) bool { return s.Offset < to && from < s.End() })
+}
+
+// Filled returns the runs of an extent that were filled. If its chunk was missed for another
+// reason than damage there are none, as all of it may be read later.
+func (e *ReadError) Filled(x *entry.Extent) (runs []*entry.Extent) {
+	if !e.Missed(x.Chunk) {
+		return []*entry.Extent{x}
+	} else if e.hopeless[x.Chunk.Slab] {
+		return nil
+	}
+	origin, from := x.Offset-x.Skip, x.Offset
+	endRun := func(to int64) {
+		if run := x.Clip(from, to); from < to && run != nil {
+			runs = append(runs, run)
+		}
+	}
+	for position := x.Skip; position < x.Skip+x.Length; {
+		piece := pieceAt(x.Chunk, position)
+		if e.missedStored(x.Chunk, piece.StoredFrom, piece.StoredTo) {
+			endRun(origin + position)
+			from = origin + piece.To
+		}
+		position = piece.To
+	}
+	endRun(x.End())
+	return runs
+}
+
+// pieceAt returns the least of a chunk that can be read by itself: a compressed block, or else a frame.
+func pieceAt(chunk *entry.Chunk, position int64) entry.Block {
+	if chunk.Compression != nil {
+		return chunk.Compression.BlockAt(position)
+	}
+	share := chunk.Code.Share(chunk.Length)
+	within := position % share
+	from := position - within%slab.FramePayloadBytes
+	to := min(from+slab.FramePayloadBytes, position-within+share)
+	return entry.Block{From: from, To: to, StoredFrom: from, StoredTo: to}
+}
+
+func (e *ReadError) add(chunk *entry.Chunk, from, length int64, cause error) {
 	if e.Cause == nil {
-		e.Cause, e.chunks, e.hopeless = cause, map[chunkPlace]bool{}, map[uint64]bool{}
+		e.Cause, e.chunks, e.hopeless = cause, map[chunkPlace][]slab.Span{}, map[uint64]bool{}
 	}
 	if !slices.Contains(e.Slabs, chunk.Slab) {
 		e.Slabs = append(e.Slabs, chunk.Slab)
 	}
-	e.chunks[chunkPlace{chunk.Slab, chunk.Offset}] = true
+	place := chunkPlace{chunk.Slab, chunk.Offset}
+	e.chunks[place] = append(e.chunks[place], slab.Span{Offset: from, Length: length})
 	e.hopeless[chunk.Slab] = e.hopeless[chunk.Slab] || !errors.Is(cause, store.ErrDamaged)
 }
 
 func (e *ReadError) addAll(parts []Part, cause error) {
 	for _, part := range parts {
-		e.add(part.Chunk, cause)
+		e.add(part.Chunk, part.Skip, part.Length, cause)
 	}
 }
 
 // givesUp reports whether a block is not worth fetching any more.
 func (e *ReadError) givesUp(b *block) bool {
 	if e.hopeless[b.chunk.Slab] {
-		e.add(b.chunk, e.Cause)
+		e.add(b.chunk, b.StoredFrom, b.StoredLength(), e.Cause)
 	}
-	return e.Missed(b.chunk)
+	return e.hopeless[b.chunk.Slab]
 }
 
 // Read fills the parts with verified bytes, and uses the slice up. Of a compressed
@@ -104,13 +147,13 @@ func (c *Client) Read(ctx context.Context, parts []Part) error {
 		c.readStored(ctx, append(plain, storedParts(batch, *buffer)...), &failure)
 		errs := make([]error, count)
 		task.Each(c.rt, count, decodesAtOnce, func(i int) {
-			if !failure.Missed(batch[i].chunk) {
+			if !failure.missedStored(batch[i].chunk, batch[i].StoredFrom, batch[i].StoredTo) {
 				errs[i] = batch[i].decode()
 			}
 		})
 		for i, err := range errs {
 			if err != nil {
-				failure.add(batch[i].chunk, err)
+				failure.add(batch[i].chunk, batch[i].StoredFrom, batch[i].StoredLength(), err)
 			}
 		}
 		c.buffers.Put(buffer)
@@ -162,7 +205,7 @@ func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadErro
 	}
 	for _, part := range cut {
 		if !failure.Missed(part.Chunk) && !part.matchesCommit() {
-			failure.add(part.Chunk, fmt.Errorf("%w with slab %x: %w", ErrUnavailable, part.Chunk.Slab, store.ErrDamaged))
+			failure.add(part.Chunk, part.Skip, part.Length, fmt.Errorf("%w with slab %x: %w", ErrUnavailable, part.Chunk.Slab, store.ErrDamaged))
 		}
 	}
 }

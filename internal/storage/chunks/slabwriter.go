@@ -41,6 +41,9 @@ type SlabWriter struct {
 	left chan struct{}
 }
 
+// LongestChunk is MaxLength, or less in a cluster of tiny disks.
+func (c *Client) LongestChunk() int64 { return min(MaxLength, placement.ChunkLimit(c.meta.Roster())) }
+
 // NewSlabWriter returns a writer for slabs of one kind, recorded in the given shard, or
 // with zero in any.
 func (c *Client) NewSlabWriter(kind catalog.SlabKind, home uint32) *SlabWriter {

@@ -31,15 +31,16 @@ func ReservesCode(current *roster.Roster) entry.Code { return widestOn(current, 
 // LongestSlab is the length at which a writer leaves a slab, counted without parity.
 const LongestSlab = 128 << 20
 
+const shortestSlab = 64 << 10
+
 // SlabLimitFor returns how long a slab may get on a disk of this size, or zero for LongestSlab. What lives of a
 // slab must fit into the emergency space, which on a small disk is about a tenth. The limit
 // is a power of two, since some file systems report a size that drifts.
 func SlabLimitFor(diskBytes int64) int64 {
-	const least = 64 << 10
 	if diskBytes == 0 || diskBytes/16 >= LongestSlab {
 		return 0
 	}
-	return 1 << (bits.Len64(uint64(max(diskBytes/16, least))) - 1)
+	return 1 << (bits.Len64(uint64(max(diskBytes/16, shortestSlab))) - 1)
 }
 
 // SlabLimit returns how long a slab on a store may get.
@@ -54,6 +55,27 @@ func ShortestSlabLimit(current *roster.Roster) int64 {
 		}
 	}
 	return limit
+}
+
+// ChunkLimit returns the third longest slab limit of the stores in service. A chunk cannot be split over slabs, so it
+// must keep to their limits too. Small stores beside three large ones shorten no chunk, as they cannot make the cluster full.
+func ChunkLimit(current *roster.Roster) int64 {
+	var short []int64
+	long := 0
+	for _, n := range current.WithRole(config.Store) {
+		if !n.InService() {
+			continue
+		} else if n.SlabLimitBytes > 0 {
+			short = append(short, max(n.SlabLimitBytes, shortestSlab))
+		} else if long++; long == Copies {
+			break
+		}
+	}
+	if long == Copies || long+len(short) < Copies {
+		return LongestSlab
+	}
+	slices.Sort(short)
+	return short[len(short)-(Copies-long)]
 }
 
 // PickReserves is the last resort after PickAny, for a write that may use the emergency space.

@@ -29,6 +29,9 @@ type Addition struct {
 	SpaceClass SpaceClass
 	// ExpectedBytes guesses how long a new staging copy will get, to choose a file to reuse.
 	ExpectedBytes int64
+	// MayGetGaps keeps the file a byte longer than its frames until it is sealed. If an old disk
+	// undoes the seal, the length then betrays that the gaps have to be punched out again.
+	MayGetGaps bool
 }
 
 // Append adds frames at the exact end of a copy; offset zero creates it.
@@ -41,7 +44,11 @@ func (e *Engine) Append(ctx context.Context, id ID, add Addition) error {
 		if err := e.openForAppend(h, add); err != nil {
 			return err
 		}
-		if err := e.write(h, add.Offset, add.Frames); err != nil {
+		err := e.write(h, add.Offset, add.Frames)
+		if held, _ := e.index.find(id); add.MayGetGaps && held.unsealed() {
+			_, _ = h.file.WriteAt(zeros[:1], held.storedBytes) // Without it, the scrub punches again.
+		}
+		if err != nil {
 			return err
 		}
 		if add.SpaceClass == SpaceStaged {

@@ -28,7 +28,9 @@ type Engine struct {
 	failed, suspended atomic.Bool
 	// unusable and stalled are what the probe has found. They end when the disk works again.
 	unusable, stalled atomic.Bool
-	drafts            atomic.Uint64
+	// cramped says that the probe met a lack of space that the free blocks do not show: of inodes, or under a quota.
+	cramped atomic.Bool
+	drafts  atomic.Uint64
 	// These count the reads of verifications, so that the probe notices one that never ends.
 	readsBegun, readsEnded atomic.Uint64
 	// Syncs of the directory take turns, so that none can succeed on the

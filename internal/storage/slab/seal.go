@@ -30,13 +30,19 @@ func (e *Engine) Seal(ctx context.Context, id ID, shape Shape) error {
 			}
 			return err
 		}
-		if err := h.file.Truncate(shape.length); err != nil {
-			return fmt.Errorf("cut to length: %w", fileError(err))
-		}
 		for _, gap := range shape.gaps {
 			if err := h.file.Punch(gap.Offset, gap.Length); err != nil {
 				return fmt.Errorf("free a gap: %w", fileError(err))
 			}
+		}
+		// The length comes last, as it tells that the seal is complete.
+		if len(shape.gaps) > 0 {
+			if err := e.sync(h.file); err != nil {
+				return err
+			}
+		}
+		if err := h.file.Truncate(shape.length); err != nil {
+			return fmt.Errorf("cut to length: %w", fileError(err))
 		}
 		if err := e.flush(h); err != nil {
 			return err

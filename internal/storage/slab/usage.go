@@ -21,7 +21,7 @@ func (e *Engine) Usage() Usage {
 	room := e.roomBytes(SpaceNormal, space)
 	usage := Usage{
 		FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes, RoomBytes: max(room, 0),
-		Full: err != nil || e.full(SpaceNormal, space), Failed: e.failed.Load(), Suspended: e.suspended.Load(),
+		Full: err != nil || e.full(SpaceNormal, space) || e.cramped.Load(), Failed: e.failed.Load(), Suspended: e.suspended.Load(),
 		Unusable: e.unusable.Load(), Stalled: e.stalled.Load(),
 	}
 	usage.StoredBytes, usage.Copies = e.index.totals()

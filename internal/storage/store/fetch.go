@@ -20,6 +20,9 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 	if err := s.witness.admit(request.Timeline, id); err != nil {
 		return err
 	}
+	if request.SurveyOnly {
+		return frameReader{s.rt, s.peers}.walkData(ctx, s.coder, id, shape, request, pace)
+	}
 	// A fetch whose answer was lost may be repeated when its sources are gone.
 	if info, err := s.engine.Stat(id); err == nil && info.Present && s.engine.Verify(ctx, id, shape, pace) == nil {
 		return s.engine.Seal(ctx, id, shape)

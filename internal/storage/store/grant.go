@@ -36,6 +36,9 @@ func (s *Server) grant(_ context.Context, request *GrantRequest) (*Ack, error) {
 	if err != nil {
 		return nil, err
 	}
+	if request.Timeline != nil && s.witness.admit(*request.Timeline, id) != nil {
+		return &Ack{Refusal: Refusal_REFUSAL_OTHER_TIMELINE}, nil
+	}
 	g, now := &s.grants, s.rt.Elapsed()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -62,5 +65,9 @@ func (s *Server) Granted(reader string, id *CopyID) bool {
 
 // Grant lets the store that is to Fetch a new copy read this one.
 func (c Client) Grant(ctx context.Context, address string, id *CopyID, reader string) error {
-	return c.call(ctx, address, grantRoute, &GrantRequest{Id: id, Reader: reader}, &Ack{})
+	request := &GrantRequest{Id: id, Reader: reader}
+	if c.Timeline != nil {
+		request.Timeline = new(c.timelineOf(id))
+	}
+	return c.call(ctx, address, grantRoute, request, &Ack{})
 }

@@ -407,6 +407,8 @@ type AppendRequest struct {
 	ExpectedBytes int64 `protobuf:"varint,6,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
 	// The writer counts on this store's not being emptied, and its roster may be behind.
 	UnlessEmptied bool `protobuf:"varint,61,opt,name=unless_emptied,json=unlessEmptied,proto3" json:"unless_emptied,omitempty"`
+	// The slab's seal may punch out some of its chunks.
+	MayGetGaps    bool `protobuf:"varint,70,opt,name=may_get_gaps,json=mayGetGaps,proto3" json:"may_get_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,13 @@ func (x *AppendRequest) GetExpectedBytes() int64 {
 func (x *AppendRequest) GetUnlessEmptied() bool {
 	if x != nil {
 		return x.UnlessEmptied
+	}
+	return false
+}
+
+func (x *AppendRequest) GetMayGetGaps() bool {
+	if x != nil {
+		return x.MayGetGaps
 	}
 	return false
 }
@@ -726,6 +735,8 @@ type FetchRequest struct {
 	Shape   *Shape                 `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
 	Sources []*Source              `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	Code    entry.Code             `protobuf:"varint,4,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
+	// Nothing is written. The store only finds out whether the sources together have all of the slab.
+	SurveyOnly bool `protobuf:"varint,70,opt,name=survey_only,json=surveyOnly,proto3" json:"survey_only,omitempty"`
 	// The timeline of the slab's home shard.
 	Timeline      uint64 `protobuf:"fixed64,15,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -788,6 +799,13 @@ func (x *FetchRequest) GetCode() entry.Code {
 		return x.Code
 	}
 	return entry.Code(0)
+}
+
+func (x *FetchRequest) GetSurveyOnly() bool {
+	if x != nil {
+		return x.SurveyOnly
+	}
+	return false
 }
 
 func (x *FetchRequest) GetTimeline() uint64 {
@@ -1161,7 +1179,9 @@ type GrantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The other store's name.
-	Reader        string `protobuf:"bytes,2,opt,name=reader,proto3" json:"reader,omitempty"`
+	Reader string `protobuf:"bytes,2,opt,name=reader,proto3" json:"reader,omitempty"`
+	// If set, the store refuses unless this is the timeline of the slab's home shard that it has seen.
+	Timeline      *uint64 `protobuf:"fixed64,15,opt,name=timeline,proto3,oneof" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1228,13 @@ func (x *GrantRequest) GetReader() string {
 		return x.Reader
 	}
 	return ""
+}
+
+func (x *GrantRequest) GetTimeline() uint64 {
+	if x != nil && x.Timeline != nil {
+		return *x.Timeline
+	}
+	return 0
 }
 
 // ProgressRequest asks how a fetch or a verification of a copy is getting on.
@@ -1488,7 +1515,7 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x06length\x18\x01 \x01(\x03R\x06length\x12&\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x12.quarry.store.SpanR\x04gaps\"6\n" +
 	"\x03Ack\x12/\n" +
-	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\xa8\x02\n" +
+	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\xca\x02\n" +
 	"\rAppendRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x128\n" +
@@ -1499,7 +1526,9 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\vspace_class\x18\x05 \x01(\x0e2\x18.quarry.store.SpaceClassR\n" +
 	"spaceClass\x12%\n" +
 	"\x0eexpected_bytes\x18\x06 \x01(\x03R\rexpectedBytes\x12%\n" +
-	"\x0eunless_emptied\x18= \x01(\bR\runlessEmptied\"g\n" +
+	"\x0eunless_emptied\x18= \x01(\bR\runlessEmptied\x12 \n" +
+	"\fmay_get_gaps\x18F \x01(\bR\n" +
+	"mayGetGaps\"g\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\x03R\aoffsets\x12\x18\n" +
@@ -1513,12 +1542,14 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\btimeline\x18\x0f \x01(\x06R\btimeline\"6\n" +
 	"\x06Source\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04copy\x18\x02 \x01(\rR\x04copy\"\xd3\x01\n" +
+	"\x04copy\x18\x02 \x01(\rR\x04copy\"\xf4\x01\n" +
 	"\fFetchRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12)\n" +
 	"\x05shape\x18\x02 \x01(\v2\x13.quarry.store.ShapeR\x05shape\x12.\n" +
 	"\asources\x18\x03 \x03(\v2\x14.quarry.store.SourceR\asources\x12&\n" +
-	"\x04code\x18\x04 \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1a\n" +
+	"\x04code\x18\x04 \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1f\n" +
+	"\vsurvey_only\x18F \x01(\bR\n" +
+	"surveyOnly\x12\x1a\n" +
 	"\btimeline\x18\x0f \x01(\x06R\btimeline\"N\n" +
 	"\bCopyList\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.quarry.store.CopyIDR\x03ids\x12\x1a\n" +
@@ -1545,10 +1576,12 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x03 \x01(\x03R\tfreeBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x03R\n" +
-	"totalBytes\"L\n" +
+	"totalBytes\"z\n" +
 	"\fGrantRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
-	"\x06reader\x18\x02 \x01(\tR\x06reader\"7\n" +
+	"\x06reader\x18\x02 \x01(\tR\x06reader\x12\x1f\n" +
+	"\btimeline\x18\x0f \x01(\x06H\x00R\btimeline\x88\x01\x01B\v\n" +
+	"\t_timeline\"7\n" +
 	"\x0fProgressRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\"(\n" +
 	"\x10ProgressResponse\x12\x14\n" +
@@ -1656,6 +1689,7 @@ func file_internal_storage_store_store_proto_init() {
 	if File_internal_storage_store_store_proto != nil {
 		return
 	}
+	file_internal_storage_store_store_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -110,6 +110,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.SpaceClass = m.SpaceClass
 	r.ExpectedBytes = m.ExpectedBytes
 	r.UnlessEmptied = m.UnlessEmptied
+	r.MayGetGaps = m.MayGetGaps
 	if rhs := m.Frames; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -220,6 +221,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.Id = m.Id.CloneVT()
 	r.Shape = m.Shape.CloneVT()
 	r.Code = m.Code
+	r.SurveyOnly = m.SurveyOnly
 	r.Timeline = m.Timeline
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]*Source, len(rhs))
@@ -375,6 +377,10 @@ func (m *GrantRequest) CloneVT() *GrantRequest {
 	r := new(GrantRequest)
 	r.Id = m.Id.CloneVT()
 	r.Reader = m.Reader
+	if rhs := m.Timeline; rhs != nil {
+		tmpVal := *rhs
+		r.Timeline = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -617,6 +623,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 	if this.UnlessEmptied != that.UnlessEmptied {
 		return false
 	}
+	if this.MayGetGaps != that.MayGetGaps {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -766,6 +775,9 @@ func (this *FetchRequest) EqualVT(that *FetchRequest) bool {
 		return false
 	}
 	if this.Timeline != that.Timeline {
+		return false
+	}
+	if this.SurveyOnly != that.SurveyOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -969,6 +981,9 @@ func (this *GrantRequest) EqualVT(that *GrantRequest) bool {
 		return false
 	}
 	if this.Reader != that.Reader {
+		return false
+	}
+	if p, q := this.Timeline, that.Timeline; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1302,6 +1317,18 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayGetGaps {
+		i--
+		if m.MayGetGaps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UnlessEmptied {
 		i--
 		if m.UnlessEmptied {
@@ -1617,6 +1644,18 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SurveyOnly {
+		i--
+		if m.SurveyOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Timeline != 0 {
 		i -= 8
@@ -2023,6 +2062,12 @@ func (m *GrantRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Timeline != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.Timeline))
+		i--
+		dAtA[i] = 0x79
+	}
 	if len(m.Reader) > 0 {
 		i -= len(m.Reader)
 		copy(dAtA[i:], m.Reader)
@@ -2386,6 +2431,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.UnlessEmptied {
 		n += 3
 	}
+	if m.MayGetGaps {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2498,6 +2546,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	}
 	if m.Timeline != 0 {
 		n += 9
+	}
+	if m.SurveyOnly {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2635,6 +2686,9 @@ func (m *GrantRequest) SizeVT() (n int) {
 	l = len(m.Reader)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Timeline != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3268,6 +3322,26 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnlessEmptied = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayGetGaps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayGetGaps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4032,6 +4106,26 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurveyOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SurveyOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4871,6 +4965,17 @@ func (m *GrantRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reader = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Timeline = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5926,6 +6031,26 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnlessEmptied = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayGetGaps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayGetGaps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6691,6 +6816,26 @@ func (m *FetchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurveyOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SurveyOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7534,6 +7679,17 @@ func (m *GrantRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Reader = stringValue
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Timeline = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

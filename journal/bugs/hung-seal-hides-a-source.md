@@ -1,0 +1,11 @@
+# A disk whose writes hung was no source for repair
+
+**How it showed.** The last copy of a slab lay on a disk that could be read, but whose fsyncs hung. It never got new copies.
+
+**Cause.** Repair used only sources that had answered a seal, as that showed that their store had seen the shard's timeline.
+
+**Fix.** The grant carries the timeline and needs no disk, so it decides. Frames below a slab's length never change, and need no seal to be read.
+
+**Tests.** `TestADiskWhoseWritesHangIsStillASource` in `maintenance/repair`.
+
+**Cost.** A field in `GrantRequest`.

@@ -1,0 +1,11 @@
+# A store that was out of inodes or over a quota was not full
+
+**How it showed.** Every write to the store failed, and the status said healthy.
+
+**Cause.** Only the free blocks counted.
+
+**Fix.** A store is also full while its probe meets such a lack.
+
+**Tests.** `TestAStoreWithoutInodesOrOverItsQuotaIsFull` in `maintenance/repair`.
+
+**Cost.** None.
