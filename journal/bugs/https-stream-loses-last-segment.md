@@ -21,3 +21,7 @@ request of another kind ended the connection and dropped the writes behind it. T
 
 The test with ffmpeg once met a reset in mid-stream, over HTTP on an overloaded machine. **Its cause is not known.** It did not recur in 288 streams while gateway, stores
 and meta nodes were paused at random for up to 11 s, with every early end of a connection logged. The test's link now says on which side it broke.
+
+A second search did not find it either. It did not recur in 64 more streams over each scheme, on four cores of an overloaded machine. With the gateway, the stores or the meta nodes paused for
+70 s, no connection was reset. Reading each path on which the gateway ends such a connection found [one fault](gateways-pause-counts-as-a-stall.md) that can do it, but only after a stall of a
+minute or more. A gateway that was killed from outside would look the same, so the test now says if its process has ended.

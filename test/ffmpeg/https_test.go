@@ -80,6 +80,11 @@ func TestAPersistentUploadOverHTTPSOutlastsAHiccup(t *testing.T) {
 			t.Parallel()
 			cluster := testcluster.Deploy(t, "{host: 127.0.0.1, bind: "+bind+", roles: [meta, meta, meta, store, store, store, gateway]}")
 			link, gateway := slowLink(t, strings.TrimPrefix(cluster.Gateways[0], scheme+"://")), cluster.Node("gateway-1").PID()
+			defer func() { // A gateway that is killed from outside resets its connections too, and logs nothing.
+				if !cluster.Node("gateway-1").Running() {
+					t.Error("the gateway's process has ended")
+				}
+			}()
 			for stream := range 2 {
 				hiccup := time.AfterFunc(1500*time.Millisecond, func() {
 					_ = syscall.Kill(gateway, syscall.SIGSTOP)
