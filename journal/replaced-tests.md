@@ -553,3 +553,6 @@ It is unchanged, but its floods would starve the tests beside it, so it needs `Q
 
 It shrank the disks under running stores and wrote its files before their next heartbeat, so no gateway could know of tiny disks. A real store tells its size
 before it takes a byte. The test now waits five seconds after the shrinking, and is otherwise unchanged. With the wait it still fails on the code before the fix.
+## `TestAPipelineOfWritesWithLengthsKeepsItsTail`
+
+When its bug was fixed, its wait changed from 15 s in all to 15 s after the last new file, so that a starved machine cannot fail it. It sends the same bytes and demands all 1,000 files.
