@@ -14,7 +14,7 @@ A true objection from a store that the operator cannot stop ends with a file `ex
 **Tests.** `TestAStoreCannotMakeUpAnObjection`, `TestAStoreCanBeExcludedWithoutTheRootGroup`, and `TestALyingWitnessCannotStopARunningCluster` on real processes.
 
 **Cost.** Format: 18 bytes more for each group in a store's `WITNESS`, and `witness_key` in a meta node's identity (data format 7, identity format 3). Protocol: `Point.seal`.
-One HMAC for each point that is sent or received, none of them on a request's path.
+One HMAC for each point that is sent or received. Changes and reads wait for the stores, so that is on their path, and grows with the number of shards.
 
 **What remains.** The key is derived from the authority's and is never changed. Whoever has both a meta node's identity, even a removed one, and that of a member store
 can forge a point, and `excluded-stores` is then the remedy. Gateways' points are not sealed; a gateway can do all that an admin can.
