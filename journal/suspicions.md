@@ -59,3 +59,7 @@ in the code ("read"). This is what became of each. One that was real has its own
 - seen 25: on disks of a few MiB a repack retries in vain. Batches already kept to the slab limit, and [chunks now do too](bugs/chunk-exceeds-a-tiny-disks-emergency-space.md); `TestTruncatingLongChunksMakesRoomOnTinyDisks`.
 - known 17: other ways in which a full cluster stays full. All three were already fixed; `TestAFullClusterOfSmallDisksEmptiesALongSlab`, `TestAFullClusterMakesRoomWithoutOneStoresEmergencySpace`, `TestARacksOutageDuringADrainDoesNotFillTheCluster`.
 - known 22: a read fails if three fragments are damaged in different frames. Already fixed; `TestScatteredDamageDoesNotAddUpInACompressedFile` with six stores.
+- read 8: real. One group's wrong time passed to another ([wrong-time-passes-between-groups](bugs/wrong-time-passes-between-groups.md)), `TestAGroupDoesNotTakeAnothersTime`.
+- read 9: real. Replacing a replica could give a group a majority of wrong clocks ([move-gives-a-group-wrong-clocks](bugs/move-gives-a-group-wrong-clocks.md)), `TestAMoveWaitsRatherThanGiveAGroupAMajorityOfWrongClocks`.
+- read 21: real. A learner that had not heard of its promotion blocked every election ([promoted-learner-blocks-elections](bugs/promoted-learner-blocks-elections.md)), `TestAGroupElectsThoughItsNewestVoterTakesItselfForALearner`.
+- read 43: mended with [full-meta-disk-stops-its-shards](bugs/full-meta-disk-stops-its-shards.md). The runbook had no row for a meta node's slow or full disk, and now has. The status names a node that has waited for its disk for five seconds, and one with a full disk ends, and shows as down.

@@ -48,7 +48,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 			report.Groups = append(report.Groups, &inspect.GroupReport{
 				Group: g.Group, Term: g.Term, Waiting: g.Waiting, TimeUnknown: g.TimeUnknown, Leads: g.Leader == w.Config.ID, Voters: g.Voters, CaughtUp: g.CaughtUp,
 				ScannedEpoch: health.Epoch, UnderReplicatedSlabs: health.UnderReplicated, UnreadableSlabs: health.Unreadable, RackBoundSlabs: health.RackBound,
-				NoQuorum: g.NoQuorum, Stalled: g.Stalled, Outrun: g.Outrun, BacklogSeconds: g.Backlog.Seconds(),
+				Follows: g.Leader != 0 && g.Leader != w.Config.ID, HeldByClocks: g.HeldByClocks, NoQuorum: g.NoQuorum, Stalled: g.Stalled, Outrun: g.Outrun, BacklogSeconds: g.Backlog.Seconds(),
 				Objection: g.Objection.Kind, ObjectingStore: g.Objection.Witness, Founded: g.Founded, Unconfirmed: g.RecoveryState != raftgroup.Confirmed,
 				Remainders: remainders(health), RebalancedRound: health.RebalancedRound,
 			})

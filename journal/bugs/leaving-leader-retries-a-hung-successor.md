@@ -1,9 +1,11 @@
-# A leaving leader keeps trying a successor whose disk hangs
+# A leaving leader kept trying a successor whose disk hung
 
 **How it showed.** In [a review](bouncing-lead-takes-nodes-for-down.md), a meta node was drained while one successor hung and two had just recovered from stalls. The root group took no command for 59 to 112 s.
 
-**Cause.** If every successor counts as slow, `handOver` always picks the first.
+**Cause.** If every successor counted as slow, `handOver` always picked the first.
 
-**Fix.** None yet. Taking the successors in turn has not been tried.
+**Fix.** A leader counts its attempts to hand each follower the lead, and picks the one with the fewest.
 
-**Tests.** `TestALeaderThatLeavesGivesUpOnAHungSuccessor`, expected to fail.
+**Tests.** `TestALeaderThatLeavesGivesUpOnAHungSuccessor`.
+
+**Cost.** None.

@@ -40,4 +40,4 @@ whose sender had left, the last version stayed. Two faults were found and mended
   dropped if its sender did not wait. Only the waits within its last 64 to 128 MiB count now (`TestOnlyTheLatestWaitsDateTheEndOfALongBody`).
 
 Two more limits were found. A request that is pipelined behind more than a paused gateway's socket takes arrives only when that wakes, just as if it had been sent then.
-And if most of a shard's clocks are set back, its time stands still until they have caught up, so that all requests count as simultaneous. The guarantees assume that most clocks are right.
+And if most of a shard's clocks are set back, its time stands still until they have caught up: see [set-back-clocks-admit-late-requests](set-back-clocks-admit-late-requests.md).

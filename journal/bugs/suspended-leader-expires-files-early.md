@@ -14,12 +14,15 @@ whose monotonic clock jumps moves nothing while a third node is there to deny it
 **Tests.** `TestALeaderWhoseMachineWasSuspendedDoesNotExpireFilesEarly` in `metadata/meta`. In `metadata/raftgroup`: `TestSuspensionsInTurnDoNotMoveTheTime`,
 `TestDelaysAreNotTakenForASuspension` and `TestOneMonotonicClockThatJumpsDoesNotMoveTheTime`.
 
-**Cost.** About 40 bytes in each envelope. A leader that wakes from a suspension answers writes with 503 for one round trip, or for two seconds if a peer has just died.
+A node cannot know that it stood still before it has heard from a peer, and a write that met it as it woke still got the old time. So a shard's leader now holds every
+change until a quorum has answered a heartbeat that left after the change came, as for a read, and until any doubt is settled. Commands that are no step of a user's
+change are stamped at once. `TestAWriteThatMeetsALeaderAsItWakesGetsTheRightTime` fails without that. Asking only when a gateway's clock disagrees would be cheaper, but
+a gateway is often suspended with the meta node.
 
-**What remains.** A node cannot know that it stood still before it has heard from a peer. A write that it takes between waking and the first such envelope gets the
-old time, if the node stays the leader because another is down (`TestAWriteThatMeetsALeaderAsItWakesGetsTheRightTime`, expected to fail). To close that, every write would need a round trip before it is stamped.
-With one node down, the suspension also goes unnoticed if the other follower was itself paused for most of it, as that looks like a jump of the follower's clocks.
-And a follower whose monotonic clock runs steadily too fast, by over 100 ms from one round trip to the next, is then taken for right.
+**Cost.** About 40 bytes in each envelope. **Each commit of a user's change waits for one more round trip between the meta nodes,** without an fsync. Like a read it asks only
+the quickest quorum at first, so a round of such commits needs about half as many envelopes more. Commits that arrive together share it. A leader that wakes holds writes for up to two seconds if a peer has just died.
+
+**What remains.** [With a node down](two-clocks-part-while-a-node-is-down.md), the suspension goes unnoticed if the only follower was paused for most of it.
 
 **Review.** The fix caused a new loss. With one node down, a jump of both clocks of the other follower passed for a suspension of the leader, and moved the time ahead by any amount.
 Envelopes now say how far the sender's monotonic clock has leapt between ticks, and a node believes only a suspension through which some peer has ticked.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/test/faults/sickdisk"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -63,7 +62,6 @@ func (d *drill) excuseFullDisk(victim *node) {
 }
 
 func TestShardsLeaveALeaderThatNoGatewayReaches(t *testing.T) {
-	knownbug.Open(t, "leader-out-of-the-gateways-reach")
 	d := newDrill(t, testcluster.Options{})
 	d.board = rewire(t, d.cluster)
 	d.run(func() {

@@ -342,6 +342,10 @@ type GroupReport struct {
 	RebalancedRound uint64 `protobuf:"varint,11,opt,name=rebalanced_round,json=rebalancedRound,proto3" json:"rebalanced_round,omitempty"`
 	// It cannot tell the time.
 	TimeUnknown bool `protobuf:"varint,20,opt,name=time_unknown,json=timeUnknown,proto3" json:"time_unknown,omitempty"`
+	// It does not move, as most of the planned members' clocks are wrong.
+	HeldByClocks bool `protobuf:"varint,21,opt,name=held_by_clocks,json=heldByClocks,proto3" json:"held_by_clocks,omitempty"`
+	// Set on a replica that knows another node to lead.
+	Follows bool `protobuf:"varint,22,opt,name=follows,proto3" json:"follows,omitempty"`
 	// How long its oldest commit has been waiting.
 	BacklogSeconds float64 `protobuf:"fixed64,30,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
 	// Set by any replica: it waits because too few members answer.
@@ -473,6 +477,20 @@ func (x *GroupReport) GetRebalancedRound() uint64 {
 func (x *GroupReport) GetTimeUnknown() bool {
 	if x != nil {
 		return x.TimeUnknown
+	}
+	return false
+}
+
+func (x *GroupReport) GetHeldByClocks() bool {
+	if x != nil {
+		return x.HeldByClocks
+	}
+	return false
+}
+
+func (x *GroupReport) GetFollows() bool {
+	if x != nil {
+		return x.Follows
 	}
 	return false
 }
@@ -632,7 +650,7 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xec\x05\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xac\x06\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -648,7 +666,9 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	" \x03(\v2\x19.quarry.inspect.RemainderR\n" +
 	"remainders\x12)\n" +
 	"\x10rebalanced_round\x18\v \x01(\x04R\x0frebalancedRound\x12!\n" +
-	"\ftime_unknown\x18\x14 \x01(\bR\vtimeUnknown\x12'\n" +
+	"\ftime_unknown\x18\x14 \x01(\bR\vtimeUnknown\x12$\n" +
+	"\x0eheld_by_clocks\x18\x15 \x01(\bR\fheldByClocks\x12\x18\n" +
+	"\afollows\x18\x16 \x01(\bR\afollows\x12'\n" +
 	"\x0fbacklog_seconds\x18\x1e \x01(\x01R\x0ebacklogSeconds\x12\x1b\n" +
 	"\tno_quorum\x18\x1f \x01(\bR\bnoQuorum\x128\n" +
 	"\tobjection\x18  \x01(\x0e2\x1a.quarry.timeline.ObjectionR\tobjection\x12'\n" +

@@ -147,6 +147,8 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.UnreadableSlabs = m.UnreadableSlabs
 	r.RebalancedRound = m.RebalancedRound
 	r.TimeUnknown = m.TimeUnknown
+	r.HeldByClocks = m.HeldByClocks
+	r.Follows = m.Follows
 	r.BacklogSeconds = m.BacklogSeconds
 	r.NoQuorum = m.NoQuorum
 	r.Objection = m.Objection
@@ -443,6 +445,12 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		return false
 	}
 	if this.TimeUnknown != that.TimeUnknown {
+		return false
+	}
+	if this.HeldByClocks != that.HeldByClocks {
+		return false
+	}
+	if this.Follows != that.Follows {
 		return false
 	}
 	if this.BacklogSeconds != that.BacklogSeconds {
@@ -957,6 +965,30 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.Follows {
+		i--
+		if m.Follows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.HeldByClocks {
+		i--
+		if m.HeldByClocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.TimeUnknown {
 		i--
 		if m.TimeUnknown {
@@ -1288,6 +1320,12 @@ func (m *GroupReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RebalancedRound))
 	}
 	if m.TimeUnknown {
+		n += 3
+	}
+	if m.HeldByClocks {
+		n += 3
+	}
+	if m.Follows {
 		n += 3
 	}
 	if m.BacklogSeconds != 0 {
@@ -2558,6 +2596,46 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TimeUnknown = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldByClocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeldByClocks = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Follows = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BacklogSeconds", wireType)
@@ -4162,6 +4240,46 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TimeUnknown = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldByClocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeldByClocks = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Follows = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BacklogSeconds", wireType)

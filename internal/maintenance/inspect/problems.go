@@ -103,11 +103,20 @@ func down(node *roster.Node) Problem {
 }
 
 func (o observation) clockProblems() []Problem {
-	timeUnknown := 0
+	timeUnknown, held := 0, 0
 	for _, leader := range Leaders(o.reports) {
+		if leader.HeldByClocks {
+			held++
+		}
 		if leader.TimeUnknown {
 			timeUnknown++
 		}
+	}
+	if timeUnknown == 0 && held > 0 {
+		return []Problem{{
+			fmt.Sprintf("Metadata groups do not move (%d of %d): most of the meta nodes that are to hold them have wrong clocks.", held, len(o.roster.Groups)),
+			"They keep their present replicas, rather than let a file expire early.", "Set the meta nodes' clocks.",
+		}}
 	}
 	if timeUnknown == 0 {
 		return nil

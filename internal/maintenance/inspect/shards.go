@@ -20,6 +20,7 @@ func (o observation) shardProblems() (problems []Problem) {
 	for group := range uint32(len(o.roster.Groups)) {
 		switch leader := leaders[group]; {
 		case objections[group] != nil: // That is a problem of its own.
+		case leader == nil && !o.leftOut(group) && o.follows(group): // Its leader is out of reach, which is named too.
 		case leader == nil || leader.Waiting != "":
 			stopped = append(stopped, group)
 		case leader.BacklogSeconds >= overloadedAfter || o.sheds(group) || o.leftOut(group):
@@ -33,6 +34,13 @@ func (o observation) shardProblems() (problems []Problem) {
 		problems = append(problems, o.slowGroups(slow, leaders))
 	}
 	return problems
+}
+
+// follows reports whether some replica of a group hears a leader.
+func (o observation) follows(group uint32) bool {
+	return slices.ContainsFunc(o.reports, func(r *Report) bool {
+		return slices.ContainsFunc(r.GetGroups(), func(g *GroupReport) bool { return g.Group == group && g.Follows })
+	})
 }
 
 // sheds reports whether a group has lately turned some node's requests away.

@@ -59,7 +59,7 @@ func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []
 	}
 	results := make([]*Result, len(batch.Commands))
 	for i, command := range batch.Commands {
-		if now.IsZero() && command.needsTime() {
+		if now.IsZero() && command.NeedsTime() {
 			results[i] = ended(Outcome_OUTCOME_TIME_UNKNOWN)
 		} else {
 			results[i] = s.apply(command)
@@ -72,9 +72,9 @@ func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []
 	return results
 }
 
-// needsTime is true of the steps of a user's change. If they were dated with the log's
+// NeedsTime is true of the steps of a user's change. If they were dated with the log's
 // last known time, their files would expire too early, and so would their receipts.
-func (c *Command) needsTime() bool {
+func (c *Command) NeedsTime() bool {
 	switch c.GetKind().(type) {
 	case *Command_Change, *Command_Remember, *Command_Recall, *Command_Lock, *Command_Decide:
 		return true

@@ -51,6 +51,7 @@ type Client struct {
 	outliers *health.Outliers
 	// successorWaits are the waits for a successor, by the node that is silent.
 	successorWaits *task.Jobs[uint64]
+	detours        detours
 
 	// vetting is nil unless VetMetaNodes was called.
 	vetting *vetting
@@ -91,6 +92,7 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), outliers: health.NewOutliers()}
 	c.breakers = health.NewBreakers[uint64](rt, avoidFor, avoidFor)
 	c.informed, c.successorWaits = make(chan struct{}), task.NewJobs[uint64](rt)
+	c.detours.unreached, c.detours.checks = map[uint64]detour{}, task.NewJobs[uint64](rt)
 	c.refreshes = flow.NewLimit(rt, flow.Config{Capacity: refreshesAtOnce, OperatorRoom: refreshesAtOnce, Queue: flow.Unbounded, Wait: retryTimeout})
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
@@ -195,6 +197,8 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 			repeated = true
 		case response.Leader != 0 && c.address(response.Leader) == "":
 			c.borrowRoster(ctx, c.address(node)) // Whoever names a leader knows where it is.
+		case response.Leader != 0:
+			c.detours.consider(response.Leader, node, sent)
 		}
 		// A caller that has left says nothing about a shard. Heartbeats give up sooner than an
 		// attempt does, and must still count against the root group; the next one clears that.
@@ -242,7 +246,7 @@ func (c *Client) attempt(ctx context.Context, node uint64, route rpc.Route, requ
 	limited, cancel := c.withProbes(ctx, node, request, timeout)
 	defer cancel()
 	begun := c.breakers.Begin(node, cancel)
-	err := c.network.Call(limited, c.address(node), route, request, response)
+	err := c.callNode(limited, node, route, request, response)
 	if err == nil {
 		begun.Answered(c.rt.Elapsed())
 	} else if cancelled := begun.Failed(); !cancelled && limited.Err() != nil && ctx.Err() == nil {

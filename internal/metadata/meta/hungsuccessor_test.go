@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 func TestALeaderThatLeavesGivesUpOnAHungSuccessor(t *testing.T) {
-	knownbug.Open(t, "leaving-leader-retries-a-hung-successor")
 	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 4, Replicas: 3, Shards: 1}, func(c *rig.Cluster) {
 		c.Sleep(5 * time.Second)

@@ -36,23 +36,27 @@ const (
 	Status_STATUS_UNKNOWN Status = 3
 	// The node is still working on this proposal of a round: await it by its number.
 	Status_STATUS_PENDING Status = 4
+	// The node could not reach the one that forward_to names, and nothing was done.
+	Status_STATUS_NOT_FORWARDED Status = 40
 )
 
 // Enum value maps for Status.
 var (
 	Status_name = map[int32]string{
-		0: "STATUS_ANSWERED",
-		1: "STATUS_NOT_LEADER",
-		2: "STATUS_OVERLOADED",
-		3: "STATUS_UNKNOWN",
-		4: "STATUS_PENDING",
+		0:  "STATUS_ANSWERED",
+		1:  "STATUS_NOT_LEADER",
+		2:  "STATUS_OVERLOADED",
+		3:  "STATUS_UNKNOWN",
+		4:  "STATUS_PENDING",
+		40: "STATUS_NOT_FORWARDED",
 	}
 	Status_value = map[string]int32{
-		"STATUS_ANSWERED":   0,
-		"STATUS_NOT_LEADER": 1,
-		"STATUS_OVERLOADED": 2,
-		"STATUS_UNKNOWN":    3,
-		"STATUS_PENDING":    4,
+		"STATUS_ANSWERED":      0,
+		"STATUS_NOT_LEADER":    1,
+		"STATUS_OVERLOADED":    2,
+		"STATUS_UNKNOWN":       3,
+		"STATUS_PENDING":       4,
+		"STATUS_NOT_FORWARDED": 40,
 	}
 )
 
@@ -235,7 +239,11 @@ type ProposeRequest struct {
 	// See ProbeRequest.
 	Call uint64 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
 	// The batch is taken even by a shard that is overloaded.
-	Essential     bool `protobuf:"varint,11,opt,name=essential,proto3" json:"essential,omitempty"`
+	Essential bool `protobuf:"varint,11,opt,name=essential,proto3" json:"essential,omitempty"`
+	// No command of the batch is a step of a user's change, so it may be stamped at once.
+	Undated bool `protobuf:"varint,41,opt,name=undated,proto3" json:"undated,omitempty"`
+	// See ForwardedRequest.
+	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,12 +320,28 @@ func (x *ProposeRequest) GetEssential() bool {
 	return false
 }
 
+func (x *ProposeRequest) GetUndated() bool {
+	if x != nil {
+		return x.Undated
+	}
+	return false
+}
+
+func (x *ProposeRequest) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return 0
+}
+
 // ProposeAllRequest is a round: the proposals for several shards that one node leads.
 type ProposeAllRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Proposals []*ProposeRequest      `protobuf:"bytes,1,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	// See ProbeRequest.
-	Call          uint64 `protobuf:"fixed64,2,opt,name=call,proto3" json:"call,omitempty"`
+	Call uint64 `protobuf:"fixed64,2,opt,name=call,proto3" json:"call,omitempty"`
+	// See ForwardedRequest.
+	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +390,13 @@ func (x *ProposeAllRequest) GetCall() uint64 {
 	return 0
 }
 
+func (x *ProposeAllRequest) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return 0
+}
+
 type AskRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -373,7 +404,9 @@ type AskRequest struct {
 	Call    uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
 	// The queries are answered in full, once it is their turn. Otherwise they are
 	// lookups, and those that turn out to be long are deferred.
-	Long          bool `protobuf:"varint,11,opt,name=long,proto3" json:"long,omitempty"`
+	Long bool `protobuf:"varint,11,opt,name=long,proto3" json:"long,omitempty"`
+	// See ForwardedRequest.
+	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,11 +469,20 @@ func (x *AskRequest) GetLong() bool {
 	return false
 }
 
+func (x *AskRequest) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return 0
+}
+
 // ProbeRequest asks whether the node is still working on the request that has this
 // random number as its call. The answer is ANSWERED if it is, and otherwise UNKNOWN.
 type ProbeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Call          uint64                 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  uint64                 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
+	// See ForwardedRequest.
+	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +524,66 @@ func (x *ProbeRequest) GetCall() uint64 {
 	return 0
 }
 
+func (x *ProbeRequest) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return 0
+}
+
+// ForwardedRequest is a request that a meta node has checked, and passes to the one that its forward_to names.
+type ForwardedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Route         string                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Request       []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedRequest) Reset() {
+	*x = ForwardedRequest{}
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedRequest) ProtoMessage() {}
+
+func (x *ForwardedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedRequest.ProtoReflect.Descriptor instead.
+func (*ForwardedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ForwardedRequest) GetRoute() string {
+	if x != nil {
+		return x.Route
+	}
+	return ""
+}
+
+func (x *ForwardedRequest) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 // SuccessorRequest is answered, with the leader, once the node suspects this one and
 // knows that another leads the group. After a while it is answered without one.
 type SuccessorRequest struct {
@@ -494,7 +596,7 @@ type SuccessorRequest struct {
 
 func (x *SuccessorRequest) Reset() {
 	*x = SuccessorRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[5]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +608,7 @@ func (x *SuccessorRequest) String() string {
 func (*SuccessorRequest) ProtoMessage() {}
 
 func (x *SuccessorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[5]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +621,7 @@ func (x *SuccessorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorRequest.ProtoReflect.Descriptor instead.
 func (*SuccessorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SuccessorRequest) GetGroup() uint32 {
@@ -538,17 +640,19 @@ func (x *SuccessorRequest) GetLeader() uint64 {
 
 // WatchRequest is a file query that first waits, for a while, for the file to leave a version.
 type WatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileQuery     *catalog.FileQuery     `protobuf:"bytes,1,opt,name=file_query,json=fileQuery,proto3" json:"file_query,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Call          uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FileQuery *catalog.FileQuery     `protobuf:"bytes,1,opt,name=file_query,json=fileQuery,proto3" json:"file_query,omitempty"`
+	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Call      uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
+	// See ForwardedRequest.
+	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[6]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +664,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[6]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +677,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchRequest) GetFileQuery() *catalog.FileQuery {
@@ -597,21 +701,30 @@ func (x *WatchRequest) GetCall() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return 0
+}
+
 // ScanRequest asks for a page of a long layout. Without a scan it starts one, and
 // all its pages come from one log index.
 type ScanRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Scan          uint64                 `protobuf:"varint,2,opt,name=scan,proto3" json:"scan,omitempty"`
-	FileQuery     *catalog.FileQuery     `protobuf:"bytes,3,opt,name=file_query,json=fileQuery,proto3" json:"file_query,omitempty"`
-	Call          uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Scan      uint64                 `protobuf:"varint,2,opt,name=scan,proto3" json:"scan,omitempty"`
+	FileQuery *catalog.FileQuery     `protobuf:"bytes,3,opt,name=file_query,json=fileQuery,proto3" json:"file_query,omitempty"`
+	Call      uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
+	// See ForwardedRequest.
+	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[7]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +736,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[7]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +749,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanRequest) GetShard() uint32 {
@@ -667,18 +780,27 @@ func (x *ScanRequest) GetCall() uint64 {
 	return 0
 }
 
+func (x *ScanRequest) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return 0
+}
+
 // ClaimRequest asks for files to repack that no other repacker has been given.
 type ClaimRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Limit         int32                  `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Limit int32                  `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// See ForwardedRequest.
+	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +812,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +825,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClaimRequest) GetShard() uint32 {
@@ -720,6 +842,13 @@ func (x *ClaimRequest) GetLimit() int32 {
 	return 0
 }
 
+func (x *ClaimRequest) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return 0
+}
+
 // BacklogsRequest asks a meta node about the repack queues of all the shards that it leads.
 type BacklogsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -729,7 +858,7 @@ type BacklogsRequest struct {
 
 func (x *BacklogsRequest) Reset() {
 	*x = BacklogsRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +870,7 @@ func (x *BacklogsRequest) String() string {
 func (*BacklogsRequest) ProtoMessage() {}
 
 func (x *BacklogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +883,7 @@ func (x *BacklogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogsRequest.ProtoReflect.Descriptor instead.
 func (*BacklogsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{10}
 }
 
 // Backlogs may be a little stale.
@@ -767,7 +896,7 @@ type Backlogs struct {
 
 func (x *Backlogs) Reset() {
 	*x = Backlogs{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[10]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +908,7 @@ func (x *Backlogs) String() string {
 func (*Backlogs) ProtoMessage() {}
 
 func (x *Backlogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[10]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +921,7 @@ func (x *Backlogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlogs.ProtoReflect.Descriptor instead.
 func (*Backlogs) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Backlogs) GetShards() []*Backlog {
@@ -818,7 +947,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[11]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +959,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[11]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +972,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Backlog) GetShard() uint32 {
@@ -882,14 +1011,16 @@ type RosterRequest struct {
 	// The sender's heartbeat, with its account of itself.
 	Node *roster.Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The heartbeats of nodes that have nothing new to say, by their ids.
-	Alive         []uint64 `protobuf:"varint,3,rep,packed,name=alive,proto3" json:"alive,omitempty"`
+	Alive []uint64 `protobuf:"varint,3,rep,packed,name=alive,proto3" json:"alive,omitempty"`
+	// See ForwardedRequest.
+	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[12]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1032,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[12]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1045,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RosterRequest) GetVersion() uint64 {
@@ -938,6 +1069,13 @@ func (x *RosterRequest) GetAlive() []uint64 {
 	return nil
 }
 
+func (x *RosterRequest) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return 0
+}
+
 type AcknowledgedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -946,7 +1084,7 @@ type AcknowledgedRequest struct {
 
 func (x *AcknowledgedRequest) Reset() {
 	*x = AcknowledgedRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1096,7 @@ func (x *AcknowledgedRequest) String() string {
 func (*AcknowledgedRequest) ProtoMessage() {}
 
 func (x *AcknowledgedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1109,7 @@ func (x *AcknowledgedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgedRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
 }
 
 // AccessRequest asks any node who its roster lets in.
@@ -983,7 +1121,7 @@ type AccessRequest struct {
 
 func (x *AccessRequest) Reset() {
 	*x = AccessRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1133,7 @@ func (x *AccessRequest) String() string {
 func (*AccessRequest) ProtoMessage() {}
 
 func (x *AccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1146,7 @@ func (x *AccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRequest.ProtoReflect.Descriptor instead.
 func (*AccessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
 }
 
 // SyncKeys has a gateway catch up with all rotations, and is also its answer.
@@ -1020,7 +1158,7 @@ type SyncKeys struct {
 
 func (x *SyncKeys) Reset() {
 	*x = SyncKeys{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1170,7 @@ func (x *SyncKeys) String() string {
 func (*SyncKeys) ProtoMessage() {}
 
 func (x *SyncKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1183,7 @@ func (x *SyncKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncKeys.ProtoReflect.Descriptor instead.
 func (*SyncKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
 }
 
 type MetaAddressesRequest struct {
@@ -1058,7 +1196,7 @@ type MetaAddressesRequest struct {
 
 func (x *MetaAddressesRequest) Reset() {
 	*x = MetaAddressesRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1208,7 @@ func (x *MetaAddressesRequest) String() string {
 func (*MetaAddressesRequest) ProtoMessage() {}
 
 func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1221,7 @@ func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddressesRequest.ProtoReflect.Descriptor instead.
 func (*MetaAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MetaAddressesRequest) GetWithEndedKeys() bool {
@@ -1107,7 +1245,7 @@ type MetaAddresses struct {
 
 func (x *MetaAddresses) Reset() {
 	*x = MetaAddresses{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1257,7 @@ func (x *MetaAddresses) String() string {
 func (*MetaAddresses) ProtoMessage() {}
 
 func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1270,7 @@ func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddresses.ProtoReflect.Descriptor instead.
 func (*MetaAddresses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MetaAddresses) GetTargets() []string {
@@ -1158,15 +1296,17 @@ func (x *MetaAddresses) GetEndedKeys() [][]byte {
 
 // RefreshCordonsRequest asks a shard's leader to cordon the stores that the newest roster cordons.
 type RefreshCordonsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// See ForwardedRequest.
+	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RefreshCordonsRequest) Reset() {
 	*x = RefreshCordonsRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1318,7 @@ func (x *RefreshCordonsRequest) String() string {
 func (*RefreshCordonsRequest) ProtoMessage() {}
 
 func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,12 +1331,19 @@ func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshCordonsRequest.ProtoReflect.Descriptor instead.
 func (*RefreshCordonsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RefreshCordonsRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
+	}
+	return 0
+}
+
+func (x *RefreshCordonsRequest) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
 	}
 	return 0
 }
@@ -1212,7 +1359,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1371,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1384,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcceptLossRequest) GetIncarnation() uint64 {
@@ -1257,7 +1404,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1416,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1429,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CompareRequest) GetPoints() []*timeline.Point {
@@ -1304,7 +1451,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1463,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1476,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Comparison) GetCurrent() []uint32 {
@@ -1370,7 +1517,7 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12)\n" +
 	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
 	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x124\n" +
-	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\"\xa2\x01\n" +
+	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\"\xdb\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -1378,38 +1525,56 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04late\x18\x04 \x01(\rR\x04late\x12\x12\n" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x1c\n" +
-	"\tessential\x18\v \x01(\bR\tessential\"b\n" +
+	"\tessential\x18\v \x01(\bR\tessential\x12\x18\n" +
+	"\aundated\x18) \x01(\bR\aundated\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\x81\x01\n" +
 	"\x11ProposeAllRequest\x129\n" +
 	"\tproposals\x18\x01 \x03(\v2\x1b.quarry.meta.ProposeRequestR\tproposals\x12\x12\n" +
-	"\x04call\x18\x02 \x01(\x06R\x04call\"{\n" +
+	"\x04call\x18\x02 \x01(\x06R\x04call\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\x9a\x01\n" +
 	"\n" +
 	"AskRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\aqueries\x18\x02 \x03(\v2\x15.quarry.catalog.QueryR\aqueries\x12\x12\n" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x12\n" +
-	"\x04long\x18\v \x01(\bR\x04long\"\"\n" +
+	"\x04long\x18\v \x01(\bR\x04long\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"A\n" +
 	"\fProbeRequest\x12\x12\n" +
-	"\x04call\x18\x01 \x01(\x06R\x04call\"@\n" +
+	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"B\n" +
+	"\x10ForwardedRequest\x12\x14\n" +
+	"\x05route\x18\x01 \x01(\tR\x05route\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"@\n" +
 	"\x10SuccessorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\x04R\x06leader\"v\n" +
+	"\x06leader\x18\x02 \x01(\x04R\x06leader\"\x95\x01\n" +
 	"\fWatchRequest\x128\n" +
 	"\n" +
 	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryR\tfileQuery\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04call\x18\n" +
-	" \x01(\x06R\x04call\"\x85\x01\n" +
+	" \x01(\x06R\x04call\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\xa4\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04scan\x18\x02 \x01(\x04R\x04scan\x128\n" +
 	"\n" +
 	"file_query\x18\x03 \x01(\v2\x19.quarry.catalog.FileQueryR\tfileQuery\x12\x12\n" +
 	"\x04call\x18\n" +
-	" \x01(\x06R\x04call\":\n" +
+	" \x01(\x06R\x04call\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"Y\n" +
 	"\fClaimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x05R\x05limit\"\x11\n" +
+	"\x05limit\x18\x02 \x01(\x05R\x05limit\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\x11\n" +
 	"\x0fBacklogsRequest\"8\n" +
 	"\bBacklogs\x12,\n" +
 	"\x06shards\x18\x01 \x03(\v2\x14.quarry.meta.BacklogR\x06shards\"{\n" +
@@ -1417,11 +1582,13 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\bR\x03due\x12#\n" +
 	"\roverdue_nanos\x18\x03 \x01(\x03R\foverdueNanos\x12#\n" +
-	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\"h\n" +
+	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\"\x87\x01\n" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
-	"\x05alive\x18\x03 \x03(\x04R\x05alive\"\x15\n" +
+	"\x05alive\x18\x03 \x03(\x04R\x05alive\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\x15\n" +
 	"\x13AcknowledgedRequest\"\x0f\n" +
 	"\rAccessRequest\"\n" +
 	"\n" +
@@ -1432,9 +1599,11 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\atargets\x18\x01 \x03(\tR\atargets\x12\x18\n" +
 	"\aremoved\x18P \x03(\tR\aremoved\x12\x1d\n" +
 	"\n" +
-	"ended_keys\x18Q \x03(\fR\tendedKeys\"-\n" +
+	"ended_keys\x18Q \x03(\fR\tendedKeys\"L\n" +
 	"\x15RefreshCordonsRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"5\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"5\n" +
 	"\x11AcceptLossRequest\x12 \n" +
 	"\vincarnation\x18F \x01(\x04R\vincarnation\"@\n" +
 	"\x0eCompareRequest\x12.\n" +
@@ -1443,13 +1612,14 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"Comparison\x12\x18\n" +
 	"\acurrent\x18\x01 \x03(\rR\acurrent\x12\x1a\n" +
 	"\boutdated\x18\x02 \x03(\rR\boutdated\x12,\n" +
-	"\x04ends\x18\x03 \x03(\v2\x18.quarry.raftgroup.LogEndR\x04ends*s\n" +
+	"\x04ends\x18\x03 \x03(\v2\x18.quarry.raftgroup.LogEndR\x04ends*\x8d\x01\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_ANSWERED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
 	"\x11STATUS_OVERLOADED\x10\x02\x12\x12\n" +
 	"\x0eSTATUS_UNKNOWN\x10\x03\x12\x12\n" +
-	"\x0eSTATUS_PENDING\x10\x04B0Z.fernhill.example/quarry/internal/metadata/metab\x06proto3"
+	"\x0eSTATUS_PENDING\x10\x04\x12\x18\n" +
+	"\x14STATUS_NOT_FORWARDED\x10(B0Z.fernhill.example/quarry/internal/metadata/metab\x06proto3"
 
 var (
 	file_internal_metadata_meta_meta_proto_rawDescOnce sync.Once
@@ -1464,7 +1634,7 @@ func file_internal_metadata_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(Status)(0),                   // 0: quarry.meta.Status
 	(*Response)(nil),              // 1: quarry.meta.Response
@@ -1472,51 +1642,52 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(*ProposeAllRequest)(nil),     // 3: quarry.meta.ProposeAllRequest
 	(*AskRequest)(nil),            // 4: quarry.meta.AskRequest
 	(*ProbeRequest)(nil),          // 5: quarry.meta.ProbeRequest
-	(*SuccessorRequest)(nil),      // 6: quarry.meta.SuccessorRequest
-	(*WatchRequest)(nil),          // 7: quarry.meta.WatchRequest
-	(*ScanRequest)(nil),           // 8: quarry.meta.ScanRequest
-	(*ClaimRequest)(nil),          // 9: quarry.meta.ClaimRequest
-	(*BacklogsRequest)(nil),       // 10: quarry.meta.BacklogsRequest
-	(*Backlogs)(nil),              // 11: quarry.meta.Backlogs
-	(*Backlog)(nil),               // 12: quarry.meta.Backlog
-	(*RosterRequest)(nil),         // 13: quarry.meta.RosterRequest
-	(*AcknowledgedRequest)(nil),   // 14: quarry.meta.AcknowledgedRequest
-	(*AccessRequest)(nil),         // 15: quarry.meta.AccessRequest
-	(*SyncKeys)(nil),              // 16: quarry.meta.SyncKeys
-	(*MetaAddressesRequest)(nil),  // 17: quarry.meta.MetaAddressesRequest
-	(*MetaAddresses)(nil),         // 18: quarry.meta.MetaAddresses
-	(*RefreshCordonsRequest)(nil), // 19: quarry.meta.RefreshCordonsRequest
-	(*AcceptLossRequest)(nil),     // 20: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),        // 21: quarry.meta.CompareRequest
-	(*Comparison)(nil),            // 22: quarry.meta.Comparison
-	(*catalog.Result)(nil),        // 23: quarry.catalog.Result
-	(*catalog.Answer)(nil),        // 24: quarry.catalog.Answer
-	(*roster.Roster)(nil),         // 25: quarry.roster.Roster
-	(*roster.Receipt)(nil),        // 26: quarry.roster.Receipt
-	(catalog.Outcome)(0),          // 27: quarry.catalog.Outcome
-	(*timeline.Point)(nil),        // 28: quarry.timeline.Point
-	(*catalog.Query)(nil),         // 29: quarry.catalog.Query
-	(*catalog.FileQuery)(nil),     // 30: quarry.catalog.FileQuery
-	(*roster.Node)(nil),           // 31: quarry.roster.Node
-	(*raftgroup.LogEnd)(nil),      // 32: quarry.raftgroup.LogEnd
+	(*ForwardedRequest)(nil),      // 6: quarry.meta.ForwardedRequest
+	(*SuccessorRequest)(nil),      // 7: quarry.meta.SuccessorRequest
+	(*WatchRequest)(nil),          // 8: quarry.meta.WatchRequest
+	(*ScanRequest)(nil),           // 9: quarry.meta.ScanRequest
+	(*ClaimRequest)(nil),          // 10: quarry.meta.ClaimRequest
+	(*BacklogsRequest)(nil),       // 11: quarry.meta.BacklogsRequest
+	(*Backlogs)(nil),              // 12: quarry.meta.Backlogs
+	(*Backlog)(nil),               // 13: quarry.meta.Backlog
+	(*RosterRequest)(nil),         // 14: quarry.meta.RosterRequest
+	(*AcknowledgedRequest)(nil),   // 15: quarry.meta.AcknowledgedRequest
+	(*AccessRequest)(nil),         // 16: quarry.meta.AccessRequest
+	(*SyncKeys)(nil),              // 17: quarry.meta.SyncKeys
+	(*MetaAddressesRequest)(nil),  // 18: quarry.meta.MetaAddressesRequest
+	(*MetaAddresses)(nil),         // 19: quarry.meta.MetaAddresses
+	(*RefreshCordonsRequest)(nil), // 20: quarry.meta.RefreshCordonsRequest
+	(*AcceptLossRequest)(nil),     // 21: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),        // 22: quarry.meta.CompareRequest
+	(*Comparison)(nil),            // 23: quarry.meta.Comparison
+	(*catalog.Result)(nil),        // 24: quarry.catalog.Result
+	(*catalog.Answer)(nil),        // 25: quarry.catalog.Answer
+	(*roster.Roster)(nil),         // 26: quarry.roster.Roster
+	(*roster.Receipt)(nil),        // 27: quarry.roster.Receipt
+	(catalog.Outcome)(0),          // 28: quarry.catalog.Outcome
+	(*timeline.Point)(nil),        // 29: quarry.timeline.Point
+	(*catalog.Query)(nil),         // 30: quarry.catalog.Query
+	(*catalog.FileQuery)(nil),     // 31: quarry.catalog.FileQuery
+	(*roster.Node)(nil),           // 32: quarry.roster.Node
+	(*raftgroup.LogEnd)(nil),      // 33: quarry.raftgroup.LogEnd
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	23, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	24, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	25, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	26, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	24, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	25, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	26, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	27, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
-	27, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
-	28, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
+	28, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
+	29, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
 	2,  // 8: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	29, // 9: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	30, // 10: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	30, // 11: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
-	12, // 12: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	31, // 13: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	28, // 14: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	32, // 15: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	30, // 9: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	31, // 10: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	31, // 11: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	13, // 12: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	32, // 13: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	29, // 14: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	33, // 15: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1535,7 +1706,7 @@ func file_internal_metadata_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_meta_meta_proto_rawDesc), len(file_internal_metadata_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

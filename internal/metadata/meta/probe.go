@@ -68,7 +68,7 @@ func (c *Client) probe(ctx context.Context, node, call uint64, timeout time.Dura
 	ctx, cancel := c.rt.WithTimeout(ctx, timeout)
 	defer cancel()
 	response := &Response{}
-	if c.network.Call(ctx, c.address(node), probeRoute, &ProbeRequest{Call: call}, response) != nil {
+	if c.callNode(ctx, node, probeRoute, &ProbeRequest{Call: call}, response) != nil {
 		return false
 	}
 	c.breakers.Heard(node)

@@ -56,7 +56,7 @@ func (c *Client) send(r round) {
 		b := r.commits[i].commandBatch
 		requests[i] = &ProposeRequest{
 			Group: b.shard, Command: rpc.Marshal(&catalog.Batch{Commands: b.requests}), Commands: uint32(len(b.requests)),
-			Call: c.newCall(), Essential: b.limits.neverSheds,
+			Call: c.newCall(), Essential: b.limits.neverSheds, Undated: !slices.ContainsFunc(b.requests, (*catalog.Command).NeedsTime),
 		}
 		r.commits[i].request = requests[i]
 	}

@@ -18,6 +18,7 @@ var (
 	relayRoute      = rpc.Route{Name: "meta.relay"}
 	cordonsRoute    = rpc.Route{Name: "meta.refresh_bars"}
 	successorRoute  = rpc.Route{Name: "meta.successor"}
+	forwardedRoute  = rpc.Route{Name: "meta.forwarded"}
 	backlogsRoute   = rpc.Route{Name: "meta.backlogs"}
 
 	acceptLossRoute = rpc.Route{Name: "meta.accept_loss"}

@@ -85,6 +85,8 @@ type Server struct {
 	relayed     *task.Batcher[*relayedHeartbeat]
 	detector    failureDetector
 	relocations relocations
+	// forwardable are the handlers that take requests through another meta node.
+	forwardable rpc.Mux
 }
 
 // Open recovers a meta node from its disk.
@@ -119,10 +121,11 @@ func Open(c Config) (*Server, error) {
 
 // Register adds the node's handlers.
 func (s *Server) Register(mux rpc.Mux) {
+	s.forwardable = rpc.Mux{}
 	s.host.Register(mux)
 	handle(s, mux, proposeRoute, s.propose)
 	handle(s, mux, proposeAllRoute, s.proposeAll)
-	rpc.Handle(mux, awaitRoute, s.awaitPending)
+	handleOrForward(s, mux, awaitRoute, s.awaitPending)
 	handle(s, mux, askRoute, s.ask)
 	handle(s, mux, watchRoute, s.watch)
 	handle(s, mux, scanRoute, s.scan)
@@ -132,7 +135,8 @@ func (s *Server) Register(mux rpc.Mux) {
 	handle(s, mux, relayRoute, s.relay)
 	handle(s, mux, cordonsRoute, s.refreshCordons)
 	rpc.Handle(mux, knownRosterRoute, s.knownRoster)
-	rpc.Handle(mux, probeRoute, s.inProgress.answerProbe)
+	rpc.Handle(mux, forwardedRoute, s.takeForwarded)
+	handleOrForward(s, mux, probeRoute, s.inProgress.answerProbe)
 	rpc.Handle(mux, successorRoute, s.successor)
 	handle(s, mux, acceptLossRoute, s.acceptLoss)
 	rpc.Handle(mux, compareRoute, s.compare)
@@ -143,7 +147,7 @@ func handle[R any, Request interface {
 	*R
 	rpc.Message
 }](s *Server, mux rpc.Mux, route rpc.Route, serve func(context.Context, Request) (*Response, error)) {
-	rpc.Handle(mux, route, func(ctx context.Context, request Request) (*Response, error) {
+	handleOrForward(s, mux, route, func(ctx context.Context, request Request) (*Response, error) {
 		if callOf(request) != 0 {
 			ctx = s.lifetime // The work goes on if its caller times out, because the caller will ask again.
 		}

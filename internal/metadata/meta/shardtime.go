@@ -19,6 +19,8 @@ const (
 type reading struct {
 	heardAt     time.Duration
 	least, most int64
+	// unixNanos is what the shard said.
+	unixNanos int64
 }
 
 // shardTime is what a process has heard of a shard's clock. Its own wall clock plays no part.
@@ -36,7 +38,7 @@ func (c *Client) NoteTime(shard uint32, unixNanos int64, sent time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := c.rt.Elapsed()
-	next := reading{now, unixNanos - int64(now), unixNanos - int64(sent)}
+	next := reading{now, unixNanos - int64(now), unixNanos - int64(sent), unixNanos}
 	if count := len(t.readings); count > 0 {
 		// A slow answer says little. So the last reading narrows it, unless one of the clocks has jumped.
 		last := t.readings[count-1]
@@ -62,6 +64,22 @@ func (t *shardTime) at(moment time.Duration) (earliest, latest int64) {
 		}
 	}
 	return 0, 0
+}
+
+// stoodAt returns the time at which the shard's clock has first been heard to stand still since a moment, or zero.
+// It does so after most of its nodes' clocks were set back.
+func (t *shardTime) stoodAt(moment time.Duration) (unixNanos int64) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for i := len(t.readings) - 1; i > 0; i-- {
+		if t.readings[i].unixNanos == t.readings[i-1].unixNanos {
+			unixNanos = t.readings[i].unixNanos
+		}
+		if t.readings[i].heardAt <= moment {
+			break
+		}
+	}
+	return unixNanos
 }
 
 // timeAt bounds what a group's clock showed at a moment of this process. The shards stand in for

@@ -95,5 +95,5 @@ func (s *Server) refreshCordons(ctx context.Context, request *RefreshCordonsRequ
 	defer cancel()
 	current, _ := s.client.RefreshRoster(refreshing) // The last one known will do.
 	batch := rpc.Marshal(&catalog.Batch{Commands: []*catalog.Command{cordonCommand(current)}})
-	return s.propose(ctx, &ProposeRequest{Group: request.Shard, Command: batch, Commands: 1, Essential: true})
+	return s.propose(ctx, &ProposeRequest{Group: request.Shard, Command: batch, Commands: 1, Essential: true, Undated: true})
 }

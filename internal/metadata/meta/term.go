@@ -93,6 +93,12 @@ func (t *Term) Times(group uint32) Times {
 	// Each errs on its safe side: no request takes effect too late, and none supersedes one that came after it.
 	began, _ := t.client.timeAt(group, t.began)
 	_, awaited := t.client.timeAt(group, t.awaited)
+	// While a shard's time stands still, all requests seem simultaneous. One that has waited and been given up yields to them all.
+	if t.sent-t.awaited > pausedAge {
+		if stood := t.client.groups[group].time.stoodAt(t.awaited); stood != 0 && t.sender.Left() {
+			awaited = min(awaited, stood-1)
+		}
+	}
 	return Times{Deadline: start + int64(t.length), BeganAt: began, AwaitedAt: awaited}
 }
 

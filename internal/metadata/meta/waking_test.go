@@ -10,13 +10,11 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // One meta node is down, so the leader keeps the lead. The write reaches it before any word from the third.
 func TestAWriteThatMeetsALeaderAsItWakesGetsTheRightTime(t *testing.T) {
-	knownbug.Open(t, "suspended-leader-expires-files-early")
 	const pause, ttl = time.Minute, 5 * time.Minute
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 3}, func(c *rig.Cluster) {
 		c.Sleep(10 * time.Second)

@@ -1,6 +1,10 @@
 package raftgroup
 
-import "slices"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
 
 // proposeChange is for an established leader that has applied its last change.
 //
@@ -18,15 +22,20 @@ func (g *group) proposeChange(change Change) (*answer, error) {
 	return a, nil
 }
 
-// handOver turns to a slow voter last, as the group takes no commands while it waits for that disk.
+// handOver tries the voters in turn, and the slow ones last, as the group takes no commands while it waits for such a disk.
 func (g *group) handOver() error {
-	for _, node := range slices.Concat(g.lead.fitToLead(), g.lead.caughtUp()) {
-		if node != g.self && slices.Contains(g.known.members.voters, node) {
-			g.node.TransferLeader(node)
-			return &NotLeaderError{Leader: node}
-		}
+	if successor := g.node.BasicStatus().LeadTransferee; successor != raft.None {
+		return &NotLeaderError{Leader: successor}
 	}
-	return ErrOverloaded
+	voters := slices.DeleteFunc(slices.Concat(g.lead.fitToLead(), g.lead.caughtUp()), func(node uint64) bool {
+		return node == g.self || !slices.Contains(g.known.members.voters, node)
+	})
+	if len(voters) == 0 {
+		return ErrOverloaded
+	}
+	successor := slices.MinFunc(voters, func(a, b uint64) int { return g.lead.followers[a].transfers - g.lead.followers[b].transfers })
+	g.lead.transfer(successor)
+	return &NotLeaderError{Leader: successor}
 }
 
 // changeMembers applies a committed change to the state, and returns it unless

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -16,6 +18,8 @@ const (
 	// clockMemory is how long a reading outweighs later ones that are behind it.
 	// Those have usually just spent longer on the way.
 	clockMemory = 2 * time.Second
+	// untilWitnessed is the latest time of a node that can tell it again after about a round trip.
+	untilWitnessed = math.MaxInt64 - 1
 	// maxPeers bounds the peers of which anything is remembered.
 	maxPeers = 4096
 )
@@ -42,8 +46,14 @@ type clocks struct {
 	// jumpedAt is when some clock was last seen to jump ahead.
 	jumpedAt       time.Duration
 	ownOffsetNanos int64
-	// agreed is the time that this node last told, or was told by a leader.
+	// groups keeps their times apart, as one may have a majority of wrong clocks. agreed is the last of any.
+	groups map[uint32]groupTime
 	agreed reading
+}
+
+// groupTime is the time that this node last told for a group, or was told by its leader.
+type groupTime struct {
+	reading
 	// passOnUntil is how long after telling the time itself this node passes it on.
 	passOnUntil time.Duration
 }
@@ -82,7 +92,7 @@ func (r reading) after(unixNanos int64, elapsed time.Duration) reading {
 }
 
 func newClocks(self uint64, rt task.Runtime) *clocks {
-	return &clocks{self: self, boot: rt.Random() | 1, rt: rt, peers: map[uint64]*peerClock{}}
+	return &clocks{self: self, boot: rt.Random() | 1, rt: rt, peers: map[uint64]*peerClock{}, groups: map[uint32]groupTime{}}
 }
 
 // sign writes this node's times on an envelope, for its peer to hear.
@@ -100,8 +110,13 @@ func (c *clocks) sign(e *Envelope, to uint64) {
 		return
 	}
 	elapsed := time.Duration(e.ElapsedNanos) + c.stoodStill
-	if elapsed < c.passOnUntil && c.doubtSince == 0 {
-		e.AgreedUnixNanos = int64(elapsed) + c.agreed.offsetNanos
+	for _, m := range e.Messages {
+		if m.kind() != raftpb.MsgHeartbeat {
+			continue
+		}
+		if agreed := c.groups[m.Group]; elapsed < agreed.passOnUntil && c.doubtSince == 0 {
+			m.AgreedUnixNanos = int64(elapsed) + agreed.offsetNanos
+		}
 	}
 	if p := c.peers[to]; p != nil {
 		if p.askedAt <= p.heardAt || elapsed-p.askedAt > clockMemory {
@@ -134,51 +149,59 @@ func (c *clocks) hear(e *Envelope) {
 	}
 	elapsed, before, setting := monotonic+c.stoodStill, p.reading, e.ClockUnixNanos-e.ElapsedNanos
 	p.offsetNanos -= max(p.settingNanos-setting, 0) // A clock that was set back has not just been slow to arrive.
+	// Nor has one that is behind even by a round trip.
+	if e.EchoBoot == c.boot && p.echoed > p.boundsFrom {
+		p.offsetNanos = min(p.offsetNanos, setting+e.EchoHeardNanos-int64(p.echoed+c.stoodStill))
+	}
 	p.reading, p.settingNanos = p.after(e.ClockUnixNanos, elapsed), setting
 	if !before.known || time.Duration(p.offsetNanos-before.offsetNanos) > clockTolerance {
 		c.jumpedAt = elapsed
 	}
-	if e.AgreedUnixNanos != 0 {
-		c.agreed = c.agreed.after(e.AgreedUnixNanos, elapsed)
+	for _, m := range e.Messages {
+		if m.AgreedUnixNanos != 0 && m.Group < maxGroups {
+			c.agreed = c.groups[m.Group].after(m.AgreedUnixNanos, elapsed)
+			c.groups[m.Group] = groupTime{reading: c.agreed}
+		}
 	}
 }
 
 // timeOf returns a peer's time. Its clock may have been corrected since it was heard, and two clocks that
 // were ahead in turn must not pass for a majority. So after a long silence, or another clock's jump, it
 // takes the time no further than was agreed, until the peer has been heard again or is evidently down.
-func (c *clocks) timeOf(p *peerClock, elapsed time.Duration) int64 {
+func (c *clocks) timeOf(p *peerClock, agreed reading, elapsed time.Duration) int64 {
 	current := p.heardAt >= c.jumpedAt && elapsed-p.heardAt <= clockMemory
 	down := p.askedAt > p.heardAt && p.askedAt-p.askedSince > clockMemory && elapsed-p.askedAt <= clockMemory
-	if current || down || !c.agreed.known {
+	if current || down || !agreed.known {
 		return int64(elapsed) + p.offsetNanos
 	}
-	return int64(elapsed) + min(p.offsetNanos, c.agreed.offsetNanos)
+	return int64(elapsed) + min(p.offsetNanos, agreed.offsetNanos)
 }
 
 // tell returns the time by the voters' clocks, in Unix nanoseconds: the latest that a
 // majority has reached, or the local one if that is close to it. If it cannot tell,
 // now is zero and latest is as late as it may be. Otherwise the two are the same.
-func (c *clocks) tell(voters []uint64) (now, latest int64) {
+func (c *clocks) tell(group uint32, voters []uint64) (now, latest int64) {
 	times := make([]int64, 0, 8)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	own, elapsed := c.rt.Now().UnixNano(), c.rt.Elapsed()
-	switch checking := c.checksLeap(elapsed); {
-	case checking && len(voters) == 1: // No peer need ever answer.
+	switch {
+	case len(voters) == 1 && (c.checksLeap(elapsed) || c.inDoubt(elapsed)): // No peer need ever answer.
 		return own, own
-	case checking || c.inDoubt(elapsed):
-		return 0, math.MaxInt64
+	case c.mayHaveLeapt(voters, elapsed) || c.inDoubt(elapsed):
+		return 0, untilWitnessed
 	}
 	elapsed += c.stoodStill
 	if time.Duration(own-int64(elapsed)-c.ownOffsetNanos) > clockTolerance {
 		c.jumpedAt = elapsed
 	}
 	c.ownOffsetNanos = own - int64(elapsed)
+	agreed := c.groups[group].reading
 	for _, node := range voters {
 		if node == c.self {
 			times = append(times, own)
 		} else if p := c.peers[node]; p != nil && p.known {
-			times = append(times, c.timeOf(p, elapsed))
+			times = append(times, c.timeOf(p, agreed, elapsed))
 		}
 	}
 	majority := len(voters)/2 + 1
@@ -190,18 +213,37 @@ func (c *clocks) tell(voters []uint64) (now, latest int64) {
 	reached, latest := times[len(times)-majority], times[len(voters)-majority]
 	switch {
 	case countNear(times, reached) >= majority:
-	case c.agreed.known:
-		reached = max(reached, int64(elapsed)+c.agreed.offsetNanos)
+	case agreed.known:
+		reached = max(reached, int64(elapsed)+agreed.offsetNanos)
 	case time.Duration(latest-reached) > clockTolerance:
 		return 0, latest
 	}
 	c.agreed = reading{known: true, offsetNanos: reached - int64(elapsed), takenAt: elapsed, heardAt: elapsed}
-	c.passOnUntil = elapsed + clockMemory
+	c.groups[group] = groupTime{reading: c.agreed, passOnUntil: elapsed + clockMemory}
 	reached = min(reached, slices.Max(times)) // What was carried on cannot be ahead of every clock.
 	if time.Duration(own-reached).Abs() <= clockTolerance {
 		return own, own
 	}
 	return reached, reached
+}
+
+// mostDiffer reports whether a majority of some nodes' clocks is known to be off from a time, by more than a delay explains.
+func (c *clocks) mostDiffer(nodes []uint64, now int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	differing, elapsed := 0, c.rt.Elapsed()+c.stoodStill
+	for _, node := range nodes {
+		theirs := now
+		if p := c.peers[node]; node == c.self {
+			theirs = c.rt.Now().UnixNano()
+		} else if p != nil && p.known {
+			theirs = int64(elapsed) + p.offsetNanos
+		}
+		if time.Duration(theirs-now).Abs() > clockMemory {
+			differing++
+		}
+	}
+	return 2*differing > len(nodes)
 }
 
 func countNear(times []int64, to int64) (count int) {

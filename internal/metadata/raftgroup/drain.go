@@ -89,5 +89,8 @@ func (g *group) toWire(m *raftpb.Message) *Message {
 	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
 		message.CandidateIncarnation, message.Forgotten = g.election.candidateIncarnation, g.forgotten
 	}
+	if m.GetType() == raftpb.MsgPreVote {
+		message.Applied = &Position{Index: g.applied.Index, Term: g.applied.Term}
+	}
 	return message
 }

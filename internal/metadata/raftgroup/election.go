@@ -92,7 +92,21 @@ func (g *group) gateCandidate(from uint64, m *Message) {
 	case !g.writes.full():
 		g.election.candidateIncarnation = m.Incarnation
 		g.releaseLeader()
+		g.learnCommit(from, m.Applied)
 		g.step(toRaftMessage(from, g.self, m))
+	}
+}
+
+// learnCommit lets a learner without a leader hear from a candidate that its promotion has committed. If its log is
+// the longest, it refuses the votes that the others need, and must campaign itself. The library takes a
+// commit index only from a leader, so the candidate passes for one for a moment.
+func (g *group) learnCommit(candidate uint64, applied *Position) {
+	if applied.GetIndex() <= g.known.commit || g.node.BasicStatus().Lead != raft.None || !g.writes.idle() || !slices.Contains(g.known.members.learners, g.self) {
+		return
+	}
+	if term, ok := g.log.termAt(applied.Index); ok && term == applied.Term {
+		g.step(toRaftMessage(candidate, g.self, &Message{Type: int32(raftpb.MsgHeartbeat), Term: g.node.BasicStatus().GetTerm(), Commit: applied.Index}))
+		_ = g.node.ForgetLeader()
 	}
 }
 

@@ -32,7 +32,7 @@ func (g *group) proposeTimeline() {
 	if recoveries > 0 && g.accepted.command != nil && g.node.Propose(encodePayload(commandKind, 0, g.accepted.command)) != nil {
 		return
 	}
-	now, _ := g.host.clocks.tell(g.known.members.voters)
+	now, _ := g.host.clocks.tell(g.id, g.known.members.voters)
 	command := binary.LittleEndian.AppendUint32(nil, recoveries)
 	command = binary.LittleEndian.AppendUint64(command, uint64(cmp.Or(now, g.host.rt.Now().UnixNano())))
 	command = binary.LittleEndian.AppendUint64(command, g.accepted.floor)

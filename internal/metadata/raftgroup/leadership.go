@@ -28,7 +28,7 @@ type leadership struct {
 	// timeUnknown is set if it could not tell the time at the last tick.
 	timeUnknown bool
 	// held are the commands that wait for their stamp.
-	held []Proposal
+	held []heldProposal
 }
 
 // follower is what one incarnation of a member has said in this term.
@@ -41,6 +41,8 @@ type follower struct {
 	voteless, unknownIncarnation bool
 	// slow is set if its disk has lately kept it waiting.
 	slow bool
+	// transfers counts the attempts to hand it the lead. It is not fit for another before unfitUntilTick.
+	transfers, unfitUntilTick int
 	catchUp
 	// appended and read are what it has acknowledged; the shown ones are as
 	// much of that as the library has been told.

@@ -69,7 +69,7 @@ func (h *Host) TransferLeadership(group uint32, to uint64) {
 	g := h.group(group)
 	g.do(func() {
 		if g.lead != nil {
-			g.node.TransferLeader(to)
+			g.lead.transfer(to)
 		}
 	})
 }

@@ -10,8 +10,8 @@ import (
 // monotonic clocks have moved as far. So after either it leaves its readings alone, and tells no time, until
 // round trips have shown how much its clock has gained on theirs. It takes that off (see also suspension.go).
 
-// longestUncheckedLeap is long enough that a busy machine's late ticks cost no round trip.
-const longestUncheckedLeap = 5 * tickInterval
+// longestUncheckedLeap is as short as it can be, since an idle node looks at its clock only at each tick.
+const longestUncheckedLeap = longestTick
 
 // leapCheck is about the leaps of the local monotonic clock that no peer has confirmed yet.
 type leapCheck struct {
@@ -80,9 +80,16 @@ func (c *clocks) checksLeap(monotonic time.Duration) bool {
 	return false
 }
 
-// awaitsWitness reports whether these voters' time cannot be told for about a round trip.
-func (c *clocks) awaitsWitness(voters []uint64) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.checksLeap(c.rt.Elapsed()) && len(voters) > 1
+// mayHaveLeapt is checksLeap for one group, which need not wait for other peers once most of its voters have seen no gain.
+func (c *clocks) mayHaveLeapt(voters []uint64, monotonic time.Duration) bool {
+	if !c.checksLeap(monotonic) {
+		return false
+	}
+	confirming := 0
+	for _, node := range voters {
+		if p := c.peers[node]; node == c.self || p != nil && p.echoed >= c.leap.to && p.knewBefore && p.gained <= clockTolerance {
+			confirming++
+		}
+	}
+	return 2*confirming <= len(voters)
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // No third clock says whether the follower's have jumped, or the leader's have stood still.
@@ -45,7 +43,6 @@ func TestALeaderWhoseClocksLeapDoesNotMoveTheTime(t *testing.T) {
 }
 
 func TestALeadersShortLeapDoesNotMoveTheTime(t *testing.T) {
-	knownbug.Open(t, "leaping-leader-expires-files-early")
 	play(t, 3, func(c *cluster) {
 		leader := c.settle(c.nodes...)
 		c.sleep(time.Second)

@@ -15,6 +15,9 @@ import (
 type Proposal struct {
 	Group   uint32
 	Command []byte
+	// Dated is set if what the command writes lives for a time from its stamp. A leader whose machine was paused cannot
+	// know so by itself. So it stamps such a command only after a quorum has answered a question that was asked later.
+	Dated bool
 	// Done is called once, with what the machine made of the command. After ErrUnknown the command may
 	// have been applied; after any other error it was not. Done must not block, nor call the host.
 	Done func(result any, err error)
@@ -44,38 +47,75 @@ func (h *Host) propose(p Proposal) (err error) {
 	return err
 }
 
-// proposeOrHold keeps commands, in their order, until a leader that was paused can stamp them (see leap.go).
+// heldProposal waits for its stamp, and first for a round of reads unless that is zero.
+type heldProposal struct {
+	Proposal
+	round     uint64
+	sinceTick int
+}
+
+// proposeOrHold keeps commands, in their order, until the leader can stamp them (see leap.go and suspension.go).
 func (g *group) proposeOrHold(p Proposal) error {
-	if g.lead == nil || len(g.lead.held) == 0 && !g.awaitsWitness() {
-		return g.proposeCommand(p)
+	if g.lead == nil {
+		return g.notLeader()
+	}
+	if len(g.lead.held) == 0 && (!p.Dated || len(g.known.members.voters) == 1) {
+		if stamp, ok := g.stamp(); ok {
+			return g.proposeCommand(p, stamp)
+		}
 	}
 	if len(g.lead.held) >= maxProposals {
 		return ErrOverloaded
 	}
 	p.Command = slices.Clone(p.Command)
-	if g.lead.held = append(g.lead.held, p); len(g.lead.held) == 1 { // The next heartbeat may be some ticks away.
-		round, _ := g.joinRead()
-		g.drain()
-		g.widenRead(round)
+	held := heldProposal{Proposal: p, sinceTick: g.ticks}
+	if p.Dated {
+		held.round = g.askQuickest()
+	} else {
+		g.askAll()
 	}
+	g.lead.held = append(g.lead.held, held)
 	return nil
 }
 
-func (g *group) awaitsWitness() bool { return g.host.clocks.awaitsWitness(g.known.members.voters) }
+// askQuickest joins a round as a reader does, and returns its number.
+func (g *group) askQuickest() uint64 {
+	round, _ := g.joinRead()
+	if round.stopHedge == nil {
+		round.stopHedge = g.host.rt.AfterFunc(narrowTimeout, func() { g.do(func() { g.widenRead(round) }) })
+	}
+	return round.number
+}
+
+// askAll has all followers answer now, as the next heartbeat may be some ticks away.
+func (g *group) askAll() {
+	round, _ := g.joinRead()
+	g.drain()
+	g.widenRead(round)
+}
+
+// stamp returns the time for a command, which may be zero, unless it is worth waiting for.
+func (g *group) stamp() (unixNanos int64, ok bool) {
+	now, latest := g.host.clocks.tell(g.id, g.known.members.voters)
+	return now, latest != untilWitnessed
+}
 
 func (g *group) releaseHeld() {
-	for g.lead != nil && len(g.lead.held) > 0 && !g.awaitsWitness() {
-		p := g.lead.held[0]
-		g.lead.held[0], g.lead.held = Proposal{}, g.lead.held[1:]
-		if err := g.proposeCommand(p); err != nil {
+	for g.lead != nil && len(g.lead.held) > 0 && g.lead.held[0].round <= g.lead.reads.confirmed {
+		stamp, ok := g.stamp()
+		if !ok {
+			return
+		}
+		p := g.lead.held[0].Proposal
+		g.lead.held[0], g.lead.held = heldProposal{}, g.lead.held[1:]
+		if err := g.proposeCommand(p, stamp); err != nil {
 			p.Done(nil, err)
 		}
 	}
 }
 
-func (g *group) proposeCommand(p Proposal) error {
+func (g *group) proposeCommand(p Proposal, stamp int64) error {
 	return g.propose(p.Done, func() error {
-		stamp, _ := g.host.clocks.tell(g.known.members.voters)
 		return g.node.Propose(encodePayload(commandKind, uint64(stamp), p.Command))
 	})
 }
@@ -141,5 +181,9 @@ func (g *group) backlog() time.Duration {
 	if g.lead == nil {
 		return 0
 	}
-	return time.Duration(g.proposals.waitedTicks(g.ticks)) * tickInterval
+	waited := g.proposals.waitedTicks(g.ticks)
+	if len(g.lead.held) > 0 {
+		waited = max(waited, g.ticks-g.lead.held[0].sinceTick)
+	}
+	return time.Duration(waited) * tickInterval
 }

@@ -27,8 +27,6 @@ type Envelope struct {
 	From           uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	ClockUnixNanos int64                  `protobuf:"fixed64,2,opt,name=clock_unix_nanos,json=clockUnixNanos,proto3" json:"clock_unix_nanos,omitempty"`
 	Messages       []*Message             `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
-	// The time by a majority of clocks, if the sender leads a group and can tell.
-	AgreedUnixNanos int64 `protobuf:"fixed64,4,opt,name=agreed_unix_nanos,json=agreedUnixNanos,proto3" json:"agreed_unix_nanos,omitempty"`
 	// The sender's monotonic clock, and a random number for the start from which that counts.
 	ElapsedNanos int64  `protobuf:"varint,5,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
 	Boot         uint64 `protobuf:"fixed64,6,opt,name=boot,proto3" json:"boot,omitempty"`
@@ -94,13 +92,6 @@ func (x *Envelope) GetMessages() []*Message {
 		return x.Messages
 	}
 	return nil
-}
-
-func (x *Envelope) GetAgreedUnixNanos() int64 {
-	if x != nil {
-		return x.AgreedUnixNanos
-	}
-	return 0
 }
 
 func (x *Envelope) GetElapsedNanos() int64 {
@@ -186,7 +177,11 @@ type Message struct {
 	// In a vote: where the voter's log once ended, if it has gone back from there.
 	Forgotten *Position `protobuf:"bytes,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// The sender's disk has lately kept it waiting, so it is not to be handed the lead.
-	Slow          bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
+	Slow bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
+	// In a heartbeat: the time by a majority of the group's clocks as the envelope left, if the leader can tell.
+	AgreedUnixNanos int64 `protobuf:"fixed64,21,opt,name=agreed_unix_nanos,json=agreedUnixNanos,proto3" json:"agreed_unix_nanos,omitempty"`
+	// In a request for a pre-vote: the last entry that the candidate has applied.
+	Applied       *Position `protobuf:"bytes,22,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +333,20 @@ func (x *Message) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *Message) GetAgreedUnixNanos() int64 {
+	if x != nil {
+		return x.AgreedUnixNanos
+	}
+	return 0
+}
+
+func (x *Message) GetApplied() *Position {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
 }
 
 // Entry is one position in a group's log.
@@ -1082,12 +1091,11 @@ var File_internal_metadata_raftgroup_raftgroup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\xbd\x03\n" +
+	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\x97\x03\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
-	"\bmessages\x18\x03 \x03(\v2\x19.quarry.raftgroup.MessageR\bmessages\x12*\n" +
-	"\x11agreed_unix_nanos\x18\x04 \x01(\x10R\x0fagreedUnixNanos\x12#\n" +
+	"\bmessages\x18\x03 \x03(\v2\x19.quarry.raftgroup.MessageR\bmessages\x12#\n" +
 	"\relapsed_nanos\x18\x05 \x01(\x03R\felapsedNanos\x12\x12\n" +
 	"\x04boot\x18\x06 \x01(\x06R\x04boot\x12,\n" +
 	"\x12echo_elapsed_nanos\x18\a \x01(\x03R\x10echoElapsedNanos\x12\x1b\n" +
@@ -1097,7 +1105,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x0eheard_sequence\x18\x1f \x01(\x04R\rheardSequence\x12\x1f\n" +
 	"\vleapt_nanos\x18\n" +
 	" \x01(\x03R\n" +
-	"leaptNanos\"\x92\x04\n" +
+	"leaptNanosJ\x04\b\x04\x10\x05\"\xf4\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -1117,7 +1125,9 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x15candidate_incarnation\x18\x0e \x01(\x06R\x14candidateIncarnation\x12\x1a\n" +
 	"\bvoteless\x18\x0f \x01(\bR\bvoteless\x128\n" +
 	"\tforgotten\x18\x1e \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\x12\x12\n" +
-	"\x04slow\x18\x14 \x01(\bR\x04slow\"X\n" +
+	"\x04slow\x18\x14 \x01(\bR\x04slow\x12*\n" +
+	"\x11agreed_unix_nanos\x18\x15 \x01(\x10R\x0fagreedUnixNanos\x124\n" +
+	"\aapplied\x18\x16 \x01(\v2\x1a.quarry.raftgroup.PositionR\aapplied\"X\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
@@ -1203,20 +1213,21 @@ var file_internal_metadata_raftgroup_raftgroup_proto_depIdxs = []int32{
 	1,  // 0: quarry.raftgroup.Envelope.messages:type_name -> quarry.raftgroup.Message
 	2,  // 1: quarry.raftgroup.Message.entries:type_name -> quarry.raftgroup.Entry
 	5,  // 2: quarry.raftgroup.Message.forgotten:type_name -> quarry.raftgroup.Position
-	4,  // 3: quarry.raftgroup.Frame.records:type_name -> quarry.raftgroup.Record
-	5,  // 4: quarry.raftgroup.Record.base:type_name -> quarry.raftgroup.Position
-	2,  // 5: quarry.raftgroup.Record.entries:type_name -> quarry.raftgroup.Entry
-	7,  // 6: quarry.raftgroup.Marks.marks:type_name -> quarry.raftgroup.Mark
-	5,  // 7: quarry.raftgroup.Mark.end:type_name -> quarry.raftgroup.Position
-	5,  // 8: quarry.raftgroup.LogEnd.end:type_name -> quarry.raftgroup.Position
-	5,  // 9: quarry.raftgroup.LogEnd.forgotten:type_name -> quarry.raftgroup.Position
-	11, // 10: quarry.raftgroup.Page.pairs:type_name -> quarry.raftgroup.Pair
-	9,  // 11: quarry.raftgroup.Page.state:type_name -> quarry.raftgroup.State
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 3: quarry.raftgroup.Message.applied:type_name -> quarry.raftgroup.Position
+	4,  // 4: quarry.raftgroup.Frame.records:type_name -> quarry.raftgroup.Record
+	5,  // 5: quarry.raftgroup.Record.base:type_name -> quarry.raftgroup.Position
+	2,  // 6: quarry.raftgroup.Record.entries:type_name -> quarry.raftgroup.Entry
+	7,  // 7: quarry.raftgroup.Marks.marks:type_name -> quarry.raftgroup.Mark
+	5,  // 8: quarry.raftgroup.Mark.end:type_name -> quarry.raftgroup.Position
+	5,  // 9: quarry.raftgroup.LogEnd.end:type_name -> quarry.raftgroup.Position
+	5,  // 10: quarry.raftgroup.LogEnd.forgotten:type_name -> quarry.raftgroup.Position
+	11, // 11: quarry.raftgroup.Page.pairs:type_name -> quarry.raftgroup.Pair
+	9,  // 12: quarry.raftgroup.Page.state:type_name -> quarry.raftgroup.State
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_raftgroup_raftgroup_proto_init() }

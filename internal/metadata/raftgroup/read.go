@@ -27,8 +27,7 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 	var round *readRound
 	var err error = &NotLeaderError{}
 	g := h.group(group)
-	var voters []uint64
-	if g.do(func() { round, err = g.joinRead(); voters = g.known.members.voters }); err != nil {
+	if g.do(func() { round, err = g.joinRead() }); err != nil {
 		return nil, err
 	}
 	if !h.rt.Wait(ctx, round.done, narrowTimeout) {
@@ -39,10 +38,12 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 	if round.err != nil {
 		return nil, round.err
 	}
-	if h.clocks.awaitsWitness(voters) { // It was paused during the round. Callers ask again after this.
+	view, err := h.view(g, task.Forever)
+	if err == nil && view.Latest.UnixNano() == untilWitnessed { // It was paused meanwhile. Callers ask again after this.
+		view.Close()
 		return nil, &NotLeaderError{}
 	}
-	return h.view(g, task.Forever)
+	return view, err
 }
 
 func (g *group) joinRead() (*readRound, error) {
@@ -94,7 +95,7 @@ func (h *Host) view(g *group, timeout time.Duration) (*View, error) {
 		snapshot.Close()
 		return nil, &NotLeaderError{}
 	}
-	now, latest := h.clocks.tell(state.Voters)
+	now, latest := h.clocks.tell(g.id, state.Voters)
 	return &View{
 		Snapshot: kv.SnapshotWithin(snapshot, slotPrefix(g.id, state.Slot)),
 		Index:    state.Index,

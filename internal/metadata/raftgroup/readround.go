@@ -18,7 +18,9 @@ const (
 // One round is asking at a time, and all readers who come meanwhile share the next. A round
 // first asks only the quickest followers, and is widened to all if they are slow: a hedged request.
 type reads struct {
-	rounds   uint64
+	// rounds have been formed, and the one numbered confirmed was the last that a quorum answered.
+	rounds, confirmed uint64
+
 	forming  *readRound
 	asking   *readRound
 	applying []*readRound // confirmed, and waiting for their index to be applied
@@ -33,6 +35,8 @@ type readRound struct {
 	// Until a round is wide it asks only the quickest, and keeps the others' heartbeats here.
 	wide     bool
 	heldBack []reply
+	// stopHedge is set if a timer is to widen the round for the commands that wait on it.
+	stopHedge func()
 }
 
 // join returns the round that a reader who comes now must wait for.
@@ -100,7 +104,10 @@ func (l *leadership) readConfirmed(read raft.ReadState, applied *State) {
 	if r.asking == nil || r.asking.number != binary.LittleEndian.Uint64(read.RequestCtx) {
 		return
 	}
-	r.asking.index = read.Index
+	r.asking.index, r.confirmed = read.Index, r.asking.number
+	if r.asking.stopHedge != nil {
+		r.asking.stopHedge()
+	}
 	r.quickest = r.quickest[:0]
 	for _, node := range l.known.members.voters {
 		if l.followers[node].read == l.own().read {

@@ -60,8 +60,10 @@ func (g *group) receive(from uint64, m *Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		g.gateLeader(from, m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		g.releaseHeld()
-		g.gateAnswer(from, m)
+		if g.gateAnswer(from, m); g.lead != nil && len(g.lead.held) > 0 {
+			g.drain()
+			g.releaseHeld()
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.gateCandidate(from, m)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:

@@ -70,7 +70,15 @@ func (h *Host) NeedsReconcile(group uint32, members []uint64) (needsReconcile bo
 }
 
 func (g *group) nextChange(target TargetConfig) (Change, bool) {
-	return g.known.members.nextChange(target, g.lead.caughtUp(), g.self)
+	change, ok := g.known.members.nextChange(target, g.lead.caughtUp(), g.self)
+	changesVoters := change.Kind == Promote || slices.Contains(g.known.members.voters, change.Node)
+	return change, ok && (!changesVoters || !g.clocksHoldMove(target.Members))
+}
+
+// clocksHoldMove reports whether the group would lose its time with these voters, as most of their clocks are wrong.
+func (g *group) clocksHoldMove(voters []uint64) bool {
+	now, _ := g.host.clocks.tell(g.id, g.known.members.voters)
+	return now != 0 && g.host.clocks.mostDiffer(voters, now)
 }
 
 // are reports whether these are the voters, and nobody else is a member.

@@ -20,6 +20,8 @@ const (
 	// A leader hands over only after about a second of such waiting. If the cause is the load,
 	// or one long entry, its followers have said by then that they are slow too.
 	handOverTicks = electionTicks * slowMemoryTicks
+	// firstUnfitTicks lie between the first attempt to hand a follower the lead and the second.
+	firstUnfitTicks = 3 * electionTicks
 	// hungTicks is how long an applier may take for one run, even on a starved machine.
 	hungTicks = 30 * electionTicks
 
@@ -48,7 +50,17 @@ func (h *Host) isSlow() bool { return h.ticks.Load() < h.slowUntil.Load() }
 
 // fitToLead returns GroupStatus.FitToLead.
 func (l *leadership) fitToLead() []uint64 {
-	return slices.DeleteFunc(l.caughtUp(), func(node uint64) bool { return l.followers[node].slow })
+	return slices.DeleteFunc(l.caughtUp(), func(node uint64) bool { return l.followers[node].slow || l.now < l.followers[node].unfitUntilTick })
+}
+
+// transfer asks a follower to take over. If the term goes on, that has failed, for whatever
+// reason, and has cost the group a second. So the follower is left alone for longer each time.
+func (l *leadership) transfer(to uint64) {
+	if f := l.followers[to]; f != nil && to != l.self && to != l.node.BasicStatus().LeadTransferee {
+		f.unfitUntilTick = l.now + min(firstUnfitTicks<<(2*min(f.transfers, 3)), longestSlowTicks)
+		f.transfers++
+	}
+	l.node.TransferLeader(to)
 }
 
 // handOverIfSlow has a slow leader pass its group on. Its groups go to different voters.
@@ -61,7 +73,7 @@ func (g *group) handOverIfSlow() {
 		return !slices.Contains(g.known.members.voters, node) || g.awaitsRemoval(node)
 	})
 	if len(fit) > 0 {
-		g.node.TransferLeader(fit[int(g.id)%len(fit)])
+		g.lead.transfer(fit[int(g.id)%len(fit)])
 	}
 }
 

@@ -14,7 +14,7 @@ type GroupStatus struct {
 	// CaughtUp is set on the leader: the members, itself included, that are
 	// confirmed, answer, and are being sent entries as they come.
 	CaughtUp []uint64
-	// FitToLead are those of them whose disks have not been slow lately.
+	// FitToLead are those of them whose disks have not been slow lately, and who have not just failed to take over.
 	FitToLead []uint64
 	// Outrun is set on the leader: the members whose last snapshot was in vain,
 	// because the log grew by more than could be kept for them.
@@ -34,6 +34,8 @@ type GroupStatus struct {
 	Founded bool
 	// TimeUnknown is set on a leader that cannot tell the time.
 	TimeUnknown bool
+	// HeldByClocks is set on a leader that does not move its group, as most of the planned members' clocks are wrong.
+	HeldByClocks bool
 }
 
 // Status describes every replica, in order of group.
@@ -55,7 +57,15 @@ func (g *group) status() GroupStatus {
 		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, RecoveryState: g.recoveryState,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
 		CaughtUp: g.lead.caughtUp(), TimeUnknown: g.established() && g.lead.timeUnknown, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
-		FitToLead: g.lead.fitToLead(), Outrun: g.outrun(), Stalled: g.waitsForDisk(stalledTicks, hungTicks),
+		HeldByClocks: g.heldByClocks(), FitToLead: g.lead.fitToLead(), Outrun: g.outrun(), Stalled: g.waitsForDisk(stalledTicks, hungTicks),
 		Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
+}
+
+func (g *group) heldByClocks() bool {
+	if !g.established() || g.host.config.Planned == nil {
+		return false
+	}
+	planned := g.host.config.Planned(g.id)
+	return !g.known.members.are(planned) && g.clocksHoldMove(planned)
 }

@@ -19,8 +19,8 @@ func (g *group) tickLeadership() {
 	case g.writes.stalled(g.ticks):
 		g.stepDown("the disk has stalled", raftpb.MsgHeartbeatResp)
 	default:
-		now, _ := g.host.clocks.tell(g.known.members.voters) // The heartbeats pass it on.
-		g.lead.timeUnknown = now == 0 && !g.awaitsWitness()
+		now, ok := g.stamp() // The heartbeats pass it on.
+		g.lead.timeUnknown = now == 0 && ok
 		g.proposeConfirmations()
 		g.node.Tick()
 	}

@@ -62,6 +62,9 @@ func (g *group) tick() {
 	g.incoming.expire(g.ticks)
 	g.tickApplying()
 	if g.releaseHeld(); g.lead != nil {
+		if len(g.lead.held) > 0 && g.lead.reads.asking == nil { // It needs another answer, perhaps after a pause.
+			g.askAll()
+		}
 		g.handOverIfSlow()
 		g.tickLeadership()
 	} else {

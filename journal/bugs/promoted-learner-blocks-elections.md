@@ -1,0 +1,11 @@
+# A group could not elect a leader just after a promotion
+
+**How it showed.** A leader of three promoted a fourth member, and died. The new voter had the longest log, but had not heard that its promotion had committed. The group stayed without a leader.
+
+**Cause.** It took itself for a learner and did not campaign. The other two needed its vote, which it refused to their shorter logs.
+
+**Fix.** A request for a pre-vote names the last entry that the candidate has applied. A learner without a leader that has the same entry takes it as committed, and so learns of its promotion.
+
+**Tests.** `TestAGroupElectsThoughItsNewestVoterTakesItselfForALearner`.
+
+**Cost.** A new field in the protocol.
