@@ -97,6 +97,9 @@ func TestAStoreThatRestartsOutOfTouchKeepsRoomForItsStagedBytes(t *testing.T) {
 
 // What is left of each file is one chunk, which is larger than the emergency space.
 func TestTruncatingLongChunksMakesRoomOnTinyDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		shrinkThreeStores(c, 37<<20)
 		c.Sleep(5 * time.Second) // A real store tells the size of its disk before it takes a byte.

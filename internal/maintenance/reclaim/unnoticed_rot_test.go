@@ -14,6 +14,9 @@ import (
 
 // The other slabs keep the scrub away, so nobody knows of the rot when the store with the replaced copy comes back.
 func TestAReplacedCopyOutlivesListedOnesThatHaveRottedUnnoticed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
 		ctx, content := context.Background(), incompressibleBytes(1<<20)
 		c.Must(c.Repacker.Pause(ctx))

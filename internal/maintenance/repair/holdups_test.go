@@ -36,6 +36,9 @@ func TestADiskWhoseWritesHangIsStillASource(t *testing.T) {
 
 // Each copy takes ten seconds. The last slab is left with one copy while a long batch of the others is under way.
 func TestASlabThatLosesASecondCopyGoesBeforeTheRestOfABatch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	rig.Play(t, rig.Shape{Stores: 5}, func(c *rig.Cluster) {
 		c.PlantSlabs(600, "store-1", "store-2", "store-3")
 		last := c.PlantSlabs(1, "store-1", "store-2", "store-4")[0]

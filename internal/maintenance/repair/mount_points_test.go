@@ -23,6 +23,9 @@ func askedAboutFolders(c *rig.Cluster) (names []string) {
 
 // Of five stores that lose their folders, the first lacks its mount, the second never had one, and the others have new disks.
 func TestAStoreTellsAMissingMountFromANewDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	rig.Play(t, rig.Shape{Stores: 5, Lasts: 2 * time.Hour}, func(c *rig.Cluster) {
 		stores := []string{"store-1", "store-2", "store-3", "store-4", "store-5"}
 		c.Mounts = map[string]string{"store-1": "/data", "store-2": "/", "store-3": "/data", "store-4": "/data", "store-5": "/data"}

@@ -170,6 +170,9 @@ func TestScatteredDamageDoesNotAddUpInACompressedFile(t *testing.T) {
 }
 
 func TestTheSoundFramesOfADamagedExtentGetTheirCopiesBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
 		const name = "default/file"
 		content := noise(1 << 20)
