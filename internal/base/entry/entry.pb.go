@@ -182,7 +182,9 @@ type Chunk struct {
 	// A sample of this upload compressed, so a repack should try all of it.
 	Compressible bool `protobuf:"varint,8,opt,name=compressible,proto3" json:"compressible,omitempty"`
 	// A repack made it for the cold tier.
-	Cold          bool `protobuf:"varint,9,opt,name=cold,proto3" json:"cold,omitempty"`
+	Cold bool `protobuf:"varint,9,opt,name=cold,proto3" json:"cold,omitempty"`
+	// A key and the frames' MACs, which no store may learn. See chunks/macs.go.
+	Macs          []byte `protobuf:"bytes,10,opt,name=macs,proto3" json:"macs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *Chunk) GetCold() bool {
 		return x.Cold
 	}
 	return false
+}
+
+func (x *Chunk) GetMacs() []byte {
+	if x != nil {
+		return x.Macs
+	}
+	return nil
 }
 
 // Compression says where each block of a chunk ends, in its plain bytes and in its
@@ -1275,7 +1284,7 @@ var File_internal_base_entry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/entry/entry.proto\x12\fquarry.entry\"\x9c\x02\n" +
+	"\x1finternal/base/entry/entry.proto\x12\fquarry.entry\"\xb0\x02\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1285,7 +1294,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x04code\x18\x06 \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12;\n" +
 	"\vcompression\x18\a \x01(\v2\x19.quarry.entry.CompressionR\vcompression\x12\"\n" +
 	"\fcompressible\x18\b \x01(\bR\fcompressible\x12\x12\n" +
-	"\x04cold\x18\t \x01(\bR\x04cold\"M\n" +
+	"\x04cold\x18\t \x01(\bR\x04cold\x12\x12\n" +
+	"\x04macs\x18\n" +
+	" \x01(\fR\x04macs\"M\n" +
 	"\vCompression\x12\x1d\n" +
 	"\n" +
 	"plain_ends\x18\x01 \x03(\rR\tplainEnds\x12\x1f\n" +

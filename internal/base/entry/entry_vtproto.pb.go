@@ -35,6 +35,11 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.Compression = m.Compression.CloneVT()
 	r.Compressible = m.Compressible
 	r.Cold = m.Cold
+	if rhs := m.Macs; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Macs = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -366,6 +371,9 @@ func (this *Chunk) EqualVT(that *Chunk) bool {
 		return false
 	}
 	if this.Cold != that.Cold {
+		return false
+	}
+	if string(this.Macs) != string(that.Macs) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -869,6 +877,13 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Macs) > 0 {
+		i -= len(m.Macs)
+		copy(dAtA[i:], m.Macs)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Macs)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.Cold {
 		i--
@@ -1819,6 +1834,10 @@ func (m *Chunk) SizeVT() (n int) {
 	if m.Cold {
 		n += 2
 	}
+	l = len(m.Macs)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2384,6 +2403,40 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cold = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Macs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Macs = append(m.Macs[:0], dAtA[iNdEx:postIndex]...)
+			if m.Macs == nil {
+				m.Macs = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4836,6 +4889,37 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cold = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Macs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Macs = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

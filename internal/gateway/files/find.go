@@ -94,7 +94,7 @@ func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask ask
 			err = f.fetchPages(ctx, shard, fileQuery, v)
 		} else if err == nil {
 			v.cover.Needs(entry.Slabs(v.first.Extents))
-			err = v.memory.Grow(ctx, layoutBytes(len(v.first.Extents)))
+			err = v.memory.Grow(ctx, layoutBytes(v.first.Extents))
 		}
 		if err == nil && v.first.Outcome() == catalog.Outcome_OUTCOME_DONE {
 			return v, nil
@@ -136,7 +136,7 @@ func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalo
 			return v.rest.addInShortPages(page.Extents)
 		}
 		if v.first = page; !page.More {
-			return v.memory.Grow(ctx, layoutBytes(len(page.Extents)))
+			return v.memory.Grow(ctx, layoutBytes(page.Extents))
 		}
 		if v.rest, err = f.scratch.newSpool(ctx); err != nil {
 			return err
@@ -150,13 +150,18 @@ func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalo
 				Extents: slices.Clone(page.Extents[:shortLayout]),
 			}
 		}
-		return v.memory.Grow(ctx, 2*layoutBytes(len(v.first.Extents))) // The first page stays while a later one is read.
+		return v.memory.Grow(ctx, 2*layoutBytes(v.first.Extents)) // The first page stays while a later one is read.
 	})
 	v.cover.Needs(slabs)
 	return err
 }
 
-func layoutBytes(extents int) int64 { return int64(max(extents-fewExtents, 0)) * extentBytes }
+func layoutBytes(extents []*entry.Extent) (bytes int64) {
+	for _, x := range extents[min(fewExtents, len(extents)):] {
+		bytes += extentBytes + int64(len(x.Chunk.Macs)+x.Chunk.Compression.SizeVT())
+	}
+	return bytes
+}
 
 // Stat describes a file's current version.
 func (s *Service) Stat(ctx context.Context, name string) (*catalog.Info, error) {

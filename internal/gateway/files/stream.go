@@ -22,6 +22,8 @@ const (
 	streamWriters = 3
 	// maxBodyBytes, 2 TiB, keeps the chunks of one commit within one message.
 	maxBodyBytes int64 = chunks.MaxLength << 18
+	// detailedChunks, 64 GiB, are those of a body for which that message has room for a MAC of every frame.
+	detailedChunks = 1 << 13
 )
 
 var errLongBody = fmt.Errorf("%w: one request has at most %d bytes; append the rest", ErrTooLarge, maxBodyBytes)
@@ -49,7 +51,15 @@ func (w *streamWriter) collect(b *body) error {
 	}
 	written, err := w.writing.Result()
 	w.writing, b.written = nil, append(b.written, written...)
+	b.condense(len(b.written) - len(written))
 	return err
+}
+
+// condense shortens the records of a very long body's chunks, from one on.
+func (b *body) condense(from int) {
+	for i := max(from, detailedChunks); i < len(b.written); i++ {
+		chunks.Condense(b.written[i].Chunk)
+	}
 }
 
 // stream writes a long body into slabs of its own, in bounded memory.
@@ -91,6 +101,7 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 		err = cmp.Or(err, collectAll())
 		if b.hash = hash.Sum64(); err == nil {
 			err = in.restoreCopies(ctx, &slabWriters[0], b)
+			b.condense(0)
 		}
 	}()
 

@@ -85,7 +85,11 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 		return nil, err
 	}
 	began := r.Runtime.Elapsed()
-	if err = r.fetch(ctx, slab); r.Runtime.Elapsed()-began >= stuckAfter {
+	if err = r.fetch(ctx, slab); errors.Is(err, store.ErrDisputed) {
+		r.salvage(ctx, slab)   // Only those who read by a file's layout can tell which copy is true.
+		r.picker.Avoid(target) // It may be the one that lies.
+		return nil, err
+	} else if r.Runtime.Elapsed()-began >= stuckAfter {
 		r.badTargets.noteCrawling(target)
 	} else if !lacksFrames(err) {
 		r.badTargets.note(target, slab.Length, err)

@@ -107,7 +107,7 @@ const (
 	defaultCatchUpBytes = 2 << 30
 
 	// MaxCommandBytes bounds one command.
-	MaxCommandBytes = 16 << 20
+	MaxCommandBytes = 28 << 20
 
 	// maxGroups bounds the replicas that peers can make a host create.
 	maxGroups = 4096

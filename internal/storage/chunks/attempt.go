@@ -22,7 +22,7 @@ type attempt struct {
 // launch starts the appends. It calls over once: when all have succeeded, or with the first failure.
 func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pace Pace, over func(error)) *attempt {
 	offset := to.length
-	a := &attempt{slab: to, chunks: layOut(to.record, offset, payloads)}
+	a := &attempt{slab: to, chunks: c.layOut(to.record, offset, payloads)}
 	buffer, frames, err := c.frame(to.record, a.chunks, payloads)
 	if a.err = err; err != nil {
 		c.logger.Error("a chunk could not be encoded; check this machine's memory", "cause", err)

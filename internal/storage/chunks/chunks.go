@@ -43,15 +43,16 @@ var (
 
 // Client is one process's access to the slabs.
 type Client struct {
-	rt       task.Runtime
-	meta     *meta.Client
-	session  *lease.Session
-	stores   store.Client
-	picker   *placement.Picker
-	coder    *slab.ErasureCoder
-	rebuilds *flow.Limit
-	logger   *slog.Logger
-	buffers  rpc.BufferPool
+	rt         task.Runtime
+	meta       *meta.Client
+	session    *lease.Session
+	stores     store.Client
+	picker     *placement.Picker
+	coder      *slab.ErasureCoder
+	rebuilds   *flow.Limit
+	longBlocks *flow.Limit
+	logger     *slog.Logger
+	buffers    rpc.BufferPool
 
 	places *lru.Cache[uint64, []*catalog.Copy]
 	// suspected holds when each slab was last reported to repair.
@@ -74,7 +75,8 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
 		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
-		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone,
+		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce),
+		places:     places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone,
 	}
 }
 

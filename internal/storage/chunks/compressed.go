@@ -9,7 +9,17 @@ import (
 	"fernhill.example/quarry/internal/storage/codec"
 )
 
-// block is one block of a compressed chunk, and the parts that want some of it.
+// hasBlocks reports whether a chunk is read in other units than frames. A condensed one is a single block.
+func hasBlocks(chunk *entry.Chunk) bool { return chunk.Compression != nil || isCondensed(chunk) }
+
+func blockAt(chunk *entry.Chunk, position int64) entry.Block {
+	if chunk.Compression == nil {
+		return entry.Block{To: chunk.Length, StoredTo: chunk.Length}
+	}
+	return chunk.Compression.BlockAt(position)
+}
+
+// block is one block of a chunk, and the parts that want some of it.
 type block struct {
 	entry.Block
 	chunk  *entry.Chunk
@@ -20,8 +30,8 @@ type block struct {
 // blocksOf returns the blocks that parts touch, in the order in which they are stored.
 func blocksOf(parts []Part) (blocks []*block) {
 	for _, p := range parts {
-		for position := p.Skip; p.Chunk.Compression != nil && position < p.Skip+p.Length; {
-			b := &block{Block: p.Chunk.Compression.BlockAt(position), chunk: p.Chunk, parts: []Part{p}}
+		for position := p.Skip; hasBlocks(p.Chunk) && position < p.Skip+p.Length; {
+			b := &block{Block: blockAt(p.Chunk, position), chunk: p.Chunk, parts: []Part{p}}
 			blocks, position = append(blocks, b), b.To
 		}
 	}
@@ -61,13 +71,15 @@ func storedParts(blocks []*block, buffer []byte) (parts []Part) {
 }
 
 func (b *block) decode() error {
-	err := codec.Decode(b.Block, b.stored, func(plain []byte) {
+	fill := func(plain []byte) {
 		for _, p := range b.parts {
 			from := max(p.Skip, b.From)
 			copy(p.Into[from-p.Skip:], plain[from-b.From:])
 		}
-	})
-	if err != nil {
+	}
+	if b.chunk.Compression == nil {
+		fill(b.stored)
+	} else if err := codec.Decode(b.Block, b.stored, fill); err != nil {
 		return fmt.Errorf("slab %x, chunk at %d: %w", b.chunk.Slab, b.chunk.Offset, err)
 	}
 	return nil

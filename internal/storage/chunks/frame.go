@@ -9,7 +9,7 @@ import (
 )
 
 // layOut gives each payload its place in a slab, from an offset on.
-func layOut(record *catalog.Slab, offset int64, payloads [][]byte) []*catalog.NewChunk {
+func (c *Client) layOut(record *catalog.Slab, offset int64, payloads [][]byte) []*catalog.NewChunk {
 	chunks := make([]*catalog.NewChunk, len(payloads))
 	places, additions := make([]entry.Chunk, len(payloads)), make([]catalog.NewChunk, len(payloads)) // Two allocations for all.
 	for i, payload := range payloads {
@@ -17,6 +17,7 @@ func layOut(record *catalog.Slab, offset int64, payloads [][]byte) []*catalog.Ne
 			Slab: record.Id, Code: record.Code, Offset: offset, Length: int64(len(payload)),
 			Checksum: slab.Checksum(0, payload), Staged: record.Kind == catalog.SlabKind_SLAB_KIND_STAGING,
 		}
+		places[i].Macs = macsOf(&places[i], c.rt.Random(), payload)
 		offset += slab.StoredLength(record.Code.Share(places[i].Length))
 		additions[i] = catalog.NewChunk{Chunk: &places[i], Serial: record.Serial, End: offset, ExcludedShards: record.ExcludedShards}
 		chunks[i] = &additions[i]

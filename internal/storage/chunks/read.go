@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
@@ -22,6 +23,8 @@ const (
 	// bytes of a file can need a whole block.
 	fetchedBlockBytes = 4 << 20
 	decodesAtOnce     = 4
+	// longBlocksAtOnce bounds the reads of a process that need a whole chunk as one block.
+	longBlocksAtOnce = 8
 	// mostSingleFrames is how many frames that have failed by themselves are asked for singly again.
 	// More are no scattered damage, and each of their requests would also look the slab up.
 	mostSingleFrames = 32
@@ -35,10 +38,6 @@ type Part struct {
 
 func (p Part) frames() (offset, length, skip int64) {
 	return slab.Locate(p.Chunk.Offset, p.Chunk.Length, p.Skip, p.Length)
-}
-
-func (p Part) matchesCommit() bool {
-	return p.Length != p.Chunk.Length || slab.Checksum(0, p.Into) == p.Chunk.Checksum
 }
 
 // ReadError is the only error of Read. All bytes that it has not missed were filled.
@@ -96,8 +95,8 @@ func (e *ReadError) Filled(x *entry.Extent) (runs []*entry.Extent) {
 
 // pieceAt returns the least of a chunk that can be read by itself: a compressed block, or else a frame.
 func pieceAt(chunk *entry.Chunk, position int64) entry.Block {
-	if chunk.Compression != nil {
-		return chunk.Compression.BlockAt(position)
+	if hasBlocks(chunk) {
+		return blockAt(chunk, position)
 	}
 	share := chunk.Code.Share(chunk.Length)
 	within := position % share
@@ -136,12 +135,16 @@ func (e *ReadError) givesUp(b *block) bool {
 // chunk it fetches the blocks that the parts touch, each once.
 func (c *Client) Read(ctx context.Context, parts []Part) error {
 	blocks := blocksOf(parts)
-	plain := slices.DeleteFunc(parts, func(p Part) bool { return p.Chunk.Compression != nil })
+	plain := slices.DeleteFunc(parts, func(p Part) bool { return hasBlocks(p.Chunk) })
 	var failure ReadError
 	for len(plain) > 0 || len(blocks) > 0 {
 		count, bytes := 0, 0
 		for ; count < len(blocks) && bytes < fetchedBlockBytes; count++ {
 			bytes += int(blocks[count].StoredLength())
+		}
+		turn := c.longBlocks.Claim(flow.NoKey)
+		if bytes >= MaxLength {
+			_ = turn.Grow(ctx, 1) // If the context has ended, so does the read.
 		}
 		batch, buffer := blocks[:count], c.buffers.Get(bytes)
 		c.readStored(ctx, append(plain, storedParts(batch, *buffer)...), &failure)
@@ -157,6 +160,7 @@ func (c *Client) Read(ctx context.Context, parts []Part) error {
 			}
 		}
 		c.buffers.Put(buffer)
+		turn.Release()
 		plain, blocks = nil, slices.DeleteFunc(blocks[count:], failure.givesUp)
 	}
 	if failure.Cause == nil {

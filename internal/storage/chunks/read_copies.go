@@ -69,9 +69,15 @@ func fillAll(parts []Part, filled []bool, frames []byte, lengths []int64) bool {
 	return !slices.Contains(filled, false)
 }
 
-// fill verifies the part's frames, and for a whole chunk also the checksum that
-// was committed with it.
+// fill verifies the part's frames, by their own checksums and by what was committed with the chunk.
 func (p Part) fill(frames []byte) bool {
 	offset, _, skip := p.frames()
+	position := p.Skip - skip
+	for frame := range slices.Chunk(frames, slab.FrameHeaderBytes+slab.FramePayloadBytes) {
+		if slab.FrameLength(frame) != int64(len(frame)) || !isAuthentic(p.Chunk, position, frame[slab.FrameHeaderBytes:]) {
+			return false
+		}
+		position += slab.FramePayloadBytes
+	}
 	return slab.Decode(p.Into, p.Chunk.Slab, offset, frames, skip) == nil && p.matchesCommit()
 }

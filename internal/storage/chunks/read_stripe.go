@@ -48,6 +48,9 @@ func (c *Client) readStripe(ctx context.Context, copies []*catalog.Copy, parts [
 				reads[cut.Fragment] = &fragmentRead{stripe: stripe, slabID: id, copies: copies, needed: code.Needed(), frames: make([][]byte, len(copies))}
 			}
 			r := reads[cut.Fragment]
+			cut.Authentic = func(frame int64, payload []byte) bool {
+				return isAuthentic(part.Chunk, part.Skip+cut.From-cut.Skip+frame*slab.FramePayloadBytes, payload)
+			}
 			r.cuts, r.into = append(r.cuts, cut), append(r.into, part.Into[cut.From:cut.To])
 		}
 	}
@@ -114,7 +117,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		}
 		failure := cmp.Or(answer.err, store.ErrDamaged)
 		err, count = telling(err, failure), asked+max(r.needed-r.answers()-len(waiting), 1)
-		if ctx.Err() == nil && (answer.err != nil || !r.sound(from)) {
+		if ctx.Err() == nil && (answer.err != nil || answer.from == own.Store || !r.sound(from)) {
 			c.reportFailure(r.slabID, answer.from, failure)
 		}
 	}

@@ -1,5 +1,7 @@
 package slab
 
+import "bytes"
+
 // Payload returns what the first frame of a block holds, or nil unless that is
 // a sound frame of the fragment at that offset.
 func (s Stripe) Payload(fragment int, offset int64, block []byte) []byte {
@@ -35,6 +37,8 @@ type Cut struct {
 	Skip int64
 	// From and To are where it lies in the range.
 	From, To int64
+	// Authentic, if it is set, tells the true payload of each of those frames from a forged one.
+	Authentic func(frame int64, payload []byte) bool
 }
 
 // Cuts finds the frames that cover a chunk's payload from from to from+length.
@@ -57,11 +61,55 @@ func (s Stripe) Fill(dst []byte, cut Cut, blocks [][]byte) bool {
 		for i, block := range blocks {
 			rest[i] = block[min(at, int64(len(block))):]
 		}
-		payload := s.Recover(cut.Fragment, cut.Offset+at, rest)
+		payload := s.recoverAuthentic(cut, at, rest)
 		if int64(len(payload)) <= skip {
 			return false
 		}
 		dst = dst[copy(dst, payload[skip:]):]
 	}
 	return true
+}
+
+// recoverAuthentic is Recover for a frame of a cut. Any one copy may be forged, so it also tries without each in turn.
+func (s Stripe) recoverAuthentic(cut Cut, at int64, blocks [][]byte) []byte {
+	attempt := func() []byte {
+		payload := s.Recover(cut.Fragment, cut.Offset+at, blocks)
+		if payload != nil && cut.Authentic != nil && !cut.Authentic(at/fullFrameBytes, payload) {
+			return nil
+		}
+		return payload
+	}
+	payload := attempt()
+	for i := 0; i < len(blocks) && payload == nil; i++ {
+		if block := blocks[i]; len(block) > 0 {
+			blocks[i] = nil
+			payload, blocks[i] = attempt(), block
+		}
+	}
+	return payload
+}
+
+// Compare counts the copies that have a sound frame at an offset, and reports whether those are one code word.
+// A forged frame shows only if there are more of them than are needed.
+func (s Stripe) Compare(offset int64, blocks [][]byte) (sound int, agree bool) {
+	cells, basis := make([][]byte, len(blocks)), make([][]byte, len(blocks))
+	spare := make([]bool, len(blocks))
+	for i := range blocks {
+		if cells[i] = s.Payload(i, offset, blocks[i]); cells[i] == nil {
+			continue
+		}
+		if sound++; sound <= s.code.Needed() {
+			basis[i] = cells[i]
+		} else {
+			spare[i] = true
+		}
+	}
+	if sound <= s.code.Needed() {
+		return sound, true
+	}
+	agree = s.encoder.Reconstruct(basis) == nil
+	for i := range cells {
+		agree = agree && (!spare[i] || bytes.Equal(cells[i], basis[i]))
+	}
+	return sound, agree
 }

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"fernhill.example/quarry/internal/storage/slab"
 )
@@ -51,24 +53,65 @@ type sources struct {
 	slabID  uint64
 	all     []*Source
 	current int
+	// silent are those that have failed to answer, and are not waited for again just to confirm frames.
+	silent []*Source
 }
 
 // gather tries each source in turn. It calls the frames missing or damaged
 // only if every source said so.
 func (s *sources) gather(_ context.Context, block slab.Span, read readFrom) ([]byte, error) {
 	verdict := ErrMissing
-	var silence error
+	var silence, dispute error
 	for range s.all {
 		unverified, err := read(s.all[s.current])
 		switch frames := slab.SoundPrefix(s.slabID, block.Offset, unverified); {
 		case len(frames) > 0:
-			return frames, nil
+			if frames = s.confirm(block.Offset, frames, read); len(frames) > 0 {
+				return frames, nil
+			}
+			dispute = ErrDisputed
 		case err == nil || errors.Is(err, ErrDamaged):
 			verdict = ErrDamaged
 		case !errors.Is(err, ErrMissing):
-			silence = unanswered(err)
+			silence, s.silent = unanswered(err), append(s.silent, s.all[s.current])
 		}
 		s.current = (s.current + 1) % len(s.all)
 	}
-	return nil, cmp.Or(silence, verdict)
+	return nil, cmp.Or(dispute, silence, verdict)
+}
+
+// confirm returns as many of the current source's frames as most of the stores agree with that have them. A store
+// could forge a frame and its checksum, and its forgery must not take the place of an honest copy.
+func (s *sources) confirm(offset int64, frames []byte, read readFrom) []byte {
+	var starts []int64
+	for at := int64(0); at < int64(len(frames)); at += slab.FrameLength(frames[at:]) {
+		starts = append(starts, at)
+	}
+	// lead is by how many stores those that agree outnumber those that do not.
+	lead, heard := slices.Repeat([]int{1}, len(starts)), []string{s.all[s.current].GetAddress()}
+	for i := 1; i < len(s.all) && slices.Min(lead) < 2; i++ {
+		source := s.all[(s.current+i)%len(s.all)]
+		if slices.Contains(heard, source.GetAddress()) || slices.Contains(s.silent, source) {
+			continue
+		}
+		other, err := read(source)
+		if err == nil {
+			heard = append(heard, source.GetAddress())
+		} else if !errors.Is(err, ErrMissing) && !errors.Is(err, ErrDamaged) {
+			s.silent = append(s.silent, source)
+		}
+		for j, at := range starts {
+			theirs := other[min(at, int64(len(other))):]
+			theirs = theirs[:min(slab.FrameLength(theirs), int64(len(theirs)))]
+			if bytes.Equal(theirs, frames[at:][:slab.FrameLength(frames[at:])]) {
+				lead[j]++
+			} else if len(slab.SoundPrefix(s.slabID, offset+at, theirs)) > 0 {
+				lead[j]--
+			}
+		}
+	}
+	if first := slices.IndexFunc(lead, func(by int) bool { return by <= 0 }); first >= 0 {
+		return frames[:starts[first]]
+	}
+	return frames
 }

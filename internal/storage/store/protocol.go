@@ -32,6 +32,7 @@ var (
 	ErrFailed  = slab.ErrFailed
 
 	ErrOtherTimeline = errors.New("the order does not come from the metadata that the store has seen")
+	ErrDisputed      = errors.New("a slab's copies contradict each other, so one is forged")
 )
 
 var refusalErrors = [...]error{
@@ -42,6 +43,7 @@ var refusalErrors = [...]error{
 	Refusal_REFUSAL_FAILED:  ErrFailed,
 
 	Refusal_REFUSAL_OTHER_TIMELINE: ErrOtherTimeline,
+	Refusal_REFUSAL_DISPUTED:       ErrDisputed,
 }
 
 // Fetch and verify travel in bulk because that traffic class tells the server when the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
@@ -20,6 +21,8 @@ type rebuilder struct {
 	fragment int
 	// sources are tried in order. One that fails goes to the end.
 	sources []*Source
+	// silent are those that have failed to answer, and are not waited for again just to confirm frames.
+	silent []*Source
 }
 
 func newRebuilder(rt task.Runtime, coder *slab.ErasureCoder, id slab.ID, request *FetchRequest) (*rebuilder, error) {
@@ -32,7 +35,7 @@ func newRebuilder(rt task.Runtime, coder *slab.ErasureCoder, id slab.ID, request
 		switch fragment := entry.FragmentOf(source.GetCopy()); {
 		case !belongs(fragment):
 			return nil, fmt.Errorf("source %x is no fragment of %v", source.GetCopy(), r.code)
-		case fragment == r.fragment: // It is being moved, and one read may do.
+		case fragment == r.fragment: // It is being moved.
 			r.sources = append([]*Source{source}, r.sources...)
 		default:
 			r.sources = append(r.sources, source)
@@ -41,7 +44,7 @@ func newRebuilder(rt task.Runtime, coder *slab.ErasureCoder, id slab.ID, request
 	return r, nil
 }
 
-// gather reads from as few sources as yield a frame. It calls the frames damaged
+// gather reads from as few sources as yield a frame, and from one more to confirm it. It calls the frames damaged
 // only if every source has answered.
 func (r *rebuilder) gather(ctx context.Context, block slab.Span, read readFrom) ([]byte, error) {
 	stripe, blocks := r.coder.Stripe(r.code, r.id.Slab), make([][]byte, r.code.Width())
@@ -49,9 +52,9 @@ func (r *rebuilder) gather(ctx context.Context, block slab.Span, read readFrom) 
 	unread, verdict := r.sources, ErrDamaged
 	defer func() { r.sources = append(append(useful, unread...), useless...) }()
 	for len(unread) > 0 && ctx.Err() == nil {
-		count := min(max(r.code.Needed()-len(useful), 1), len(unread))
-		if entry.FragmentOf(unread[0].Copy) == r.fragment {
-			count = 1
+		count := min(max(r.code.Needed()+1-len(useful), 1), len(unread))
+		if silent := slices.IndexFunc(unread[:count], r.isSilent); silent > 0 {
+			count = silent
 		}
 		answers, errs := make([][]byte, count), make([]error, count)
 		task.Each(r.rt, count, count, func(i int) { answers[i], errs[i] = read(unread[i]) })
@@ -62,12 +65,18 @@ func (r *rebuilder) gather(ctx context.Context, block slab.Span, read readFrom) 
 			}
 			useless = append(useless, source)
 			if err := errs[i]; err != nil && !errors.Is(err, ErrMissing) && !errors.Is(err, ErrDamaged) {
-				verdict = unanswered(err)
+				if verdict = unanswered(err); !r.isSilent(source) {
+					r.silent = append(r.silent, source)
+				}
 			}
 		}
 		unread = unread[count:]
-		if frames := r.recover(stripe, block.Offset, blocks); len(frames) > 0 {
-			return frames, nil
+		witnesses := 0
+		if slices.ContainsFunc(unread, func(source *Source) bool { return !r.isSilent(source) }) {
+			witnesses = r.code.Needed() + 1
+		}
+		if frames, err := r.recover(stripe, block.Offset, blocks, witnesses); len(frames) > 0 || err != nil {
+			return frames, err
 		}
 	}
 	if ctx.Err() != nil {
@@ -76,17 +85,23 @@ func (r *rebuilder) gather(ctx context.Context, block slab.Span, read readFrom) 
 	return nil, verdict
 }
 
-// recover returns as many of the new copy's frames as the blocks yield.
-func (r *rebuilder) recover(stripe slab.Stripe, offset int64, blocks [][]byte) (frames []byte) {
+func (r *rebuilder) isSilent(source *Source) bool { return slices.Contains(r.silent, source) }
+
+// recover returns as many of the new copy's frames as the blocks yield, and so many of them agree on.
+func (r *rebuilder) recover(stripe slab.Stripe, offset int64, blocks [][]byte, witnesses int) (frames []byte, _ error) {
 	rest := make([][]byte, len(blocks))
 	for {
 		for i, block := range blocks {
 			rest[i] = block[min(len(frames), len(block)):]
 		}
 		at := offset + int64(len(frames))
+		sound, agree := stripe.Compare(at, rest)
+		if !agree {
+			return nil, ErrDisputed
+		}
 		payload := stripe.Recover(r.fragment, at, rest)
-		if payload == nil {
-			return frames
+		if payload == nil || sound < witnesses {
+			return frames, nil
 		}
 		frames = slab.AppendChunk(frames, r.id.Salt(), at, payload)
 	}

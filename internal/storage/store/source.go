@@ -27,7 +27,7 @@ type frameReader struct {
 // supply returns the frames with which a block of a new copy begins.
 func (r frameReader) supply(ctx context.Context, slabID uint64, block slab.Span, gather gatherer) ([]byte, error) {
 	frames, err := gather(ctx, block, func(source *Source) ([]byte, error) { return r.readSource(ctx, slabID, source, block) })
-	if err == nil || ctx.Err() != nil {
+	if err == nil || ctx.Err() != nil || errors.Is(err, ErrDisputed) {
 		return frames, err
 	}
 	// A source that is too short for the block, or cannot read all of it, may

@@ -37,6 +37,8 @@ const (
 	Refusal_REFUSAL_FAILED Refusal = 5
 	// The order comes from another timeline of the home shard than the store has seen.
 	Refusal_REFUSAL_OTHER_TIMELINE Refusal = 6
+	// The sources of a fetch have sound frames that contradict each other.
+	Refusal_REFUSAL_DISPUTED Refusal = 7
 )
 
 // Enum value maps for Refusal.
@@ -49,6 +51,7 @@ var (
 		4: "REFUSAL_FULL",
 		5: "REFUSAL_FAILED",
 		6: "REFUSAL_OTHER_TIMELINE",
+		7: "REFUSAL_DISPUTED",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_NONE":           0,
@@ -58,6 +61,7 @@ var (
 		"REFUSAL_FULL":           4,
 		"REFUSAL_FAILED":         5,
 		"REFUSAL_OTHER_TIMELINE": 6,
+		"REFUSAL_DISPUTED":       7,
 	}
 )
 
@@ -1592,7 +1596,7 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"+\n" +
 	"\rReachResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x01(\bR\banswered\"\r\n" +
-	"\vSeenRequest*\x9b\x01\n" +
+	"\vSeenRequest*\xb1\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x13\n" +
 	"\x0fREFUSAL_MISSING\x10\x01\x12\x12\n" +
@@ -1600,7 +1604,8 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x0fREFUSAL_DAMAGED\x10\x03\x12\x10\n" +
 	"\fREFUSAL_FULL\x10\x04\x12\x12\n" +
 	"\x0eREFUSAL_FAILED\x10\x05\x12\x1a\n" +
-	"\x16REFUSAL_OTHER_TIMELINE\x10\x06*\\\n" +
+	"\x16REFUSAL_OTHER_TIMELINE\x10\x06\x12\x14\n" +
+	"\x10REFUSAL_DISPUTED\x10\a*\\\n" +
 	"\n" +
 	"Durability\x12\x15\n" +
 	"\x11DURABILITY_SYNCED\x10\x00\x12\x17\n" +
