@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -65,6 +66,9 @@ func (c Client) ReadPooled(ctx context.Context, address string, request *ReadReq
 	response := &PooledBuffer{}
 	if err := c.call(ctx, address, routeForSize(readRoute, total), request, response); err != nil {
 		return &PooledBuffer{}, err
+	}
+	if request.Hashed {
+		total = sha256.Size
 	}
 	if int64(len(response.Frames)) != total {
 		return &PooledBuffer{}, fmt.Errorf("store %s sent %d bytes for %d: %w", address, len(response.Frames), total, ErrDamaged)

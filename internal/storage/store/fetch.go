@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,7 +31,7 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 		return s.engine.Seal(ctx, id, shape)
 	}
 	// Starting at any source spreads a lost store's repairs over all the survivors.
-	from := sources{slabID: id.Slab, all: request.Sources, current: int(s.rt.Random() % uint64(len(request.Sources)))}
+	from := sources{reader: frameReader{s.rt, s.peers}, slabID: id.Slab, all: request.Sources, current: int(s.rt.Random() % uint64(len(request.Sources)))}
 	gather := from.gather
 	if request.Code.Striped() {
 		rebuilder, err := newRebuilder(s.rt, s.coder, id, request)
@@ -50,6 +51,7 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 
 // sources are the other copies of a slab. A fetch stays with one until it fails.
 type sources struct {
+	reader  frameReader
 	slabID  uint64
 	all     []*Source
 	current int
@@ -59,14 +61,14 @@ type sources struct {
 
 // gather tries each source in turn. It calls the frames missing or damaged
 // only if every source said so.
-func (s *sources) gather(_ context.Context, block slab.Span, read readFrom) ([]byte, error) {
+func (s *sources) gather(ctx context.Context, block slab.Span, read readFrom) ([]byte, error) {
 	verdict := ErrMissing
 	var silence, dispute error
 	for range s.all {
 		unverified, err := read(s.all[s.current])
 		switch frames := slab.SoundPrefix(s.slabID, block.Offset, unverified); {
 		case len(frames) > 0:
-			if frames = s.confirm(block.Offset, frames, read); len(frames) > 0 {
+			if frames = s.confirm(ctx, block.Offset, frames, read); len(frames) > 0 {
 				return frames, nil
 			}
 			dispute = ErrDisputed
@@ -82,7 +84,7 @@ func (s *sources) gather(_ context.Context, block slab.Span, read readFrom) ([]b
 
 // confirm returns as many of the current source's frames as most of the stores agree with that have them. A store
 // could forge a frame and its checksum, and its forgery must not take the place of an honest copy.
-func (s *sources) confirm(offset int64, frames []byte, read readFrom) []byte {
+func (s *sources) confirm(ctx context.Context, offset int64, frames []byte, read readFrom) []byte {
 	var starts []int64
 	for at := int64(0); at < int64(len(frames)); at += slab.FrameLength(frames[at:]) {
 		starts = append(starts, at)
@@ -94,7 +96,7 @@ func (s *sources) confirm(offset int64, frames []byte, read readFrom) []byte {
 		if slices.Contains(heard, source.GetAddress()) || slices.Contains(s.silent, source) {
 			continue
 		}
-		other, err := read(source)
+		other, err := s.versionOf(ctx, source, offset, frames, read)
 		if err == nil {
 			heard = append(heard, source.GetAddress())
 		} else if !errors.Is(err, ErrMissing) && !errors.Is(err, ErrDamaged) {
@@ -114,4 +116,17 @@ func (s *sources) confirm(offset int64, frames []byte, read readFrom) []byte {
 		return frames[:starts[first]]
 	}
 	return frames
+}
+
+// versionOf returns what a source has in the place of some frames. It fetches that only if it differs from them.
+func (s *sources) versionOf(ctx context.Context, source *Source, offset int64, frames []byte, read readFrom) ([]byte, error) {
+	theirs, err := s.reader.hashSource(ctx, s.slabID, source, slab.Span{Offset: offset, Length: int64(len(frames))})
+	switch ours := sha256.Sum256(frames); {
+	case err != nil:
+		return nil, err
+	case bytes.Equal(theirs, ours[:]):
+		return frames, nil
+	default:
+		return read(source)
+	}
 }

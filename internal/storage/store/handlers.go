@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -45,6 +46,10 @@ func (s *Server) read(ctx context.Context, request *ReadRequest) (rpc.Message, e
 	if err != nil {
 		refusal, err := asRefusal(err)
 		return &ReadResponse{Refusal: refusal}, err
+	}
+	if request.Hashed {
+		sum := sha256.Sum256(response.Frames)
+		response.Frames = sum[:]
 	}
 	return response, nil
 }

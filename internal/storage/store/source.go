@@ -49,10 +49,22 @@ func (r frameReader) readFirstFrame(ctx context.Context, slabID uint64, source *
 }
 
 func (r frameReader) readSource(ctx context.Context, slabID uint64, source *Source, span slab.Span) ([]byte, error) {
+	return r.ask(ctx, source, readRequest(slabID, source, span))
+}
+
+// hashSource returns the SHA-256 of what a source has in a span.
+func (r frameReader) hashSource(ctx context.Context, slabID uint64, source *Source, span slab.Span) ([]byte, error) {
+	request := readRequest(slabID, source, span)
+	request.Hashed = true
+	return r.ask(ctx, source, request)
+}
+
+func (r frameReader) ask(ctx context.Context, source *Source, request *ReadRequest) ([]byte, error) {
 	ctx, cancel := r.rt.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
-	return r.peers.Read(ctx, source.GetAddress(), &ReadRequest{
-		Id:      &CopyID{Slab: slabID, Copy: source.GetCopy()},
-		Offsets: []int64{span.Offset}, Lengths: []int64{span.Length},
-	})
+	return r.peers.Read(ctx, source.GetAddress(), request)
+}
+
+func readRequest(slabID uint64, source *Source, span slab.Span) *ReadRequest {
+	return &ReadRequest{Id: &CopyID{Slab: slabID, Copy: source.GetCopy()}, Offsets: []int64{span.Offset}, Lengths: []int64{span.Length}}
 }

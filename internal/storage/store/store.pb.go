@@ -504,10 +504,12 @@ func (x *AppendRequest) GetMayGetGaps() bool {
 }
 
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Offsets       []int64                `protobuf:"varint,2,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
-	Lengths       []int64                `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      *CopyID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Offsets []int64                `protobuf:"varint,2,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
+	Lengths []int64                `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	// Answer with the SHA-256 of the bytes in their place.
+	Hashed        bool `protobuf:"varint,4,opt,name=hashed,proto3" json:"hashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +563,13 @@ func (x *ReadRequest) GetLengths() []int64 {
 		return x.Lengths
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetHashed() bool {
+	if x != nil {
+		return x.Hashed
+	}
+	return false
 }
 
 // ReadResponse holds the requested ranges one after another, unverified: the
@@ -1532,11 +1541,12 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x0eexpected_bytes\x18\x06 \x01(\x03R\rexpectedBytes\x12%\n" +
 	"\x0eunless_emptied\x18= \x01(\bR\runlessEmptied\x12 \n" +
 	"\fmay_get_gaps\x18F \x01(\bR\n" +
-	"mayGetGaps\"g\n" +
+	"mayGetGaps\"\x7f\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\x03R\aoffsets\x12\x18\n" +
-	"\alengths\x18\x03 \x03(\x03R\alengths\"W\n" +
+	"\alengths\x18\x03 \x03(\x03R\alengths\x12\x16\n" +
+	"\x06hashed\x18\x04 \x01(\bR\x06hashed\"W\n" +
 	"\fReadResponse\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12\x16\n" +
 	"\x06frames\x18\x02 \x01(\fR\x06frames\"{\n" +

@@ -64,7 +64,7 @@ func (r frameReader) walkData(ctx context.Context, coder *slab.ErasureCoder, id 
 // walkFragment gathers one fragment of a striped slab, or the whole of any other.
 func (r frameReader) walkFragment(ctx context.Context, coder *slab.ErasureCoder, id slab.ID, fragment int, shape slab.Shape, request *FetchRequest, pace pacing) error {
 	if !request.Code.Striped() {
-		return r.walk(ctx, id.Slab, shape, (&sources{slabID: id.Slab, all: request.Sources}).gather, pace)
+		return r.walk(ctx, id.Slab, shape, (&sources{reader: r, slabID: id.Slab, all: request.Sources}).gather, pace)
 	}
 	data, err := newRebuilder(r.rt, coder, slab.ID{Slab: id.Slab, Copy: request.Code.CopyID(fragment, entry.CopyCount(id.Copy))}, request)
 	if err != nil {
