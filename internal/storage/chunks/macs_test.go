@@ -31,7 +31,7 @@ func TestAPartOfACondensedChunkIsNeverAForgery(t *testing.T) {
 			c.Must(err)
 
 			got := make([]byte, 100)
-			err = w.Read(context.Background(), []chunks.Part{{Extent: &entry.Extent{Chunk: chunk, Skip: 5, Length: 100}, Into: got}})
+			err = w.Client.Read(context.Background(), []chunks.Part{{Extent: &entry.Extent{Chunk: chunk, Skip: 5, Length: 100}, Into: got}})
 			if i == len(copies)-1 {
 				c.Check(err != nil, "a chunk was read of which all copies are forged")
 			} else {
