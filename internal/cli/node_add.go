@@ -59,7 +59,8 @@ func (a *app) nodeReplaceCommand() *cobra.Command {
 		Use:   "replace NODE",
 		Short: "Add a node in the place of another, dead or alive, and remove that",
 		Long: `Add a node of the same role, by default on the same host and in the same rack; wait
-until it has joined; then drain and remove the old one.`,
+until it has joined; then drain and remove the old one. Run it again with another
+--host or --rack to take back a new node that has not joined.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			spec.Replaces = args[0]
@@ -102,6 +103,9 @@ func (a *app) admit(cmd *cobra.Command, c *client.Client, spec config.NodeSpec) 
 	if _, err := c.Members(cmd.Context()); err != nil {
 		return added, err
 	}
+	if err := a.withdrawMisplaced(cmd, c, spec); err != nil {
+		return added, err
+	}
 	err = a.changeFolder(cmd, &added, func(f *launch.Folder) (err error) {
 		if f.Unchecked != nil {
 			return fmt.Errorf("%s may be an old copy, and the cluster is %w: %w", config.AuthorityFile, client.ErrUnavailable, f.Unchecked)
@@ -111,8 +115,8 @@ func (a *app) admit(cmd *cobra.Command, c *client.Client, spec config.NodeSpec) 
 			if old == nil {
 				return fmt.Errorf("there is no node %s: %w", spec.Replaces, client.ErrNotFound)
 			}
-			if i := slices.IndexFunc(f.Members, func(m config.Member) bool { return m.Replaces == old.Name && !m.Removed }); i >= 0 {
-				added = f.Members[i]
+			if earlier := successorOf(f.Authority, old.Name); earlier != nil {
+				added = *earlier
 				return nil
 			}
 			if old.Removed {
@@ -124,6 +128,43 @@ func (a *app) admit(cmd *cobra.Command, c *client.Client, spec config.NodeSpec) 
 		return err
 	})
 	return added, err
+}
+
+// successorOf returns the member that an earlier run has made to replace another, or nil.
+func successorOf(authority *config.Authority, name string) *config.Member {
+	if i := slices.IndexFunc(authority.Members, func(m config.Member) bool { return m.Replaces == name && !m.Removed }); i >= 0 {
+		return &authority.Members[i]
+	}
+	return nil
+}
+
+// withdrawMisplaced removes the node of an interrupted replacement, if the operator now wants it elsewhere.
+func (a *app) withdrawMisplaced(cmd *cobra.Command, c *client.Client, spec config.NodeSpec) error {
+	path, err := a.clusterFile()
+	if err != nil || spec.Replaces == "" || !launch.HoldsAuthority(filepath.Dir(path)) {
+		return err
+	}
+	authority, err := config.LoadAuthority(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	earlier := successorOf(authority, spec.Replaces)
+	if earlier == nil || cmp.Or(spec.Host, earlier.Host) == earlier.Host && cmp.Or(spec.Rack, earlier.Rack) == earlier.Rack {
+		return nil
+	}
+	list, err := c.Members(cmd.Context())
+	if err == nil {
+		err = a.revokeIfNeverJoined(cmd.Context(), c, &list, earlier.Name)
+	}
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(list.Removed, earlier.Name) {
+		return fmt.Errorf(`%s has joined in the place of %s, on %s and in rack %s: leave out --host and --rack, or first "quarry node remove %[1]s": %[5]w`,
+			earlier.Name, spec.Replaces, earlier.Host, earlier.Rack, client.ErrRefused)
+	}
+	cmd.PrintErrf("%s, which was made for %s and has never joined, is taken back.\n", earlier.Name, earlier.Host)
+	return a.remove(cmd, c, earlier.Name)
 }
 
 // changeFolder makes a change that gives a node an identity, and says how to start

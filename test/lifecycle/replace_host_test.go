@@ -8,12 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 func TestAReplacementTakesACorrectedHost(t *testing.T) {
-	knownbug.Open(t, "replace-cannot-correct-its-host")
 	t.Parallel()
 	cluster := testcluster.Deploy(t, "{host: 127.0.0.1, roles: [meta, store, store, store, gateway]}")
 	// No node is started on either host, so the command is interrupted once it has issued an identity.
@@ -30,7 +28,10 @@ func TestAReplacementTakesACorrectedHost(t *testing.T) {
 	}
 	interruptedReplace("127.0.0.66") // A typing error.
 
-	// The removal of the node that never ran may be refused.
 	cluster.Invoke(t, "node", "remove", "store-4").EndsWithin(testcluster.Timeout)
 	interruptedReplace("127.0.0.6")
+	interruptedReplace("127.0.0.7") // This time without a removal.
+	if described, err := os.ReadFile(filepath.Join(cluster.Dir, "cluster.json")); err != nil || bytes.Contains(described, []byte("127.0.0.66")) {
+		t.Fatalf("cluster.json still has a node that was taken back: %s, %v", described, err)
+	}
 }
