@@ -556,3 +556,8 @@ before it takes a byte. The test now waits five seconds after the shrinking, and
 ## `TestAPipelineOfWritesWithLengthsKeepsItsTail`
 
 When its bug was fixed, its wait changed from 15 s in all to 15 s after the last new file, so that a starved machine cannot fail it. It sends the same bytes and demands all 1,000 files.
+
+## `TestALateCommandUndoesNoLaterOne/finish_a_rotation`
+
+Its timely command kept an older version and ended a newer one, which was [a bug](bugs/rotate-finish-keeps-the-leaked-token.md) and is now refused. Each attempt but the repeat
+now names the newest version, so that nothing but its lateness can stop it. The steps and the checks are the same.

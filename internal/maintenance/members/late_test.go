@@ -20,12 +20,16 @@ type reversible struct {
 	inForce  func() bool
 }
 
+// repeated marks the context of an attempt that must be the very request that came first.
+type repeated struct{}
+
 func reversibleCommands(c *rig.Cluster) map[string]reversible {
 	now, o, logs := context.Background(), c.Operator(), buckets.Call{Bucket: "logs"}
 	c.Must(c.Buckets.Put(now, logs, nil))
 	rules := []*entry.Rule{{Expiry: &entry.Expiry{Ttl: int64(time.Hour)}}}
 	keep, err := c.Keys.BeginRotation(now, config.UserKey)
 	c.Must(err)
+	newest := keep
 	return map[string]reversible{
 		"drain": {
 			func(ctx context.Context) error { return o.Drain(ctx, "store-4") },
@@ -54,9 +58,15 @@ func reversibleCommands(c *rig.Cluster) map[string]reversible {
 			func() bool { return !c.Meta.Roster().HasBucket("logs") },
 		},
 		"finish a rotation": {
-			func(ctx context.Context) error { return c.Keys.FinishRotation(ctx, config.UserKey, keep.Token()) },
 			func(ctx context.Context) error {
-				_, err := c.Keys.BeginRotation(ctx, config.UserKey)
+				// Only the newest version can be kept, so each attempt but a repeat names it, and only its lateness can stop it.
+				if ctx.Value(repeated{}) != nil {
+					return c.Keys.FinishRotation(ctx, config.UserKey, keep.Token())
+				}
+				return c.Keys.FinishRotation(ctx, config.UserKey, newest.Token())
+			},
+			func(ctx context.Context) (err error) {
+				newest, err = c.Keys.BeginRotation(ctx, config.UserKey)
 				return err
 			},
 			func() bool { return len(c.Meta.Roster().ClusterKeyIDs(config.UserKey)) == 1 },
@@ -77,7 +87,7 @@ func TestALateCommandUndoesNoLaterOne(t *testing.T) {
 
 				err := command.do(abandoned)
 				c.Check(errors.Is(err, meta.ErrSuperseded) && !command.inForce(), "an abandoned attempt got %v", err)
-				err = command.do(keyed(behindProxy))
+				err = command.do(context.WithValue(keyed(behindProxy), repeated{}, true))
 				c.Check(err == nil && !command.inForce(), "an attempt with the same key got %v", err)
 				err = command.do(awaited)
 				c.Check(err == nil && command.inForce(), "another command, whose sender waits, got %v", err)
