@@ -63,3 +63,11 @@ in the code ("read"). This is what became of each. One that was real has its own
 - read 9: real. Replacing a replica could give a group a majority of wrong clocks ([move-gives-a-group-wrong-clocks](bugs/move-gives-a-group-wrong-clocks.md)), `TestAMoveWaitsRatherThanGiveAGroupAMajorityOfWrongClocks`.
 - read 21: real. A learner that had not heard of its promotion blocked every election ([promoted-learner-blocks-elections](bugs/promoted-learner-blocks-elections.md)), `TestAGroupElectsThoughItsNewestVoterTakesItselfForALearner`.
 - read 43: mended with [full-meta-disk-stops-its-shards](bugs/full-meta-disk-stops-its-shards.md). The runbook had no row for a meta node's slow or full disk, and now has. The status names a node that has waited for its disk for five seconds, and one with a full disk ends, and shows as down.
+- read 10: a long layout was read back from scratch space unchecked. Fixed before; scratch files have checksums.
+- read 26: writes stop when a rack is lost and fewer than three stores are left. True, and no fix can exist beside the promise of three copies on three stores. The runbook now names that condition.
+- read 30: one bucket's admin could take all rules. Real, [fixed](bugs/one-key-takes-all-rules.md).
+- read 37: a field was added under the same protocol version. The version has been raised since, so those programs are refused.
+- read 39: with few descriptors a long page always got 429. Real, [fixed](bugs/long-page-never-fits.md).
+- read 40: `quarry up` stops all nodes if one cannot start. True and intended: it names the node with its last words, and leaves nothing running half way.
+- read 41: a cluster without a gateway cannot add a node with `node add`. True; the runbook now says to use `quarry init`.
+- read 44: the console said "Healthy" for 30 s of a frozen gateway. Real, [fixed](bugs/console-trusts-a-frozen-gateway.md).

@@ -107,3 +107,16 @@ func TestRatesSumGatewaysAndSkipWhatCannotBeCompared(t *testing.T) {
 		return history.points.map(({ appends, p50, p99, swaps }) => [appends, p50, p99, swaps].join()).join(' ');
 	})`, `^,,, 150,1,2\.96,300 10,,,$`)
 }
+
+func TestTheConsoleSaysSoonThatItsGatewayIsFrozen(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateways: 1})
+	p := signedIn(t, cluster)
+	p.awaitText("#health", "Healthy")
+	cluster.Node("gateway-1").Pause(t)
+	frozenAt := time.Now()
+	p.awaitText("#health", "does not answer")
+	if took := time.Since(frozenAt); took > 25*time.Second {
+		t.Errorf("the console took %v to notice", took)
+	}
+}

@@ -40,6 +40,8 @@ type Admission struct {
 	connLimit *flow.ConnLimit
 	requests  *flow.Limit
 	longHeads *flow.Limit
+	// largestReserve is what a request that is alone can surely get.
+	largestReserve int64
 }
 
 // NewAdmission returns room for a number of ordinary connections.
@@ -49,6 +51,8 @@ func NewAdmission(rt task.Runtime, connections int) *Admission {
 		connLimit: flow.NewConnLimit(capacity),
 		requests:  flow.NewLimit(rt, flow.Config{Capacity: capacity / 8 * 7, OperatorRoom: operatorRoom}),
 		longHeads: flow.NewSemaphore(rt, longHeadTurns),
+
+		largestReserve: capacity / 2,
 	}
 }
 
@@ -99,6 +103,8 @@ func Reserve(r *http.Request, bytes int64) error {
 		return nil
 	}
 	c := s.conn
+	// A lack of file descriptors can make the limit so small that a long page would never fit.
+	bytes = min(bytes, c.admission.largestReserve)
 	if c.request.Held() > 0 {
 		if err := c.request.Grow(context.Background(), bytes); err != nil {
 			return err

@@ -38,7 +38,19 @@ func (r *Roster) putBucket(c *PutBucket) bool {
 		r.Buckets = slices.Insert(slices.Clone(r.Buckets), i, c.Bucket)
 	}
 	if c.Rules != nil && !slices.EqualFunc(r.RuleSet.In(c.Bucket), c.Rules.Rules, (*entry.Rule).EqualVT) {
-		r.RuleSet = r.RuleSet.With(c.Bucket, c.Rules.Rules)
+		grows := len(c.Rules.Rules) > len(r.RuleSet.In(c.Bucket))
+		if r.RuleSet = r.RuleSet.With(c.Bucket, c.Rules.Rules); grows && !r.leavesRules(c.LimitedTo) {
+			return false
+		}
 	}
 	return len(r.RuleSet.GetRules()) <= entry.MaxRules
+}
+
+// leavesRules reports whether at least as many rules are free as some buckets have.
+func (r *Roster) leavesRules(buckets []string) bool {
+	taken := 0
+	for _, bucket := range buckets {
+		taken += len(r.RuleSet.In(bucket))
+	}
+	return taken <= entry.MaxRules-len(r.RuleSet.GetRules())
 }

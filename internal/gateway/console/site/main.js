@@ -7,6 +7,7 @@ import { offerBuckets, watchListing } from './listing.js';
 import { here } from './place.js';
 
 const statusPause = 2000;
+const statusPatience = 5000;
 
 function showPlace() {
   const { bucket, prefix, after, key } = here();
@@ -43,7 +44,9 @@ function signOut(reason) {
 
 async function watchStatus() {
   for (;; await sleep(statusPause)) {
+    const overdue = setTimeout(showHealth, statusPatience, 'bad', 'The gateway does not answer');
     const status = await gateway.status().catch((error) => error);
+    clearTimeout(overdue);
     if (!(status instanceof Error)) showStatus(status);
     else if (status.status === 401 || status.status === 403) return signOut('That is not an admin token of this cluster.');
     else if (byId('console').hidden) return signOut(`The gateway could not be asked: ${status.message}`);

@@ -1,0 +1,11 @@
+# With few file descriptors, a long page of a listing always got 429
+
+**How it showed.** With 1,024 descriptors, a page of 10,000 long names weighed more than the whole limit on requests.
+
+**Cause.** That limit bounds both memory and descriptors, and shrinks with the latter.
+
+**Fix.** A request is charged at most half of the limit for its answer.
+
+**Tests.** `TestAnAnswerThatOutweighsASmallLimitIsServedAlone`.
+
+**Cost.** None: with the usual descriptors no answer is that long.
