@@ -39,13 +39,13 @@ func TestADeadWritersSlabIsRepairedWhileAnotherShardIsDown(t *testing.T) {
 				}
 				c.Isolate("gateway-1")
 				c.CutPower(holders[0])
-				c.Sleep(30 * time.Minute)
+				c.Sleep(4 * time.Minute)
 				for id := range uint32(16) {
 					if slices.Contains(c.Copies(spare), slab.ID{Slab: open, Copy: id}.FileName()) {
 						return
 					}
 				}
-				t.Errorf("%s has been dead for 30 minutes, and %s has no copy in its place", holders[0], spare)
+				t.Errorf("%s has been dead for 4 minutes, and %s has no copy in its place", holders[0], spare)
 			})
 		})
 	}
