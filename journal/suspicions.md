@@ -40,7 +40,7 @@ in the code ("read"). This is what became of each. One that was real has its own
 - seen 4: real. A read with its layout broke without a slab's home shard. Fixed with [stopped-shard-blocks-other-shards-files](bugs/stopped-shard-blocks-other-shards-files.md); `TestAReadWithItsLayoutNeedsNoShard`.
 - read 25: real. A write without a key waited for a stopped shard to which its name had lately led. [Fixed](bugs/keyless-write-waits-for-a-previous-shard.md); `TestAWriteWithoutAKeyDoesNotWaitForItsNamesPreviousShard`.
 - read 33: real. A batch asked the root group once for each name in an unknown bucket. [Fixed](bugs/unknown-buckets-use-up-a-batch.md); `TestUnknownBucketsDoNotUseUpABatchsTime`.
-- seen 3: real. Slabs that a killed gateway had left open were repaired only once its leases had lapsed. [Fixed](bugs/repair-waits-for-a-dead-writers-lease.md) for gateways, not for repackers; `TestADeadWritersSlabIsRepairedBeforeItsLeaseLapses`.
+- seen 3: real. Slabs that a killed gateway had left open were repaired only once its leases had lapsed. [Fixed](bugs/repair-waits-for-a-dead-writers-lease.md); `TestADeadWritersSlabIsRepairedBeforeItsLeaseLapses`.
 - read 1: real, and fixed. A log that forked within one timeline passed the stores once it had overtaken their index; points are now compared by term and stamp ([memory-snapshot-of-one-meta-node](bugs/memory-snapshot-of-one-meta-node.md)). `TestMetaNodesThatResumeFromMemoryDoNotWriteOverALostChange`.
 - read 3: slabs that would die with a rack are not counted. Already fixed; `TestTheStatusNamesStripesThatWouldBeLostWithARack`.
 - read 4: a store that can be read but not sealed is no source. Real for a seal that hangs, [fixed](bugs/hung-seal-hides-a-source.md); `TestADiskWhoseWritesHangIsStillASource`.

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"fernhill.example/quarry/test/faults/history"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
 // Two meta nodes of five die, and some shards with them. The stock lies in many slabs, which no gateway has cached.
 func TestFilesOfRunningShardsStayReadableUnderLoad(t *testing.T) {
-	knownbug.Open(t, "stopped-shard-blocks-other-shards-files")
 	d := newDrill(t, testcluster.Options{Meta: 5, Gateways: 4})
 	gateways, dead := d.cluster.Role("gateway"), d.cluster.Role("meta")[3:]
 	d.cluster.PauseRepack(t)

@@ -8,15 +8,20 @@ import (
 
 // closeDamaged closes the open slabs that have lost a copy, so that the next scan can repair them. Their writer may
 // be dead, and its leases lapse only under leaders that last. The fences follow, and only the deletion waits for them.
-// A pack slab must wait, because closing it also frees what was not committed.
+// A pack slab needs only this shard's fence, so that is forced, and the reclaimer closes it as usual.
 func (s *scan) closeDamaged(ctx context.Context, checked []checkedSlab) {
 	var open []*catalog.Slab
+	var commands []*catalog.Command
 	for _, p := range checked {
-		if p.slab.State == catalog.SlabState_SLAB_STATE_OPEN && p.slab.Kind != catalog.SlabKind_SLAB_KIND_PACK && len(p.bad) > 0 {
-			open = append(open, p.slab)
+		switch slab := p.slab; {
+		case slab.State != catalog.SlabState_SLAB_STATE_OPEN || len(p.bad) == 0:
+		case slab.Kind == catalog.SlabKind_SLAB_KIND_PACK:
+			fence := &catalog.Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial, Forced: true}
+			commands = append(commands, &catalog.Command{Kind: &catalog.Command_Fence{Fence: fence}})
+		default:
+			open = append(open, slab)
 		}
 	}
-	var commands []*catalog.Command
 	for i, length := range s.Measure(ctx, open) {
 		if length != nil {
 			closing := &catalog.CloseSlab{Slab: open[i].Id, SilentShards: open[i].ReferringShards(s.Meta.Shards()), MeasuredLength: length}

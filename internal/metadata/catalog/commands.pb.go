@@ -2707,10 +2707,12 @@ func (x *ExpireLease) GetRenewedAt() uint64 {
 // Fence asks whether the shard will refuse a slab for good, and makes it so if
 // the writer has no lease.
 type Fence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slab          uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
-	Writer        uint64                 `protobuf:"varint,2,opt,name=writer,proto3" json:"writer,omitempty"`
-	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Slab   uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
+	Writer uint64                 `protobuf:"varint,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	Serial uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The slab has lost a copy, and is fenced although its writer's lease has it open.
+	Forced        bool `protobuf:"varint,80,opt,name=forced,proto3" json:"forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2764,6 +2766,13 @@ func (x *Fence) GetSerial() uint64 {
 		return x.Serial
 	}
 	return 0
+}
+
+func (x *Fence) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
 }
 
 // LeaveSlab is a writer's word that a slab will get no more chunks.
@@ -3802,11 +3811,12 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vExpireLease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1d\n" +
 	"\n" +
-	"renewed_at\x18\x02 \x01(\x04R\trenewedAt\"K\n" +
+	"renewed_at\x18\x02 \x01(\x04R\trenewedAt\"c\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\"O\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
+	"\x06forced\x18P \x01(\bR\x06forced\"O\n" +
 	"\tLeaveSlab\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +

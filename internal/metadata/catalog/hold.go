@@ -108,6 +108,9 @@ func (s *Shard) releaseHold(slab uint64) {
 
 // fence answers with the hold on a slab, once no further commit can add to it.
 func (s *Shard) fence(c *Fence) *Result {
+	if c.Forced {
+		s.leases.closeSerial(c.Writer, c.Serial)
+	}
 	if !s.leases.fence(c.Writer, c.Serial) {
 		return ended(Outcome_OUTCOME_STILL_OPEN)
 	}

@@ -1,6 +1,9 @@
 package catalog
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A slab is open to commits only while its writer's lease says so. Otherwise it is fenced, and stays so:
 // a writer whose lease has ended gets a new one only with all its earlier slabs fenced. Commits and
@@ -88,6 +91,21 @@ func (t *leaseTable) endAll() {
 	for _, lease := range t.all() {
 		t.records.put(lease.Holder, nil)
 	}
+}
+
+// closeSerial does what a renewal without that one slab would do.
+func (t *leaseTable) closeSerial(writer, serial uint64) {
+	const mostUnlisted = 4096 // No writer opens so many between two renewals.
+	lease := t.get(writer).CloneVT()
+	if !t.isOpen(writer, serial) || serial == math.MaxUint64 || serial-min(serial, lease.NextSerial) > mostUnlisted {
+		return
+	}
+	for ; lease.NextSerial <= serial; lease.NextSerial++ {
+		lease.OpenSerials = append(lease.OpenSerials, lease.NextSerial)
+	}
+	lease.OpenSerials = slices.DeleteFunc(lease.OpenSerials, func(open uint64) bool { return open == serial })
+	slices.Sort(lease.OpenSerials)
+	t.records.put(writer, lease)
 }
 
 // fence reports whether a slab is closed to commits here for good. If its writer has no lease, the
