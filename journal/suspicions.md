@@ -71,3 +71,5 @@ in the code ("read"). This is what became of each. One that was real has its own
 - read 40: `quarry up` stops all nodes if one cannot start. True and intended: it names the node with its last words, and leaves nothing running half way.
 - read 41: a cluster without a gateway cannot add a node with `node add`. True; the runbook now says to use `quarry init`.
 - read 44: the console said "Healthy" for 30 s of a frozen gateway. Real, [fixed](bugs/console-trusts-a-frozen-gateway.md).
+- read 2: fixed before. File ids were thought to repeat after an unnoticed rollback; they go on from each timeline's floor. `TestAnUnnoticedRollbackSpoilsNoLaterWrite`.
+- seen 1, 2: real, but no answer is wrong, even with one replica and a cut log. A rotten MANIFEST or SST file went unexplained; fixed as [rotten-state-goes-unexplained](bugs/rotten-state-goes-unexplained.md).

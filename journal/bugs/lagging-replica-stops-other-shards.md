@@ -1,31 +1,34 @@
-# A stopped shard whose last replica lags keeps whole shards from restarting
-
-This is open, because every way to mend it lets old metadata start.
+# A stopped shard whose last replica lags kept whole shards from restarting
 
 **How it showed.** An independent review had one of six meta nodes miss a write. Then the power failed, and the two other replicas of that shard stayed down. Shards with all their replicas did not start either.
 
 **Cause.** While all replicas of some group that answer are behind the stores, no group starts on restarted replicas. They may all come from one backup, in which the others merely look current because they were idle.
 
-**Why it stays.** Compare two histories, in which meta-6 holds shard 5 together with meta-1 and meta-2:
+**Fix,** in part. Once a second, a meta node asks one store how far the groups of other nodes have come, and keeps that in its data folder (`meta/heard.go`).
+A minority that is behind stops no other group if all other nodes that answer had heard of everything that the witnesses have seen of its group. Their folders are then later than each of those changes.
+The witnesses [know of every acknowledged change](recent-meta-backup-loses-writes.md), so this lets no backup start that lacks one.
 
-1. meta-6 goes down, and shard 5 takes a write. The power fails, and meta-3 to meta-6 return.
+A node listens only once one of its replicas is confirmed. The first attempt did so from its start, and a backup then heard of the lost change within a moment, and started.
+
+**Tests.** `TestAWholeShardRestartsBesideOneWhoseLastReplicaLags` and `TestABackupThatWasTakenWhileAReplicaLaggedStartsNoShard`.
+
+**Cost.** Only with more meta nodes than replicas: a call a second, and a small file `log/HEARD` that is replaced each second while other groups change. A field in a message.
+
+**What remains.** The shard may have had a change so shortly before the power cut that the others had not heard of it, as a busy one always has. Compare two histories, in which meta-6 holds shard 5 together with meta-1 and meta-2:
+
+1. meta-6 goes down, and shard 5 takes a write. The power fails at once, and meta-3 to meta-6 return.
 2. meta-6 goes down, and all machines are copied. Shard 5 takes a write. All machines are put back to the copy, and meta-3 to meta-6 start first.
 
-The stores have seen the write in both, meta-6 lacks it, and no folder is behind its marks. The nodes that are up cannot tell which has happened. If their shards start in the second, they take writes and begin a timeline on folders that the operator
+The stores have seen the write in both, meta-6 lacks it, no folder is behind its marks, and none has heard of it. The nodes that are up cannot tell which has happened. If their shards start in the second, they take writes and begin a timeline on folders that the operator
 is about to replace by the right ones, and those writes are lost. That is [idle-group-starts-from-backup](idle-group-starts-from-backup.md) for whole machines, which is worse than waiting.
+Only a write on every meta node inside each commit of any shard would tell the two apart.
 
-Three other rules fell to that history, on paper:
+Two other rules fall to that history:
 
 | rule | what is wrong with it |
 |---|---|
 | A group is outdated only if a majority of its replicas is behind | The first version of the witnesses did so, and failed 9 of 500 seeds ([witnesses](../witnesses.md)). |
 | A replica that is not behind its own marks merely lags | Marks go back with the machine. |
-| Each meta node keeps the stores' points of all groups, to show that its folder is later than the write | A busy shard always has a write that the stores know of and those nodes do not yet. If any point that the replica lacks will do, a copy taken while it lagged passes. |
 
-So the cluster waits. The status says why and advises starting the meta nodes that are down, one of which is enough.
-
-**Tests.** `TestAWholeShardRestartsBesideOneWhoseLastReplicaLags` is expected to fail. Its control passes.
-
-**Cost.** None, as nothing has changed.
-
-**Review.** The argument was read, and no fault was found in it. No other rule was tried.
+So the cluster then waits. The status says why and advises starting the meta nodes that are down, one of which is enough.
+`TestAWholeShardRestartsBesideABusyOneWhoseLastReplicaLags` shows it, and is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** None beyond that of the marks.
 
-**What remains.** Whole machines that go back, identities included, are noticed only by a gateway that has kept running, or by the stores as before.
+**What remains.** Whole machines that go back, identities included, are noticed only by a gateway that has kept running, or by the stores, which are [told of each change before its client](recent-meta-backup-loses-writes.md) if they answer.
 
 **Review.** The reproduction passes, and its test mutes the gateway, so that it rests on the marks. [The marks were reviewed together](recent-meta-backup-loses-writes.md).

@@ -17,6 +17,7 @@ A store that was removed since stays listed, as down and draining, though no nod
 **Cost.** One more call and one more command in the protocol. `quarry recover` takes up to two seconds longer if a node is silent. Every node writes its identity once after a revocation. The operator removes such a store once more.
 
 **What remains.** A change is undone if the meta nodes' identities have gone back too, and no gateway that knows of it answers (nor, for a removal, two stores). For a meta node's removal or revival a gateway does not count. If old metadata has run unnoticed and the right folders are then recovered, the keys that it lacked are dropped too.
+The command itself goes through a gateway, so that one must have missed the change too. Stores are told of no keys, and to wait for every gateway would let a lost one block the recovery.
 Only nodes that the meta nodes know of are asked. If two gateways each call the other removed, and neither a meta node nor two stores know better, both are ignored.
 
 **Review.** The reproduction passes, and one lying store changes nothing. Any one gateway was believed in everything, which made two new holes. After whole machines had gone back,

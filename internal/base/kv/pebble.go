@@ -35,7 +35,7 @@ func OpenPebble(path string, splitPoints SplitPoints, logger *slog.Logger) (Stor
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{logger},
 		// Pebble would retry a failed flush or compaction for ever, and block all commits meanwhile.
-		EventListener: &pebble.EventListener{BackgroundError: must},
+		EventListener: &pebble.EventListener{BackgroundError: must, DataCorruption: func(info pebble.DataCorruptionInfo) { must(info.Details) }},
 	}
 	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, splitPoints(key), nil
@@ -53,7 +53,9 @@ func OpenPebble(path string, splitPoints SplitPoints, logger *slog.Logger) (Stor
 }
 
 func must(err error) {
-	if err != nil {
+	if pebble.IsCorruptionError(err) {
+		panic(fmt.Errorf("the key-value store is damaged. If other meta nodes have replicas of its groups, start this node on an empty folder: %w", err))
+	} else if err != nil {
 		panic(fmt.Errorf("the key-value store failed: %w", err))
 	}
 }

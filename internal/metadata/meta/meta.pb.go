@@ -1441,10 +1441,12 @@ func (x *CompareRequest) GetPoints() []*timeline.Point {
 
 // Comparison lists the groups whose replicas hold all of those, and the groups whose replicas are older.
 type Comparison struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       []uint32               `protobuf:"varint,1,rep,packed,name=current,proto3" json:"current,omitempty"`
-	Outdated      []uint32               `protobuf:"varint,2,rep,packed,name=outdated,proto3" json:"outdated,omitempty"`
-	Ends          []*raftgroup.LogEnd    `protobuf:"bytes,3,rep,name=ends,proto3" json:"ends,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Current  []uint32               `protobuf:"varint,1,rep,packed,name=current,proto3" json:"current,omitempty"`
+	Outdated []uint32               `protobuf:"varint,2,rep,packed,name=outdated,proto3" json:"outdated,omitempty"`
+	Ends     []*raftgroup.LogEnd    `protobuf:"bytes,3,rep,name=ends,proto3" json:"ends,omitempty"`
+	// The groups of which the node had not heard all those points when it last wrote its folder.
+	UnheardOf     []uint32 `protobuf:"varint,60,rep,packed,name=unheard_of,json=unheardOf,proto3" json:"unheard_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1496,6 +1498,13 @@ func (x *Comparison) GetOutdated() []uint32 {
 func (x *Comparison) GetEnds() []*raftgroup.LogEnd {
 	if x != nil {
 		return x.Ends
+	}
+	return nil
+}
+
+func (x *Comparison) GetUnheardOf() []uint32 {
+	if x != nil {
+		return x.UnheardOf
 	}
 	return nil
 }
@@ -1607,12 +1616,14 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x11AcceptLossRequest\x12 \n" +
 	"\vincarnation\x18F \x01(\x04R\vincarnation\"@\n" +
 	"\x0eCompareRequest\x12.\n" +
-	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\"p\n" +
+	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\"\x8f\x01\n" +
 	"\n" +
 	"Comparison\x12\x18\n" +
 	"\acurrent\x18\x01 \x03(\rR\acurrent\x12\x1a\n" +
 	"\boutdated\x18\x02 \x03(\rR\boutdated\x12,\n" +
-	"\x04ends\x18\x03 \x03(\v2\x18.quarry.raftgroup.LogEndR\x04ends*\x8d\x01\n" +
+	"\x04ends\x18\x03 \x03(\v2\x18.quarry.raftgroup.LogEndR\x04ends\x12\x1d\n" +
+	"\n" +
+	"unheard_of\x18< \x03(\rR\tunheardOf*\x8d\x01\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_ANSWERED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -40,7 +39,7 @@ func shardBesideAStoppedOne(t *testing.T, lagging bool) {
 }
 
 func TestAWholeShardRestartsBesideOneWhoseLastReplicaLags(t *testing.T) {
-	knownbug.Open(t, "lagging-replica-stops-other-shards")
+	t.Parallel()
 	shardBesideAStoppedOne(t, true)
 }
 

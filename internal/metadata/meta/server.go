@@ -65,6 +65,7 @@ type Server struct {
 	identity  disk.Dir
 	// changePolls and readPolls hold answers back until the stores have had their say.
 	changePolls, readPolls *polls
+	heard                  *heardPoints
 	// changedAt holds, for each group, the log index of the last change that the stores should hear of.
 	changedAt []atomic.Uint64
 	// recoveringUntil is the elapsed time until which the operator's acceptance of a loss holds.
@@ -98,6 +99,7 @@ func Open(c Config) (*Server, error) {
 	s.changedAt = make([]atomic.Uint64, entry.MaxShards+1)
 	s.changePolls = &polls{server: s, ask: s.tellChanges, most: mostTold}
 	s.readPolls = &polls{server: s, ask: s.compareForReads, most: mostAsked}
+	s.heard = openHeardPoints(c.Log)
 	s.merger = s.newMerger()
 	s.relayed = task.NewBatcher(s.rt, relayLimits, s.passOn)
 	var founding map[uint32][]uint64
@@ -193,6 +195,8 @@ func (s *Server) Run(ctx context.Context) (err error) {
 		s.reconcile(ctx)
 	}, func() {
 		s.informWitnesses(ctx)
+	}, func() {
+		task.Every(ctx, s.rt, witnessPause, func() { s.hearOfOtherGroups(ctx) })
 	}, func() {
 		task.Every(ctx, s.rt, idleCommitPause, func() { s.commitInIdleGroups(ctx) })
 	})

@@ -115,7 +115,7 @@ func (s *Server) compareReplicas(ctx context.Context, points []*timeline.Point) 
 			ends[end.Group] = append(ends[end.Group], end)
 		}
 	}
-	outdated = slices.DeleteFunc(outdated, func(group uint32) bool { return current[group] })
+	outdated = slices.DeleteFunc(outdated, func(group uint32) bool { return current[group] || merelyLags(group, answers, known) })
 	for group, members := range known.Groups {
 		if hasForgotten(ends[uint32(group)], len(members.Holders())) {
 			outdated = append(outdated, uint32(group))
@@ -144,7 +144,7 @@ func hasForgotten(logs []*raftgroup.LogEnd, replicas int) bool {
 
 func (s *Server) compare(_ context.Context, request *CompareRequest) (*Comparison, error) {
 	current, outdated := s.host.Compare(request.Points)
-	return &Comparison{Current: current, Outdated: outdated, Ends: s.host.LogEnds()}, nil
+	return &Comparison{Current: current, Outdated: outdated, Ends: s.host.LogEnds(), UnheardOf: s.heard.lacks(request.Points)}, nil
 }
 
 // witness is what one incarnation of a store has last answered.

@@ -1,6 +1,7 @@
 package raftgroup_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/sim"
@@ -55,6 +57,9 @@ type node struct {
 	mayVote  func(group uint32) bool
 	// understands, if set, is asked of each command, in the log or in a snapshot.
 	understands func(command []byte) error
+	// identity, if set, keeps the marks, and logger gets the log.
+	identity *sim.Disk
+	logger   *slog.Logger
 }
 
 func address(id uint64) string { return fmt.Sprint("node", id) }
@@ -143,10 +148,14 @@ func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config
 		}
 		return n.understands(command)
 	}
+	var identity disk.Dir
+	if n.identity != nil {
+		identity = n.identity.Mount(n.process)
+	}
 	return raftgroup.Config{
 		CheckCommand: check, CheckRecord: func(group uint32, _, value []byte) error { return check(group, value) },
 		ID: n.id, Runtime: n.process, Network: tapped{c.network.From(n.process, address(n.id)), c, address(n.id)},
-		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Logger: slog.New(slog.DiscardHandler),
+		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Identity: identity, Logger: cmp.Or(n.logger, slog.New(slog.DiscardHandler)),
 		Address: address, Name: address, Founding: founding, MayVote: n.mayVote, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
 		AskWitnesses: noWitnessObjects, CatchUpBytes: c.catchUpBytes,
 		NewMachine: func(group uint32, state kv.Reader) raftgroup.Machine {

@@ -97,6 +97,10 @@ func (h *Host) recoverGroup(id uint32, log *replicaLog, state *State) {
 		h.dropped[id] = true
 		return
 	}
+	if state.Index < log.baseIndex {
+		h.config.Logger.Error("the folder \"state\" has lost what it had saved, so this disk may be damaged; the replica needs a snapshot from another",
+			"group", id, "has", state.Index, "had", log.baseIndex)
+	}
 	log.reconcile(state)
 	g := newGroup(h, id, log, state)
 	g.flushed = state.Index
