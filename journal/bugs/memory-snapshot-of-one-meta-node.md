@@ -19,7 +19,7 @@ A node that is told of a number which it has not reached has gone back. Before i
   A store moves on only from a point that the leader has checked.
 
 Its tests are `TestMetaNodesThatAllResumeFromMemorySnapshotsDenyNoWrite`, `TestMetaNodesThatResumeFromMemoryAcknowledgeNothing`, `TestMetaNodesThatResumeFromMemoryDoNotWriteOverALostChange` and `model/witnesses.pml`.
-It costs up to five calls to stores for each round of reads, without an fsync, and eight bytes in a point.
+It costs up to three calls to stores for each round of reads, without an fsync, and eight bytes in a point.
 
 **What remains.** Reads must go on without most stores, so reverted nodes that reach no store which knows better give old answers. They are then exactly like paused nodes whose stores are down.
 `TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite` shows it, and is expected to fail. In a cluster of over five stores, the three that are asked may not have heard of the last seconds.

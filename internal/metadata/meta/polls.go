@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// spareStores are asked besides those that are needed, so that a slow or lost one delays nothing.
+	// spareStores are asked too once a request has waited for hedgeAfter, so a slow or lost store delays it no longer.
 	spareStores = 2
+	hedgeAfter  = 5 * time.Millisecond
 	// longestPoll keeps a request from waiting for one silent store after another.
 	longestPoll = 2 * witnessTimeout
 )
@@ -44,6 +45,8 @@ type polls struct {
 	enough  int
 	tickets uint64
 	waiting []*heldRequest
+	// stopHedge is set while a timer runs for the oldest request.
+	stopHedge func()
 }
 
 type heldRequest struct {
@@ -77,17 +80,13 @@ func (p *polls) change(change func()) {
 	p.mu.Lock()
 	change()
 	p.followRoster()
-	chosen, leastSettled := p.choose()
-	var ended []*heldRequest
-	p.waiting = slices.DeleteFunc(p.waiting, func(w *heldRequest) bool {
-		if w.agreed >= p.enough {
-			w.doubted = false // Whether that store stops the groups is decided elsewhere.
-		} else if w.ticket > leastSettled && p.server.rt.Elapsed()-w.began < longestPoll {
-			return false
-		}
-		ended = append(ended, w)
-		return true
-	})
+	ended := p.takeDecided()
+	chosen, settled := p.choose(p.enough)
+	if len(p.waiting) > 0 && (p.waiting[0].ticket <= settled || p.waited(p.waiting[0]) >= hedgeAfter) {
+		chosen, _ = p.choose(p.enough + spareStores)
+	} else if len(p.waiting) > 0 && p.stopHedge == nil {
+		p.stopHedge = p.server.rt.AfterFunc(hedgeAfter-p.waited(p.waiting[0]), func() { p.change(func() { p.stopHedge = nil }) })
+	}
 	for _, store := range chosen {
 		switch {
 		case store.busy:
@@ -103,16 +102,45 @@ func (p *polls) change(change func()) {
 	}
 }
 
-// choose returns the stores to ask, and the last ticket that all have settled which are worth waiting for.
-// A silent one is still asked, but another is asked too.
-func (p *polls) choose() (chosen []*polledStore, leastSettled uint64) {
-	leastSettled, left := p.tickets, p.enough+spareStores
+func (p *polls) waited(w *heldRequest) time.Duration { return p.server.rt.Elapsed() - w.began }
+
+// takeDecided returns the requests that need not wait any longer.
+func (p *polls) takeDecided() (ended []*heldRequest) {
+	_, settled := p.choose(p.enough + spareStores)
+	p.waiting = slices.DeleteFunc(p.waiting, func(w *heldRequest) bool {
+		if w.agreed >= p.enough {
+			w.doubted = false // Whether that store stops the groups is decided elsewhere.
+		} else if w.ticket > settled && p.waited(w) < longestPoll {
+			return false
+		}
+		ended = append(ended, w)
+		return true
+	})
+	if len(ended) == 0 {
+		return nil
+	}
+	if p.stopHedge != nil {
+		p.stopHedge()
+		p.stopHedge = nil
+	}
+	if first := ended[0]; p.waited(first) >= hedgeAfter { // The stores that it has not waited for go to the end of the line.
+		late := func(store *polledStore) bool { return store.settled < first.ticket }
+		early := func(store *polledStore) bool { return !late(store) }
+		p.stores = slices.Concat(slices.DeleteFunc(slices.Clone(p.stores), late), slices.DeleteFunc(p.stores, early))
+	}
+	return ended
+}
+
+// choose returns the first stores of the line, and the last ticket that so many of them have all settled.
+// A silent one is still asked, but not counted.
+func (p *polls) choose(count int) (chosen []*polledStore, leastSettled uint64) {
+	leastSettled = p.tickets
 	for i, store := range p.stores {
 		if store.silent {
 			continue
 		}
 		leastSettled = min(leastSettled, store.settled)
-		if left--; left == 0 {
+		if count--; count == 0 {
 			return p.stores[:i+1], leastSettled
 		}
 	}
