@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -63,6 +64,9 @@ func (r lentReader) Read(into []byte) (int, error) {
 }
 
 func readerPayload(ctx context.Context, source io.Reader) (payload, error) {
+	if buffer, ok := source.(*bytes.Buffer); ok { // As a stream it could not be taken back.
+		return bytesPayload(buffer.Next(buffer.Len())), nil
+	}
 	flowing := interruptible(ctx, source)
 	head, err := io.ReadAll(io.LimitReader(flowing, maxBufferedBytes+1))
 	if err != nil || len(head) <= maxBufferedBytes {
@@ -77,12 +81,23 @@ func readerPayload(ctx context.Context, source io.Reader) (payload, error) {
 				return payload{}, err
 			}
 			if end >= position && start >= 0 {
-				return payload{end - start, func() io.Reader { return io.NewSectionReader(file, start, end-start) }}, nil
+				return sectionPayload(ctx, file, start, end-start), nil
 			}
 		}
 	}
 	stream := io.MultiReader(bytes.NewReader(head), flowing)
 	return payload{unknownSize, func() io.Reader { return stream }}, nil
+}
+
+func sectionPayload(ctx context.Context, file io.ReaderAt, start, size int64) payload {
+	return payload{size, func() io.Reader {
+		switch section := io.NewSectionReader(file, start, size); file.(type) {
+		case *os.File, *bytes.Reader, *strings.Reader: // A file that can seek waits for no peer.
+			return section
+		default:
+			return interruptible(ctx, section)
+		}
+	}}
 }
 
 type seekableAt interface {
@@ -93,7 +108,7 @@ type seekableAt interface {
 // interruptible returns a reader that fails when a context ends, even if its source blocks.
 func interruptible(ctx context.Context, source io.Reader) io.Reader {
 	switch source.(type) {
-	case *bytes.Reader, *bytes.Buffer, *strings.Reader:
+	case *bytes.Reader, *strings.Reader:
 		return source
 	default:
 		return &interruptibleReader{ctx: ctx, source: source}

@@ -76,3 +76,51 @@ func TestAWriteLeavesItsBufferAloneOnceItHasReturned(t *testing.T) {
 		t.Fatalf("the transport could still read %d bytes", n)
 	}
 }
+
+func TestALongPutBeginsNoReadOnceItHasReturned(t *testing.T) {
+	content := make([]byte, 17<<20) // More than is kept for a repeat.
+	for name, source := range map[string]io.Reader{"a buffer": bytes.NewBuffer(content), "a stream": io.MultiReader(bytes.NewReader(content))} {
+		network := &hastyRefusal{}
+		file := connect(t, client.Cluster{Gateways: []string{"http://127.0.0.1:1"}}, client.Options{Transport: network}).File("bucket", "key")
+		if _, err := file.Put(t.Context(), source); err == nil {
+			t.Fatal("the put was not refused")
+		}
+		if n, _ := io.Copy(io.Discard, network.body); n == int64(len(content)) {
+			t.Errorf("the transport could still read %s to its end", name)
+		}
+	}
+}
+
+// remoteFile can seek, but blocks in each ReadAt until it is released.
+type remoteFile struct {
+	*bytes.Reader
+	blocked  func()
+	released chan struct{}
+}
+
+func (f remoteFile) ReadAt([]byte, int64) (int, error) {
+	f.blocked()
+	<-f.released
+	return 0, io.ErrUnexpectedEOF
+}
+
+func TestAPutEndsWithItsContextWhileASourceThatSeeksBlocks(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+	defer gateway.Close()
+	file := connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{}).File("bucket", "key")
+	ctx, cancel := context.WithCancel(t.Context())
+	source, ended := remoteFile{bytes.NewReader(make([]byte, 17<<20)), cancel, make(chan struct{})}, make(chan error, 1)
+	defer close(source.released)
+	go func() {
+		_, err := file.Put(ctx, source)
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		if !errors.Is(err, context.Canceled) {
+			t.Errorf("the put ended with %v", err)
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("the put outlives its context")
+	}
+}

@@ -18,7 +18,9 @@ const MaxAppendBytes = 64 << 20
 // Content of any size is streamed. Beyond 16 MiB, a Put that fails half way is
 // repeated only if content is an [io.ReaderAt] that can seek, as a file is.
 func (f File) Put(ctx context.Context, content io.Reader, options ...WriteOption) (Info, error) {
-	body, err := readerPayload(ctx, content)
+	reading, endReading := context.WithCancel(ctx)
+	defer endReading() // The transport may go on with a stream after a refusal.
+	body, err := readerPayload(reading, content)
 	if err != nil {
 		return Info{}, err
 	}

@@ -9,3 +9,6 @@
 **Tests.** `TestAWriteLeavesItsBufferAloneOnceItHasReturned`.
 
 **Cost.** None.
+
+**Review.** Its test fails without the fix. A refused put of over 16 MiB still went on reading a `bytes.Buffer` or a stream. A buffer is now lent like a slice, and no read of
+a stream begins after the put has returned (`TestALongPutBeginsNoReadOnceItHasReturned`). One that is under way cannot be called back.

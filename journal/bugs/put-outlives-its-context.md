@@ -9,3 +9,6 @@
 **Tests.** `TestAPutEndsWithItsContextWhileItsSourceBlocks`.
 
 **Cost.** One more copy of a stream in memory. A read that was left behind still takes bytes from the source.
+
+**Review.** Its test fails without the fix. A long source that can seek, such as an object of another store, still held the put while its `ReadAt` blocked. It is now read
+in the same way, unless it is a file or in memory (`TestAPutEndsWithItsContextWhileASourceThatSeeksBlocks`).
