@@ -10,3 +10,6 @@ only keys for all buckets can use it. Renaming or linking such a link within its
 **Tests.** `TestDeletingAFileHandsItToNoOtherBucket`, `TestOnlyARenameIntoABucketMovesAFileThere`, `TestRenamingOneOfTwoNamesLeavesNoBackDoor`.
 
 **Cost.** A link and a deletion no longer move a file together. Old log entries would mean something else, so this is part of data format 7.
+
+**Review.** Its tests fail without the fix, and the reproduction passes. One way was left: when a key for all buckets copied such a file onto itself in parts, as awscli does to change
+the class of a large object, the link's bucket got the content. That copy now only relabels the file (`TestACopyOntoItselfInPartsHandsADeletedFileToNoBucket`).

@@ -77,3 +77,20 @@ func TestAKeyForOneBucketRelabelsNoFileOfAnother(t *testing.T) {
 	private.native("POST", "log?append", []byte("secret")).Want(t, http.StatusOK)
 	guest.want("link", []byte("one"))
 }
+
+// That is how awscli changes the class of a large object.
+func TestACopyOntoItselfInPartsHandsADeletedFileToNoBucket(t *testing.T) {
+	private := newBucket(t)
+	public := newBucketIn(t, private.cluster)
+	private.put("log", []byte("one"))
+	private.native("POST", "log?link="+*public.name+"/link", nil).Want(t, http.StatusOK)
+	private.native("DELETE", "log", nil).Want(t, http.StatusNoContent)
+	var key struct{ ID, Secret string }
+	private.cluster.Admin(0).Do(t, "POST", "/v1/keys", fmt.Appendf(nil, `{"name": "neighbour", "right": "read", "buckets": [%q]}`, *public.name)).
+		Want(t, http.StatusOK).Decode(t, &key)
+	guest := public.via(0, func(o *s3.Options) { o.Credentials = credentials.NewStaticCredentialsProvider(key.ID, key.Secret, "") })
+
+	public.copyInParts("link", *public.name+"/link", "bytes=0-2")
+	public.want("link", []byte("one"))
+	guest.refused("AccessDenied")(guest.GetObject(t.Context(), &s3.GetObjectInput{Bucket: public.name, Key: new("link")}))
+}

@@ -42,8 +42,9 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 			if decide.Assembly.GetCopyOf() == replaced.File {
 				decide.Assembly = decide.Assembly.CloneVT()
 				decide.Assembly.Inherited = frozen.Lifespan
-				// A key for one bucket changes no file of another, so it gets a copy of its own.
-				if l := frozen.Lifespan; decide.Assembly.Verbatim && l.Linked && (!l.Guest || !w.request.sender.Scoped()) {
+				// A key for one bucket changes no file of another, so it gets a copy of its own. For
+				// other keys a guest link stays one even as the file's last name, or its bucket would get the content.
+				if l := frozen.Lifespan; decide.Assembly.Verbatim && (l.Linked && !l.Guest || l.Guest && !w.request.sender.Scoped()) {
 					decide.Assembly.Kept = replaced
 				}
 			}
