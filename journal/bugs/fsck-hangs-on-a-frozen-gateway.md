@@ -9,3 +9,5 @@
 **Tests.** `TestFsckLeavesAFrozenGateway`, `TestALongWaitLastsAsLongAsItsGatewayAnswersProbes`.
 
 **Cost.** A probe every few seconds during such a wait.
+
+**Review.** Its tests fail without the fix, and the reproduction passes. Reading the fix found nothing.

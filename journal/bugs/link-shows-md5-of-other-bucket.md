@@ -10,3 +10,5 @@ Listings, conditions, refusals and answers all use it.
 **Tests.** `TestAListingTellsNothingOfTheContentBehindAGuestLink`, `TestAGuestLinkTellsNothingOfItsFile`.
 
 **Cost.** One field in the protocol.
+
+**Review.** Its tests fail without the fix, and the reproduction passes. Reading the other verbs, the refusals and the transactions found no further leak.

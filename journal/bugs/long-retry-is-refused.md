@@ -9,3 +9,5 @@
 **Tests.** `TestAppendTakesALongLimitOnOutages`.
 
 **Cost.** None.
+
+**Review.** Its test fails without the fix. Reading the fix found nothing.

@@ -21,3 +21,6 @@ whenever a file takes a name over. That was undone: both long fault trials then 
 
 A new version for such a rename would not help: "repack unseen" holds each read's `Last-Modified` to that of the file's last write, whatever its version. Nor can the file get
 a new id, which a rename promises to keep. So a plain read cannot show both the write's time and a later one.
+
+A second review ran `wget -N` over such a rename, and it fetched the new file. That one version shows two times joins no two files, since a date in `If-Range` never fits and
+`If-Unmodified-Since` goes by the later time.

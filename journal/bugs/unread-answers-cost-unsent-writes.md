@@ -18,3 +18,11 @@ unanswered requests, it gets none until it lets up. One that waits for its first
 **What no server can mend.** A client that sends a write and then nothing has sent the same bytes, at the same times, as one that waits for the answer. So it must be answered.
 If it then sends more and closes with that answer unread, its own kernel drops the unsent bytes. TCP does not tell a sender whether its bytes were read, and reading faster
 only narrows the gap. Those requests never arrive, and none is acknowledged.
+
+**Review.** The bug is still open in part, and is marked again: `TestAPipelineBehindAnAnsweredWriteKeepsItsTail` stored 962 and 970 of 1,000 files. The argument above is sound
+for a client that leaves its first answer unread. It does not cover one that reads that answer, or begins with a read, and then pipelines and closes. Holding every answer behind which input waits would
+save that client. But each client that pipelines and reads would then stall for a quarter to half a second in each round, and could no longer avoid the wait that follows.
+
+That wait was measured with appends on a busy machine. A reader with 1, 2, 16 and 256 requests under way got its first answer after 0.01, 0.26, 0.5 and 2.5 s, and the later ones at once. With 3,000, or
+without a limit, it got none in 12 s. So a client with a deep pipeline and a timeout can fail where it did not before, unless it waits for its first answer. While its socket is full it looks just
+like a client that never reads, so any limit on the wait brings the loss back; the wait was kept. Clients that do not pipeline, among them awscli, boto3, rclone and curl, were not affected.

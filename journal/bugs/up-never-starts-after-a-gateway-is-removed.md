@@ -9,3 +9,5 @@
 **Tests.** `TestUpBringsAClusterBackWithoutARemovedGateway`.
 
 **Cost.** None.
+
+**Review.** Its tests fail without the fix, and the reproduction passes. Reading the fix found nothing.

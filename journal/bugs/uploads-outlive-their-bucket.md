@@ -10,3 +10,5 @@ discards the uploads and strikes the name out. If it does not get that far, whoe
 **Tests.** `TestANewBucketHasNoUploadsOfADeletedOne`, `TestUnfinishedUploadsShareTheFateOfTheirBucket`.
 
 **Cost.** After such an interruption, creating a bucket of that name needs every shard. The roster has one more field, and keeps the name until it is used again.
+
+**Review.** Its tests fail without the fix, and the reproduction passes. Only one path makes a bucket, and an upload that begins during the deletion cancels it. Nothing was found.
