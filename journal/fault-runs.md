@@ -670,3 +670,15 @@ The first draft of the drill without disks had six stores, and passed once on 07
 A drill of a rotation beside a gateway that is cut off was dropped. It passed on both commits, because it gave the command less time than that takes, and `test/lifecycle` has the case.
 
 The seven drills that carry no mark passed every time: once on 1beb101, four times on 060d79d, three times on dafc978 with all seven on two cores of the busy machine, and once on e52a2e7. Each takes 10 to 40 s, beside the long trials.
+All seven passed again on e7a6dfe, ab74598 and 527e738. On 527e738 the other two had their fixes, and they lost their marks: each passed four times or more, and twice on two cores.
+
+## Shorter checks as the fixes came
+
+Each ran once, at a load average of 150 to 250. None takes the place of the whole check, which has not run since 1beb101.
+
+| commit | run | result |
+|---|---|---|
+| e7a6dfe | all of `test/faults` | passed, in 682 s. That is the time of the wide trial; the drills had ended after 200 s. The two long trials made 52,430 and 223,148 operations |
+| e7a6dfe | the check with three replicas, three minutes, seed 71903 | held: 69 faults, 1,042,861 appends saved |
+| ab74598 | the same for two minutes, seed 58214 | held: 9 faults, 504,223 appends saved. The faults were few, since repair took a minute after all nodes were killed |
+| ab74598 | five meta nodes, with drains, changes of replicas and rot, seed 58214 | held: 47 faults, 515,176 appends saved |

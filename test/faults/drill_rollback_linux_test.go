@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/test/faults/history"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -21,9 +20,8 @@ func TestMetaNodesThatAllGoBackUnderLoadLoseNothing(t *testing.T) {
 	})
 }
 
-// The gateways that knew of the last writes restart. Whether a store has heard of them may be chance.
+// The gateways that knew of the last writes restart, so only the stores can object.
 func TestMetaMachinesThatGoBackAsTheGatewaysRestartLoseNothing(t *testing.T) {
-	knownbug.Open(t, "recent-meta-backup-loses-writes")
 	d := newDrill(t, testcluster.Options{})
 	d.run(func() {
 		d.goBack("all meta machines go back by a moment, and the gateways restart", machinesOf, func() {
