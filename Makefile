@@ -15,7 +15,7 @@ LONG_TESTS    = attacks|faults|lifecycle
 # On a small machine the packages take turns: side by side, their clusters starve each other.
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
 
-.PHONY: build demo test test-long test-tools test-compare test-known-bugs race lint models simulation generate protocol protocol-amend clean
+.PHONY: build demo test test-long test-tools test-compare test-memory test-known-bugs race lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
 build:
@@ -41,6 +41,10 @@ test-compare:
 		{ apt-get update -qq && apt-get install -y -qq --no-install-recommends librados-dev gcc; }
 	go vet -C compare ./...
 	go test -C compare ./...
+
+# Its floods would starve other tests, so it runs alone.
+test-memory:
+	QUARRY_HEAVY_TESTS=1 go test -timeout 20m -run '^TestAMetaNodeStaysUnderAGibibyteWithManyFiles$$' ./test/lifecycle
 
 # The tests that are expected to fail, which all other targets leave out. BUGS may name some of the bugs.
 test-known-bugs:

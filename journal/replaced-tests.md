@@ -539,6 +539,10 @@ An independent review accepts this. The old step and the bug's reproduction cann
 
 It is unchanged, but its floods would starve the tests beside it, so it needs `QUARRY_HEAVY_TESTS=1`. CI had it only as an expected failure. CI runs
 `TestAMetaNodesLimitKeepsItsStatedMemoryAndLeavesRoomForGarbage`, which checks the rule and not the process.
+
+An independent review does not accept that as a replacement: it would pass if the limit were never set, or if a cache grew. CI now runs the unchanged test alone, as `make test-memory`. It took 127 s on a busy machine.
+The same review accepts the other changes that came with the bounds on peers: the format numbers in tests follow the raised formats, and `rig.Overhear` sees the same answers as before.
+
 ## The tests of a rotation that a gateway misses
 
 - `TestARotatedKeyEndsOnAGatewayThatIsCutOff` only logged what `quarry key rotate` said, slept for 25 s, and required that the old token delete nothing. That cannot be asked of a gateway which

@@ -31,7 +31,7 @@ in the code ("read"). This is what became of each. One that was real has its own
 - seen 20: no defect. A batch delete with a control character in a key gets `MalformedXML`, because XML 1.0 has no such character, in the request or in its answer. Nothing is deleted, and a single delete works; docs/s3.md now says so. No test.
 - read 36: [fixed before](bugs/late-admin-request-undoes-a-later-one.md). A late copy of a pause of repacking could undo a resumption; the command now has a key and a term. `TestALateCommandUndoesNoLaterOne`.
 - seen 13: real. A meta node died at its start under a limit on its data. Fixed as data-limit-ends-meta-node; `TestAskingForHugePagesEndsNoProcessWithALimitOnItsData`.
-- read 16: true, and unchanged. A store that claims to be huge and empty is dealt up to one copy of everything. Only a store knows its disk, an honest one of that size must get as much, and a claim to be the third rack has the same effect. docs/security.md now says how many copies can be meant for a store. No test.
+- read 16: true, and open. A store that claims to be huge or empty is dealt up to one copy of everything; see [store-draws-others-copies](bugs/store-draws-others-copies.md). `TestAStoreThatClaimsToBeEmptyGetsNoMoreThanItsShare`.
 - read 14: a removed gateway's identity has the founding tokens in plain, and nothing says to rotate them. Real. A gateway knows every key of its time, so its removal now says what to rotate, and so does the runbook ([removed-gateway-derives-new-keys](bugs/removed-gateway-derives-new-keys.md)). `TestARemovedGatewaysIdentityOpensNoKey`.
 - read 15: new gateways serve plain HTTP again after a move to HTTPS. Real, and fixed ([plain-http-comes-back](bugs/plain-http-comes-back.md)). `TestGatewaysStayWithHTTPSOnceTheClusterHasMovedToIt`.
 - read 42: `quarry init` cannot add a node again whose id an old authority gave out twice. Real, and fixed ([clashing-node-is-not-added-again](bugs/clashing-node-is-not-added-again.md)). `TestANodeWhoseIDWasGivenOutTwiceIsAddedAgain`.

@@ -13,3 +13,7 @@ for what decoding makes of it. Answers are bounded before they are decoded; see 
 **Cost.** One more pass over the fields of each `meta.ask`. A store's call beyond the bounds is turned away as busy.
 
 **What remains.** Such a peer can still keep cores busy. Gateways and repackers are not restricted while they are members: both can spoil any file.
+
+**Review.** An independent review worked out, from the code, what an honest store asks for. With 256 shards, its sweep and its search for reservations together weigh about 70 of the 128 MiB at one meta node. A million copies
+make more pages, not longer ones. A repair reads one block of just over 2 MiB from each source, however many sources or gaps there are. It has five connections to a node, however many stores there are. Its check for rot can take all of its eight turns at
+another store for 15 s, which may cost a repair from that store one try. A flood of heartbeats on real processes is in stolen-store-vetoes-its-removal.

@@ -18,3 +18,8 @@ One HMAC for each point that is sent or received. Changes and reads wait for the
 
 **What remains.** The key is derived from the authority's and is never changed. Whoever has both a meta node's identity, even a removed one, and that of a member store
 can forge a point, and `excluded-stores` is then the remedy. Gateways' points are not sealed; a gateway can do all that an admin can.
+
+**Review.** An independent review looked for honest points that would now count as forged, and found none. A folder of another cluster is refused by its `FORMAT` before its points are read.
+Another founding under the same authority, a revived or added meta node and every copy of the authority have the same key. An excluded store may still be among those that are told of a change,
+but a restart then needs a majority without it, which includes another that was told. Checking an answer took 9 allocations and a new HMAC for each point; all its points now share one.
+A claimed rack could still stop all writes; see stolen-store-vetoes-its-removal.

@@ -11,3 +11,5 @@ A page of copies must have ids that rise. Fsck stops counting a store's orphans 
 **Tests.** `TestAStoresListOfCopiesEndsNoGateway`, `TestNonsenseEndsNoNodeAsAnAnswer`, `TestAStoreCannotKeepFsckListingForEver`, `TestAStoresReportThatCannotBeTrueCountsAsNone`.
 
 **Cost.** One small allocation, and a pass over the fields, for each answer of a store. Fsck's count of orphans is a lower bound for a store that has more than that.
+
+**Review.** An independent review compared the bounds with the longest honest answers: a page of 65,536 copies, a read of 16 MiB, the ids of 2,000 keys, and a meta node's report on 256 shards. All fit. A full store reports zero room, not less, so its report counts.

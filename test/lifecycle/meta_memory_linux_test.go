@@ -15,7 +15,7 @@ func TestAMetaNodeStaysUnderAGibibyteWithManyFiles(t *testing.T) {
 		t.Skip("it makes 650,000 files, and the race detector multiplies the memory")
 	}
 	if os.Getenv("QUARRY_HEAVY_TESTS") == "" {
-		t.Skip("its floods would starve the tests beside it: set QUARRY_HEAVY_TESTS=1")
+		t.Skip("its floods would starve the tests beside it: \"make test-memory\" runs it alone")
 	}
 	cluster := start(t, testcluster.Options{Shards: 16, Gateways: 1})
 	bench := testcluster.Invoke(t, "--cluster", cluster.Dir, "bench", "attacks", "--attack", "listings,batch-flood",

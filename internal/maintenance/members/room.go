@@ -35,7 +35,11 @@ func (o Operator) checkRoom(ctx context.Context, planned *roster.Roster) error {
 		if !n.Draining() {
 			continue
 		}
-		for _, moved := range o.copiesOn(ctx, n.Name) {
+		copies, read := o.copiesOn(ctx, n.Name)
+		if !read && n.Serving() { // Without the shards no drain can end, so a lie costs nothing.
+			needed += o.Reports(ctx, []*roster.Node{n})[0].GetStoredBytes()
+		}
+		for _, moved := range copies {
 			needed += moved.bytes
 			fits = fits && forecast.Move(moved.slab.Code, moved.slab.Stores(), n.Name, moved.bytes)
 		}
@@ -56,8 +60,8 @@ type movedCopy struct {
 }
 
 // copiesOn reads a store's copies from the records. They come bin by bin, so the last
-// one that was read in time says which share of its shard has been seen.
-func (o Operator) copiesOn(ctx context.Context, store string) (copies []movedCopy) {
+// one that was read in time says which share of its shard has been seen. It reports whether any shard answered.
+func (o Operator) copiesOn(ctx context.Context, store string) (copies []movedCopy, read bool) {
 	ctx, cancel := o.Runtime.WithTimeout(ctx, forecastTimeout)
 	defer cancel()
 	found, shares := make([][]*catalog.Slab, o.Meta.Shards()), make([]float64, o.Meta.Shards())
@@ -82,7 +86,7 @@ func (o Operator) copiesOn(ctx context.Context, store string) (copies []movedCop
 			copies = append(copies, movedCopy{slab, int64(float64(bytesOf(slab)) * float64(len(shares)) / seen)})
 		}
 	}
-	return copies
+	return copies, seen > 0
 }
 
 // bytesOf returns the room that each of a slab's copies takes.

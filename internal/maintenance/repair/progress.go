@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -19,8 +20,9 @@ const (
 
 // whileProgressing runs a call that has a store work on a copy, for as long as the store gets
 // on with it. A fixed time would throw away all the work of a slow store, again and again.
+// A store that is being drained is not taken at its word, or it could hold up its own removal.
 // It calls meanwhile after each pause.
-func (r *Repairer) whileProgressing(ctx context.Context, address string, id *store.CopyID, call func(context.Context) error, meanwhile func(context.Context)) error {
+func (r *Repairer) whileProgressing(ctx context.Context, held *catalog.Copy, id *store.CopyID, call func(context.Context) error, meanwhile func(context.Context)) error {
 	ctx, cancel := r.Runtime.WithTimeout(ctx, longestWork)
 	defer cancel()
 	r.Runtime.Go(func() {
@@ -28,7 +30,7 @@ func (r *Repairer) whileProgressing(ctx context.Context, address string, id *sto
 		var last uint64
 		for movedAt := r.Runtime.Elapsed(); r.Runtime.Elapsed()-movedAt < stuckAfter && task.Sleep(ctx, r.Runtime, progressPause); meanwhile(ctx) {
 			asking, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
-			if steps := r.Stores.Progress(asking, address, id); steps > last {
+			if steps := r.Stores.Progress(asking, r.address(held), id); steps > last && r.Meta.Roster().Node(held.Store).InService() {
 				last, movedAt = steps, r.Runtime.Elapsed()
 			}
 			cancel()

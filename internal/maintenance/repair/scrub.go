@@ -82,7 +82,7 @@ func (r *Repairer) verify(ctx context.Context, slab *catalog.Slab) checkedSlab {
 		}
 		address, shape := r.address(held), inventory.Shape(slab, held)
 		verify := func(ctx context.Context) error { return r.Stores.Verify(ctx, address, shape) }
-		switch err := r.whileProgressing(ctx, address, shape.Id, verify, func(context.Context) {}); {
+		switch err := r.whileProgressing(ctx, held, shape.Id, verify, func(context.Context) {}); {
 		case lacksFrames(err):
 			p.bad = append(p.bad, held)
 		case err == nil:

@@ -67,7 +67,7 @@ func (r *Repairer) gather(ctx context.Context, slab *catalog.Slab, copies []*cat
 		return store.ErrMissing
 	}
 	fetch := func(ctx context.Context) error { return r.Stores.Fetch(ctx, target, request) }
-	return r.whileProgressing(ctx, target, shape.Id, fetch, func(ctx context.Context) {
+	return r.whileProgressing(ctx, to, shape.Id, fetch, func(ctx context.Context) {
 		task.Each(r.Runtime, len(copies), len(copies), func(i int) {
 			if usable[i] {
 				_ = r.grant(ctx, slab, copies[i], to.Store) // Or the next renewal does.

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
+	"hash"
 	"io/fs"
 	"slices"
 	"strings"
@@ -40,8 +41,9 @@ func (w sealingWitnesses) Seen(ctx context.Context, address string) (*timeline.P
 
 func (w sealingWitnesses) Witness(ctx context.Context, address string, request *timeline.Updates) (*timeline.Points, error) {
 	request = request.CloneVT()
+	mac := hmac.New(sha256.New, w.key)
 	for _, update := range request.Updates {
-		update.Latest.Seal = w.sealOf(update.Latest)
+		update.Latest.Seal = sealOf(mac, update.Latest)
 	}
 	return w.check(w.stores.Witness(ctx, address, request))
 }
@@ -50,19 +52,22 @@ func (w sealingWitnesses) check(seen *timeline.Points, err error) (*timeline.Poi
 	if err != nil {
 		return nil, err
 	}
+	mac := hmac.New(sha256.New, w.key) // Each read waits for this, and an answer has a point for every group.
 	for i, p := range seen.Points {
-		if p.Group > entry.MaxShards || i > 0 && p.Group <= seen.Points[i-1].Group || !hmac.Equal(p.Seal, w.sealOf(p)) {
+		if p.Group > entry.MaxShards || i > 0 && p.Group <= seen.Points[i-1].Group || !hmac.Equal(p.Seal, sealOf(mac, p)) {
 			return nil, errForgedPoint
 		}
 	}
 	return seen, nil
 }
 
-func (w sealingWitnesses) sealOf(p *timeline.Point) []byte {
-	p = p.CloneVT()
+// sealOf takes a point that nobody else uses.
+func sealOf(mac hash.Hash, p *timeline.Point) []byte {
+	claimed := p.Seal
 	p.Seal = nil
-	mac := hmac.New(sha256.New, w.key)
+	mac.Reset()
 	mac.Write(rpc.Marshal(p))
+	p.Seal = claimed
 	return mac.Sum(nil)[:sealBytes]
 }
 

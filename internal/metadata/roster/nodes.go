@@ -66,11 +66,16 @@ func (r *Roster) record(account *Node) bool {
 	return true
 }
 
-// asRecorded adds to a node's account of itself what only the operator may say.
+// asRecorded adds to a node's account of itself what only the operator may say. A store keeps the rack
+// with which it joined: in one of its own, no write could do without it, and no drain would be allowed.
 func asRecorded(account, known *Node) *Node {
-	if account.DrainedAt != known.DrainedAt {
+	rack := account.Rack
+	if known.Role == string(config.Store) {
+		rack = known.Rack
+	}
+	if account.DrainedAt != known.DrainedAt || account.Rack != rack {
 		account = account.CloneVT()
-		account.DrainedAt = known.DrainedAt
+		account.DrainedAt, account.Rack = known.DrainedAt, rack
 	}
 	return account
 }
