@@ -79,7 +79,7 @@ func (c *Client) Vetted(ctx context.Context) error {
 }
 
 func (v *vetting) check(ctx context.Context, lead string) error {
-	if !v.passed.Load() || v.client.rt.Elapsed()-time.Duration(v.polledAt.Load()) > pollLife {
+	if v.overdue() {
 		if v.poll(ctx, lead); !v.passed.Load() || ctx.Err() != nil {
 			return errUnvetted
 		}
@@ -87,14 +87,19 @@ func (v *vetting) check(ctx context.Context, lead string) error {
 	return nil
 }
 
-// Call sends nothing to a meta node that has left, and lets no answer about the roster pass unless its sender is a member.
+// overdue reports whether the node has just started, or has been away.
+func (v *vetting) overdue() bool {
+	return !v.passed.Load() || v.client.rt.Elapsed()-time.Duration(v.polledAt.Load()) > pollLife
+}
+
+// Call sends nothing to a meta node that has left, and lets no answer, about the roster or a file, pass unless its sender is a member.
 func (v *vetting) Call(ctx context.Context, target string, route rpc.Route, request, response rpc.Message) error {
 	answer, fromMeta := response.(*Response)
 	if fromMeta && v.client.Roster().Ends(target) {
 		return fmt.Errorf("%w: %s is no longer a member", rpc.ErrNotSent, target)
 	}
 	err := v.Network.Call(ctx, target, route, request, response)
-	if err != nil || !fromMeta || answer.Roster == nil && route != rosterRoute && route != relayRoute {
+	if err != nil || !fromMeta || answer.Roster == nil && answer.Status != Status_STATUS_ANSWERED {
 		return err
 	}
 	if !answer.changesMetaNodes(v.client.Roster()) {
@@ -158,6 +163,11 @@ func (v *vetting) survey(ctx context.Context, lead string) bool {
 	for _, id := range known.Groups[roster.RootGroup].Holders() {
 		targets = append(targets, known.NodeByID(id).Target())
 	}
+	all := slices.Concat(v.contacts, metaAddressesIn(known).Targets, []string{lead})
+	// The replicas that it knows may all have left while this node was away, and a single one has no peer to say so.
+	if v.overdue() || known.Corroboration() == 1 {
+		targets = append(targets, all...)
+	}
 	var voices, believed []voice
 	asked := map[string]bool{}
 	for round := range pollRounds {
@@ -172,7 +182,7 @@ func (v *vetting) survey(ctx context.Context, lead string) bool {
 			break
 		}
 		if targets = nil; round == 0 {
-			targets = append(slices.Concat(v.contacts, metaAddressesIn(known).Targets), lead)
+			targets = all
 		}
 		for _, heard := range voices {
 			targets = append(targets, heard.said.Targets[:min(len(heard.said.Targets), maxLeads)]...)
@@ -180,7 +190,7 @@ func (v *vetting) survey(ctx context.Context, lead string) bool {
 	}
 	passed := names(believed) >= known.Corroboration()
 	for _, heard := range believed {
-		passed = passed && v.learnFrom(ctx, heard)
+		passed = passed && v.learnFrom(ctx, heard, believed)
 	}
 	if len(voices) > 0 {
 		v.polledAt.Store(int64(max(began, v.client.rt.Elapsed()-pollPause)))
@@ -222,9 +232,9 @@ func (v *vetting) ask(ctx context.Context, known *roster.Roster, targets []strin
 	return voices
 }
 
-// learnFrom takes the roster of a meta node that has news. It does so whatever the
-// versions, because the present one may come from the very node that has left.
-func (v *vetting) learnFrom(ctx context.Context, heard voice) bool {
+// learnFrom takes the roster of a meta node that has news. It may be older than the present one, which may come from the
+// very node that has left. But then most voices must have news, as one may have it from a history that a recovery gave up.
+func (v *vetting) learnFrom(ctx context.Context, heard voice, believed []voice) bool {
 	c := v.client
 	if !heard.hasNewsFor(c.Roster()) {
 		return true
@@ -237,7 +247,9 @@ func (v *vetting) learnFrom(ctx context.Context, heard voice) bool {
 	}
 	c.adopting.Lock()
 	defer c.adopting.Unlock()
-	if heard.hasNewsFor(c.Roster()) && !heard.hasNewsFor(response.Roster) {
+	present := c.Roster()
+	knowing := slices.DeleteFunc(slices.Clone(believed), func(other voice) bool { return !other.hasNewsFor(present) })
+	if heard.hasNewsFor(present) && !heard.hasNewsFor(response.Roster) && (response.Roster.Version > present.Version || 2*names(knowing) > names(believed)) {
 		c.roster.Store(response.Roster.CloneVT())
 	}
 	return !heard.hasNewsFor(c.Roster())
