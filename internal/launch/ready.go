@@ -100,7 +100,7 @@ func (c *Cluster) probeGateway(ctx context.Context, p *process, probedBefore int
 		case <-ctx.Done():
 		}
 	}()
-	alone := client.Cluster{Gateways: []string{p.member.URL()}, CA: c.Description.CA, Token: c.authority.AuthorityToken}
+	alone := client.Cluster{Gateways: []string{p.member.URL()}, CA: c.Description.CA, Token: c.authority.AuthorityTokenFor(p.member.Name)}
 	prober, err := client.New(alone, client.Options{RetryFor: readyTimeout})
 	if err != nil {
 		return err

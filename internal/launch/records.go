@@ -19,14 +19,37 @@ import (
 
 const askTimeout = 5 * time.Second
 
+// authorityTransport puts a gateway's own token in the place of the authority's. An address
+// that is no gateway's, such as a proxy's, may lead to any of them, and so gets the authority's.
+type authorityTransport struct {
+	next      http.RoundTripper
+	authority *config.Authority
+}
+
+func newAuthorityTransport(authority *config.Authority, ca string) (http.RoundTripper, error) {
+	tlsConfig, err := client.Cluster{CA: ca}.TLSConfig()
+	return authorityTransport{&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, authority}, err
+}
+
+func (t authorityTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	for _, m := range slices.Backward(t.authority.Members) {
+		if m.Role == config.Gateway && !m.Void && m.URL() == request.URL.Scheme+"://"+request.URL.Host {
+			request = request.Clone(request.Context())
+			request.Header.Set("Authorization", "Bearer "+t.authority.AuthorityTokenFor(m.Name))
+			break
+		}
+	}
+	return t.next.RoundTrip(request)
+}
+
 // askRecords asks all gateways at once, in the authority's name. It returns as soon as
 // one has current records, and otherwise those of every gateway that answers.
 func askRecords(ctx context.Context, authority *config.Authority, gateways []string) (answers []config.Records, err error) {
-	tlsConfig, err := client.Cluster{CA: authority.CA}.TLSConfig()
+	transport, err := newAuthorityTransport(authority, authority.CA)
 	if err != nil {
 		return nil, err
 	}
-	asker := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	asker := &http.Client{Transport: transport}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	all, errs := make([]config.Records, len(gateways)), make([]error, len(gateways))

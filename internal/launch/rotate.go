@@ -57,6 +57,8 @@ func (r *Rotation) load() (err error) {
 			return err
 		}
 		r.token = authority.AuthorityToken
+		r.options.Transport, err = newAuthorityTransport(authority, r.cluster.CA)
+		return err
 	}
 	return nil
 }

@@ -183,6 +183,7 @@ func (a *Authority) node(m Member) Node {
 	}
 	if m.Role == Gateway {
 		node.Secrets = a.Secrets
+		node.OwnAuthorityTokenHash = HashToken(a.AuthorityTokenFor(m.Name))
 		node.PublicNames = a.PublicNames
 	}
 	return node

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -25,10 +26,20 @@ type Secrets struct {
 	KeySeed string `json:"key_seed,omitempty"`
 	// AuthorityTokenHash recognises the token that only the authority has.
 	AuthorityTokenHash string `json:"authority_token_hash,omitempty"`
+	// OwnAuthorityTokenHash recognises the token that the authority has for this gateway alone.
+	OwnAuthorityTokenHash string `json:"own_authority_token_hash,omitempty"`
 }
 
 func newSecrets(authorityToken string) Secrets {
 	return Secrets{Token: rand.Text(), AdminToken: rand.Text(), KeySeed: rand.Text(), AuthorityTokenHash: HashToken(authorityToken)}
+}
+
+// AuthorityTokenFor returns a token that only this gateway takes for the authority's. Commands send
+// it instead of that, which is never rotated, so that what a gateway has seen ends with its removal.
+func (a *Authority) AuthorityTokenFor(gateway string) string {
+	mac := hmac.New(sha256.New, []byte(a.AuthorityToken))
+	mac.Write([]byte(gateway))
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // HashToken needs neither salt nor many rounds, as a token is 128 random bits.

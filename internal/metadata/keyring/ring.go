@@ -72,7 +72,7 @@ func (r *Ring) ByToken(ctx context.Context, token string) (*Key, error) {
 		return r.founding(ctx, config.UserKey)
 	case matches(token, r.secrets.AdminToken):
 		return r.founding(ctx, config.AdminKey)
-	case matches(config.HashToken(token), r.secrets.AuthorityTokenHash):
+	case matches(config.HashToken(token), r.secrets.AuthorityTokenHash), matches(config.HashToken(token), r.secrets.OwnAuthorityTokenHash):
 		return r.authority, nil
 	}
 	return nil, ErrUnknown
