@@ -549,6 +549,10 @@ The same review accepts the other changes that came with the bounds on peers: th
   no node can tell, but here the stores reach both sides, so the demand stays. It now also requires that the command fail and name the gateway, and that the old token get 401 within those 25 s, where a timeout used to pass.
   The command's `cluster.json` now lacks that gateway, which it must name all the same.
 - `TestRotationUnderLoadSurvivesRestartsAndSparesOtherKeys` required a rotation to succeed, and to say that the old secrets had ended, while a gateway was down. That was the bug. It now requires the failure and the gateway's name. All its other checks are unchanged.
+
+**Both are accepted** by someone who did not change them. The first keeps its cluster, its faults and its 25 s. Its deletes now wait 2 s and not 10, but they follow a 401, and an ended
+version never comes back. The second changes one expectation, which was the bug, and still requires that the gateway refuse the old keys when it returns.
+
 ## Tests that met the stores being told before each answer
 
 - `TestBatchesArePacedUnderLoadButNotForALoneWriter` bounds the time of an append, to see whether it was paced. Each now has [one more round trip](bugs/recent-meta-backup-loses-writes.md).

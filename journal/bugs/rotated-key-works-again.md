@@ -13,3 +13,6 @@ A gateway without the root group asks 16 nodes a second for their proofs, and en
 **Cost.** A rotation cannot be completed while a gateway is down. One call and three fields in the protocol, and `POST /v1/rotations?confirm`.
 
 **What remains.** A gateway that reaches no node that knows goes on accepting the old key, and one that restarts does so until it has asked again. The command has not succeeded then, unless that gateway was removed.
+
+**Review.** An independent review ran the test of the cut-off gateway some 80 times, mostly on starved cores. It failed only in runs whose nodes were paused when the shell that had started it in the
+background exited, three times in whole batches. The paused gateway never ran again. The test now says if a paused node has ended.

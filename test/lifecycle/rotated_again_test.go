@@ -45,6 +45,9 @@ func TestARotatedKeyEndsOnAGatewayThatIsCutOff(t *testing.T) {
 		cluster.Node(name).Kill(t)
 	}
 	for _, node := range far {
+		if !node.Running() {
+			t.Fatal("a node has ended while it was paused, as happens when the shell that started the test exits")
+		}
 		node.Resume(t)
 	}
 	status := func(method, name string) int {

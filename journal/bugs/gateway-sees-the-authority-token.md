@@ -1,0 +1,13 @@
+# A gateway's thief was sent a token that never ends
+
+**How it showed.** An independent review answered at a gateway's address while the operator ran a command. After that gateway's removal and a rotation of all keys, the token that it had been sent still ran the cluster.
+
+**Cause.** `quarry key rotate`, `quarry up` and the commands that change nodes sent the `authority_token` to every gateway. It cannot be rotated, and with it `/v1/records` gives the current keys.
+
+**Fix.** They send each gateway an HMAC of its name under that token. Only that gateway's identity has the hash of it.
+
+**Tests.** `TestNoTokenThatAGatewayWasSentOutlivesItsRemoval`.
+
+**Cost.** One field in a gateway's `node.json`.
+
+**What remains.** The `authority_token` itself still works on every gateway, as promised. It is sent by an operator who passes it by hand, and to an address in `cluster.json` that is no gateway's, as a proxy may lead to any.
