@@ -559,10 +559,19 @@ version never comes back. The second changes one expectation, which was the bug,
   The test measures that round trip, takes it off both times, and keeps its limits.
 - `TestAGatewayStopsWholeMachinesThatGoBackByAMoment` cuts the meta nodes off from the stores during the write, or a store would object before the gateway. Its checks are unchanged.
 - `TestWrongMetadata` no longer waits before whole machines go back. In half of its runs the stores and gateways lose power too, and in some only the marks can tell.
+
 ## `TestTruncatingLongChunksMakesRoomOnTinyDisks`
 
 It shrank the disks under running stores and wrote its files before their next heartbeat, so no gateway could know of tiny disks. A real store tells its size
 before it takes a byte. The test now waits five seconds after the shrinking, and is otherwise unchanged. With the wait it still fails on the code before the fix.
+
+An independent review checked this. The workload and the limit are unchanged, a store's limit is part of its first heartbeat, and the changed test fails on the old code
+("made room for 0 KiB"). It is as strict as before.
+
+## `TestAStoreTellsAMissingMountFromANewDisk`
+
+It expected three empty folders on their old mount points to be trusted after an hour, which [loses files](bugs/unmounted-store-disks-lose-old-data.md). It now expects the
+status to ask about them, confirms them, and goes on with its former checks.
 ## `TestAPipelineOfWritesWithLengthsKeepsItsTail`
 
 When its bug was fixed, its wait changed from 15 s in all to 15 s after the last new file, so that a starved machine cannot fail it. It sends the same bytes and demands all 1,000 files.

@@ -57,7 +57,7 @@ func (n *Node) noteEmptied(server *store.Server, slabs disk.Dir) {
 			confirmed := unmarked == nil && errors.Is(err, fs.ErrNotExist) // The operator has deleted the mark.
 			waited := n.Runtime.Elapsed()-began >= emptiedFor
 			unmounted := liesAbove(n.DataMount, string(formerMount))
-			if confirmed || waited && !unmounted && n.isLikelyNewDisk(string(formerMount)) {
+			if confirmed || waited && !unmounted && n.fewAreEmptied() {
 				break
 			}
 			if unconfirmed.Store(waited || unmounted); !task.Sleep(ctx, n.Runtime, emptiedPause) {
@@ -77,12 +77,9 @@ func (n *Node) trustFolder() {
 	}
 }
 
-// isLikelyNewDisk reports whether an empty folder may count without the operator's word. Either a disk is
-// mounted where the old one was, or so few stores are emptied that all their folders could go at once.
-func (n *Node) isLikelyNewDisk(formerMount string) bool {
-	if n.DataMount == formerMount && formerMount != "" && formerMount != "/" {
-		return true
-	}
+// fewAreEmptied reports whether an empty folder may count without the operator's word: so few stores are emptied that
+// all their folders could go at once. A mount in the old one's place proves nothing, as a container always has its volume.
+func (n *Node) fewAreEmptied() bool {
 	return n.Meta.InTouch() && len(placement.Emptied(n.Meta.Roster())) <= entry.Code_CODE_COPIES.FailuresTolerated()
 }
 

@@ -14,3 +14,6 @@ of a damaged extent, until only the lost frames are left. It cuts nothing when a
 **Cost.** Up to two more extents for each lost frame. The moved bytes are checked by their frames' checksums, as in any read of a range.
 
 **What remains.** The lost frames keep their slab, in case a disk with them turns up. So it is reported, and holds up a drain, until those bytes are overwritten or deleted.
+
+**Review.** An independent review overwrote and truncated files at random while the repacker wrote the swaps that cut their damaged extents, for copies and stripes, plain
+and compressed. In twelve histories, eight of them with such races, no read gave a wrong byte, and fsck found no orphan and no short-lived chunk.

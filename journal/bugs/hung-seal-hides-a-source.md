@@ -9,3 +9,5 @@
 **Tests.** `TestADiskWhoseWritesHangIsStillASource` in `maintenance/repair`.
 
 **Cost.** A field in `GrantRequest`.
+
+**Review.** An independent review read the change. A grant passes the same check of the timeline as a seal, and a source whose grant fails is not used.

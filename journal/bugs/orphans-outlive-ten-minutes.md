@@ -12,3 +12,5 @@ gaps are durable. A copy whose seal was undone so has the wrong length, and the 
 
 **Cost.** A field in `AppendRequest`, a write of one byte behind each of a repack's appends, and a second fsync in a seal that has gaps.
 A file could always be longer than its frames, so the format is the same.
+
+**Review.** An independent review read all that takes a length from a copy. The extra byte cannot become a slab's length: only its home shard fences a pack slab, so none is measured.

@@ -23,8 +23,8 @@ two seconds more on each page that has unreadable slabs. While a replaced copy l
 **Rot that nobody has reported.** The sweep went by the lengths of the listed copies, so it deleted the last sound one if all of those had rotted unnoticed.
 It now has them verified until enough have proved sound, which as a rule takes one (`TestAReplacedCopyOutlivesListedOnesThatHaveRottedUnnoticed`). Stores may call `store.Verify` for that.
 
-**What remains.** A round verifies for 15 s, which is some gigabytes. Behind that it goes by the lengths, or a store that was long away would keep its replaced copies for hours.
-A loss then needs the same frame to rot in all listed copies between two scrubs, which loses a slab without a replaced copy too.
+At first a round verified for only 15 s, and then went by the lengths. An independent review lost a file that way on slow disks (the same test). Now replaced copies of live slabs
+are checked beside the rounds, for as long as it takes, and none goes unchecked. The cost: a store that was long away gets their room back only as fast as the others read, which can be hours.
 
 **Review.** An independent review put real disks back in stages, and after drains and repacks. What it found lay with [repacks and moves](unmounted-store-disks-lose-old-data.md), and nothing with the sweep.
 

@@ -9,3 +9,5 @@
 **Tests.** `TestAnUnfinishedUploadHoldsUpNoDrain` in `maintenance/repair`.
 
 **Cost.** A long upload waits for its writes in progress every 30 s, and is slower by up to a sixth while it has chunks on a draining store.
+
+**Review.** An independent review read the change, and found no fault. The chunks are collected in their order, a failure is kept until the body's end, and the rewrite waits for no permit that its own upload holds.

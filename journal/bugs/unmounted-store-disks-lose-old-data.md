@@ -31,15 +31,17 @@ that was mounted before the others still had it, and a wrong folder that was lef
 that cannot be anchored waits, all moves obey the rule, and an emptied store refuses a repack's slab whose writer does not know of the mark.
 
 **After the hour.** The mark used to end after an hour whatever the folder was, so a later repack could still lose old files. Now it ends by itself
-only if that is harmless or the disk is plainly new. The file `started` names the mount point of the last trusted folder.
+only if that is harmless. The file `started` names the mount point of the last trusted folder.
 
 - If the empty folder lies on a mount above that one, the disk is missing. The mark stays, and the status says so at once.
-- If it lies on the same mount point, other than `/`, a new disk is in the old one's place. The mark ends after the hour.
 - Otherwise the store cannot tell. The mark ends after the hour if at most two stores are marked, as every slab outlives two.
 
 A mark that stays ends when the operator deletes `WITNESS.emptied`, which the status asks for. The store joins and is refilled as ever.
 Tests: `TestOldFilesOutliveAnHourWithoutTheStoresDisks`, `TestAStoreTellsAMissingMountFromANewDisk`. Cost: a field in a node's report, and the operator's
-word after three stores without mounts of their own have lost their folders within an hour.
+word after three stores have lost their folders within an hour.
 
 **What remains.** Throwing away three stores' folders at once is still the loss of three disks, for what users wrote to them meanwhile. The status and the
-runbook therefore say to move their `.slab` files into the real ones. The same holds for wrong folders that no mount betrays, and that came into use hours apart.
+runbook therefore say to move their `.slab` files into the real ones. The same holds for wrong folders that no mount betrays, and that came into use [hours apart](wrong-folders-hours-apart.md).
+
+**Review of the mount points.** A folder on the same mount point as the old one counted as a new disk, however many stores were emptied. But a container's volume is always
+mounted, also when the host's disk is not. An independent review lost old files that way (`TestOldFilesOutliveAnHourOnEmptyVolumes`), and removed that rule.

@@ -153,6 +153,10 @@ func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalo
 		return v.memory.Grow(ctx, 2*layoutBytes(v.first.Extents)) // The first page stays while a later one is read.
 	})
 	v.cover.Needs(slabs)
+	// A later page may take five times the memory of the first, if its chunks are long.
+	if err == nil && v.rest != nil && v.rest.largest > layoutBytes(v.first.Extents) {
+		err = v.memory.Grow(ctx, v.rest.largest-layoutBytes(v.first.Extents))
+	}
 	return err
 }
 

@@ -49,6 +49,9 @@ func (in *chunker) rewrite(ctx context.Context, w *streamWriter, old *chunks.Wri
 	}
 	written, err := w.write(ctx, data)
 	if err == nil {
+		if len(old.Chunk.Macs) < len(written[0].Chunk.Macs) {
+			chunks.Condense(written[0].Chunk)
+		}
 		old.Release()
 		*old = written[0]
 	}

@@ -18,6 +18,8 @@ type spool struct {
 	// ends holds where each page ends in the file, and sums the checksum of each.
 	ends []int64
 	sums []uint64
+	// largest is the most memory that one of them takes.
+	largest int64
 }
 
 func (s *scratchSpace) newSpool(ctx context.Context) (*spool, error) {
@@ -31,6 +33,7 @@ func (s *spool) add(page *catalog.Answer) error {
 		return fmt.Errorf("keep a long layout: %w", err)
 	}
 	s.ends, s.sums = append(s.ends, end+int64(len(encoded))), append(s.sums, xxhash.Sum64(encoded))
+	s.largest = max(s.largest, layoutBytes(page.Extents))
 	return nil
 }
 

@@ -50,16 +50,11 @@ func (w *streamWriter) collect(b *body) error {
 		return nil
 	}
 	written, err := w.writing.Result()
-	w.writing, b.written = nil, append(b.written, written...)
-	b.condense(len(b.written) - len(written))
-	return err
-}
-
-// condense shortens the records of a very long body's chunks, from one on.
-func (b *body) condense(from int) {
-	for i := max(from, detailedChunks); i < len(b.written); i++ {
-		chunks.Condense(b.written[i].Chunk)
+	if err == nil && len(b.written) >= detailedChunks {
+		chunks.Condense(written[0].Chunk)
 	}
+	w.writing, b.written = nil, append(b.written, written...)
+	return err
 }
 
 // stream writes a long body into slabs of its own, in bounded memory.
@@ -101,7 +96,6 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 		err = cmp.Or(err, collectAll())
 		if b.hash = hash.Sum64(); err == nil {
 			err = in.restoreCopies(ctx, &slabWriters[0], b)
-			b.condense(0)
 		}
 	}()
 

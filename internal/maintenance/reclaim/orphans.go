@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -25,13 +26,15 @@ const (
 	longestOrphanPause  = 80 * time.Second
 	// orphanSweepTimeout bounds the comparing of inventory digests, and each question about a page of copies.
 	orphanSweepTimeout = 20 * time.Second
-	// A round has listed copies read for at most rotCheckTime, as orphans wait behind that.
-	rotCheckTime    = 15 * time.Second
+	// rotCheckTimeout bounds the reading of one listed copy.
+	rotCheckTimeout = 5 * time.Minute
 	rotChecksAtOnce = 8
+	// replacedAtOnce keeps the time short between the check of a slab and the deletion that rests on it.
+	replacedAtOnce = 64
 
 	// longestOrphanCopyLife holds for any number of copies: a round that a fault spoils, a
 	// pause, and one that finds the orphan. Only the orphans themselves take longer.
-	longestOrphanCopyLife = 2*orphanSweepTimeout + longestOrphanPause + time.Second + 2*orphanSweepTimeout + 2*rotCheckTime
+	longestOrphanCopyLife = 2*orphanSweepTimeout + longestOrphanPause + time.Second + 2*orphanSweepTimeout
 
 	_ = uint64(10*time.Minute/3 - longestOrphanCopyLife) // Asserts that the promised ten minutes have slack.
 )
@@ -51,13 +54,30 @@ type StoreSweeper struct {
 
 // Run sweeps until ctx ends.
 func (s StoreSweeper) Run(ctx context.Context) {
+	var checking atomic.Bool
+	checked := task.Start(s.Runtime, func() (struct{}, error) { return struct{}{}, nil })
+	defer func() { _, _ = checked.Result() }()
 	for task.Sleep(ctx, s.Runtime, time.Second) {
 		// After a power cut, all stores would otherwise keep calling all shards until those are back.
 		if !s.Meta.InTouch() {
 			continue
 		}
-		if err := s.round(ctx); err != nil {
+		replaced, err := s.round(ctx)
+		if err != nil {
 			s.Logger.Debug("the sweep for orphans is incomplete", "cause", err)
+		}
+		// Reading the slabs of those can take hours, and the next rounds do not wait for it.
+		if len(replaced) > 0 && checking.CompareAndSwap(false, true) {
+			checked = task.Start(s.Runtime, func() (struct{}, error) {
+				defer checking.Store(false)
+				for some := range slices.Chunk(replaced, replacedAtOnce) {
+					if err := s.sweepReplaced(ctx, some); err != nil {
+						s.Logger.Debug("the sweep for replaced copies is incomplete", "cause", err)
+						break
+					}
+				}
+				return struct{}{}, nil
+			})
 		}
 		stores := s.Meta.Roster().Count(config.Store)
 		pause := min(max(time.Duration(stores)*orphanPausePerStore, shortestOrphanPause), longestOrphanPause)
@@ -66,25 +86,36 @@ func (s StoreSweeper) Run(ctx context.Context) {
 }
 
 // round ends at a page that fails. The next leaves out a shard that is down.
-func (s StoreSweeper) round(ctx context.Context) error {
+// It returns the replaced copies of live slabs, which need a closer look.
+func (s StoreSweeper) round(ctx context.Context) (replaced []slab.ID, _ error) {
 	doubtful, silence := s.compare(ctx)
 	if len(doubtful) == 0 {
-		return silence
+		return nil, silence
 	}
 	var page []slab.ID
-	checkUntil := s.Runtime.Elapsed() + rotCheckTime
+	sweepPage := func() error {
+		orphans, records, err := s.disowned(ctx, page)
+		page = nil
+		for _, held := range orphans {
+			if records.Found[held.Slab].Final() {
+				replaced = append(replaced, held)
+			}
+		}
+		orphans = slices.DeleteFunc(orphans, func(held slab.ID) bool { return records.Found[held.Slab].Final() })
+		return errors.Join(err, s.delete(ctx, records, orphans))
+	}
 	for id := range s.Inventory.Copies() {
 		if bins := doubtful[entry.ShardOf(id.Slab)]; bins == nil || !bins.Has(id.Slab) {
 			continue
 		}
 		if page = append(page, id); len(page) == catalog.MaxPage {
-			if err := s.sweep(ctx, page, checkUntil); err != nil {
-				return err
+			if err := sweepPage(); err != nil {
+				return replaced, err
 			}
-			page = nil
 		}
 	}
-	return errors.Join(silence, s.sweep(ctx, page, checkUntil))
+	err := sweepPage()
+	return replaced, errors.Join(silence, err)
 }
 
 // compare returns the bins that differ, by shard, for the shards that answer.
@@ -109,22 +140,34 @@ func (s StoreSweeper) compare(ctx context.Context) (map[uint32]*entry.BinSet, er
 	return doubtful, errors.Join(errs...)
 }
 
-// sweep deletes a copy only on its home shard's word. Silence deletes nothing, and
+// disowned returns the copies that their home shards disown. Silence deletes nothing, and
 // neither does a digest that differs.
-func (s StoreSweeper) sweep(ctx context.Context, copies []slab.ID, checkUntil time.Duration) error {
-	asking, cancel := s.Runtime.WithTimeout(ctx, orphanSweepTimeout)
+func (s StoreSweeper) disowned(ctx context.Context, copies []slab.ID) ([]slab.ID, meta.SlabRecords, error) {
+	ctx, cancel := s.Runtime.WithTimeout(ctx, orphanSweepTimeout)
 	defer cancel()
-	records, err := s.Meta.Slabs(asking, slabsOf(copies))
-	orphans := slices.DeleteFunc(copies, func(held slab.ID) bool { return !records.Disowns(held.Slab, held.Copy) })
-	needy := s.lackingCopies(asking, records, slabsOf(orphans))
-	for _, id := range s.rotten(ctx, records, needy, checkUntil) {
-		needy[id] = true
+	records, err := s.Meta.Slabs(ctx, slabsOf(copies))
+	return slices.DeleteFunc(copies, func(held slab.ID) bool { return !records.Disowns(held.Slab, held.Copy) }), records, err
+}
+
+// sweepReplaced deletes replaced copies whose slabs have proved that they can do without them.
+func (s StoreSweeper) sweepReplaced(ctx context.Context, copies []slab.ID) error {
+	orphans, records, err := s.disowned(ctx, copies)
+	needy := s.lackingCopies(ctx, records, slabsOf(orphans))
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(needy)), func(id uint64) bool { return needy[id] })
+	sound := make([]bool, len(ids))
+	task.Each(s.Runtime, len(ids), rotChecksAtOnce, func(i int) { sound[i] = s.provesSound(ctx, records.Found[ids[i]]) })
+	for i, id := range ids {
+		needy[id] = !sound[i]
 	}
 	orphans = slices.DeleteFunc(orphans, func(held slab.ID) bool {
 		return needy[held.Slab] && !s.hasSoundSuccessor(ctx, records.Found[held.Slab], held)
 	})
+	return errors.Join(err, s.delete(ctx, records, orphans), ctx.Err())
+}
+
+func (s StoreSweeper) delete(ctx context.Context, records meta.SlabRecords, orphans []slab.ID) (err error) {
 	if len(orphans) == 0 {
-		return err
+		return nil
 	}
 	s.Logger.Info("deleting orphaned copies", "count", len(orphans))
 	byHome := map[uint32][]slab.ID{}
@@ -149,6 +192,8 @@ func (s StoreSweeper) lackingCopies(ctx context.Context, records meta.SlabRecord
 	if len(live) == 0 {
 		return nil
 	}
+	ctx, cancel := s.Runtime.WithTimeout(ctx, orphanSweepTimeout)
+	defer cancel()
 	lacking, full := map[uint64]bool{}, s.Inventory.Usage().Full
 	for i, infos := range (inventory.Checker{Runtime: s.Runtime, Meta: s.Meta, Stores: s.Stores}).Copies(ctx, live) {
 		record, wanted := live[i], len(infos)
@@ -161,39 +206,20 @@ func (s StoreSweeper) lackingCopies(ctx context.Context, records meta.SlabRecord
 	return lacking
 }
 
-// rotten has the listed copies read of the slabs that seem to lack none, and returns those of which too few prove sound.
-// A slab for which time runs out is judged by the lengths of its copies, or a store that was long away would not get its room back.
-func (s StoreSweeper) rotten(ctx context.Context, records meta.SlabRecords, lacking map[uint64]bool, until time.Duration) []uint64 {
-	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(lacking)), func(id uint64) bool { return lacking[id] })
-	if len(ids) == 0 || s.Runtime.Elapsed() >= until {
-		return nil
-	}
-	ctx, cancel := s.Runtime.WithTimeout(ctx, until-s.Runtime.Elapsed())
-	defer cancel()
-	task.Each(s.Runtime, len(ids), rotChecksAtOnce, func(i int) {
-		if !s.isRotten(ctx, records.Found[ids[i]]) {
-			ids[i] = 0
-		}
-	})
-	return slices.DeleteFunc(ids, func(id uint64) bool { return id == 0 })
-}
-
-func (s StoreSweeper) isRotten(ctx context.Context, record *catalog.Slab) bool {
-	sound, damaged := 0, false
+// provesSound has a slab's listed copies read, until enough of them for a read have proved sound.
+func (s StoreSweeper) provesSound(ctx context.Context, record *catalog.Slab) bool {
+	sound := 0
 	for _, listed := range record.Copies {
-		if ctx.Err() != nil {
-			break
-		}
-		err := s.Stores.Verify(ctx, s.Meta.Roster().Node(listed.Store).Target(), inventory.Shape(record, listed))
-		if err == nil {
+		reading, cancel := s.Runtime.WithTimeout(ctx, rotCheckTimeout)
+		err := s.Stores.Verify(reading, s.Meta.Roster().Node(listed.Store).Target(), inventory.Shape(record, listed))
+		if cancel(); err == nil {
 			sound++
 		}
 		if sound == record.Code.Needed() {
-			return false
+			return true
 		}
-		damaged = damaged || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing)
 	}
-	return damaged || ctx.Err() == nil
+	return false
 }
 
 // hasSoundSuccessor reports whether this store has a listed copy with the same bytes as a replaced one, which then adds nothing.

@@ -3,10 +3,12 @@ package reclaim_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/test/rig"
@@ -17,6 +19,11 @@ func TestAReplacedCopyOutlivesListedOnesThatHaveRottedUnnoticed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow under the race detector")
 	}
+	t.Run("quick disks", func(t *testing.T) { playUnnoticedRot(t, 0) })
+	t.Run("reading a copy takes long", func(t *testing.T) { playUnnoticedRot(t, 16*time.Second) })
+}
+
+func playUnnoticedRot(t *testing.T, verifyTime time.Duration) {
 	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
 		ctx, content := context.Background(), incompressibleBytes(1<<20)
 		c.Must(c.Repacker.Pause(ctx))
@@ -33,7 +40,16 @@ func TestAReplacedCopyOutlivesListedOnesThatHaveRottedUnnoticed(t *testing.T) {
 			file, err := c.Disks[held.Store].Mount(c.Processes["gateway-1"]).Open(slab.ID{Slab: record.Id, Copy: held.Id}.FileName())
 			c.Must(err)
 			_, err = file.WriteAt([]byte("rot"), 100)
-			c.Must(err)
+			c.Must(errors.Join(err, file.Sync()))
+		}
+		slowUntil := c.Runtime.Elapsed() + 2*time.Minute
+		for _, held := range record.Copies {
+			c.RestartOnFaultyDisk(held.Store).Fault = func(rt task.Runtime, operation, name string) error {
+				if operation == "read" && name == (slab.ID{Slab: record.Id, Copy: held.Id}).FileName() && slowUntil > c.Runtime.Elapsed() {
+					task.Sleep(ctx, rt, verifyTime)
+				}
+				return nil
+			}
 		}
 		c.Start(away)
 		c.Sleep(6 * time.Minute)

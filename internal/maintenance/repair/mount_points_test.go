@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -41,8 +42,47 @@ func TestAStoreTellsAMissingMountFromANewDisk(t *testing.T) {
 		}
 		c.Check(slices.Equal(askedAboutFolders(c), stores[:1]), "at first the status asks about %v", askedAboutFolders(c))
 		c.Sleep(61 * time.Minute)
-		c.Check(slices.Equal(placement.Emptied(c.Meta.Roster()), stores[:1]), "after an hour %v are marked", placement.Emptied(c.Meta.Roster()))
-		c.Must(c.Disks["store-1"].Mount(c.Processes["gateway-1"]).Remove("WITNESS.emptied"))
+		c.Check(slices.Equal(askedAboutFolders(c), stores), "after an hour the status asks about %v", askedAboutFolders(c))
+		confirm := func(name string) { c.Must(c.Disks[name].Mount(c.Processes["gateway-1"]).Remove("WITNESS.emptied")) }
+		for _, name := range stores[2:] {
+			confirm(name)
+		}
+		c.Sleep(time.Minute)
+		c.Check(slices.Equal(placement.Emptied(c.Meta.Roster()), stores[:1]), "in the end %v are marked", placement.Emptied(c.Meta.Roster()))
+		confirm("store-1")
 		c.Until("the end of the mark", time.Minute, func() bool { return placement.Emptied(c.Meta.Roster()) == nil && c.Healthy() })
+	})
+}
+
+// Each store runs in a container, whose volume is mounted whether or not the host has mounted the disk behind it.
+func TestOldFilesOutliveAnHourOnEmptyVolumes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
+	playWithMounts(t, rig.Shape{Stores: 6, Lasts: 2 * time.Hour}, func(m mounts) {
+		m.Mounts = map[string]string{"store-1": "/data", "store-2": "/data", "store-3": "/data"}
+		for _, name := range []string{"store-1", "store-2", "store-3"} {
+			m.CutPower(name)
+			m.Start(name)
+		}
+		m.Sleep(10 * time.Second)
+		m.unmountUpTo(3)
+		m.Sleep(61 * time.Minute)
+		m.goCold()
+		m.repack("store-6")
+		m.Sleep(2 * time.Minute)
+	})
+}
+
+func TestOldFilesOutliveDisksThatWentMissingHoursApart(t *testing.T) {
+	knownbug.Open(t, "wrong-folders-hours-apart")
+	playWithMounts(t, rig.Shape{Stores: 6, Lasts: 4 * time.Hour}, func(m mounts) {
+		for last := 2; last <= 4; last += 2 {
+			m.unmountUpTo(last)
+			m.Sleep(61 * time.Minute)
+		}
+		m.goCold()
+		m.repack("store-6")
+		m.Sleep(2 * time.Minute)
 	})
 }

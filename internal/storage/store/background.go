@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/storage/slab"
 )
@@ -20,6 +21,8 @@ type pacing func(bytes int64) error
 // with a long queue. So a lane counts each job's progress, and its caller waits while there is some.
 type lane struct {
 	limit *flow.Limit
+	// byCaller shares the limit between the callers, instead of serving them in order.
+	byCaller bool
 
 	mu   sync.Mutex
 	jobs []*job
@@ -69,7 +72,11 @@ func inBackground[Request interface{ GetId() *CopyID }](s *Server, l *lane, work
 		own := &job{id: id}
 		l.change(func() { l.jobs = append(l.jobs, own) })
 		defer l.change(func() { l.jobs = slices.DeleteFunc(l.jobs, func(j *job) bool { return j == own }) })
-		refusal, err := asRefusal(within(ctx, l.limit, func() error {
+		key := flow.NoKey
+		if l.byCaller {
+			key = flow.Key(rpc.CallerOf(ctx).Name)
+		}
+		refusal, err := asRefusal(withinShare(ctx, l.limit, key, func() error {
 			l.change(func() { own.begun = true })
 			return work(ctx, request, func(bytes int64) error {
 				l.step(own)

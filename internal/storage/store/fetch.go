@@ -63,7 +63,7 @@ type sources struct {
 // only if every source said so.
 func (s *sources) gather(ctx context.Context, block slab.Span, read readFrom) ([]byte, error) {
 	verdict := ErrMissing
-	var silence, dispute error
+	var silence error
 	for range s.all {
 		unverified, err := read(s.all[s.current])
 		switch frames := slab.SoundPrefix(s.slabID, block.Offset, unverified); {
@@ -71,7 +71,7 @@ func (s *sources) gather(ctx context.Context, block slab.Span, read readFrom) ([
 			if frames = s.confirm(ctx, block.Offset, frames, read); len(frames) > 0 {
 				return frames, nil
 			}
-			dispute = ErrDisputed
+			return nil, ErrDisputed
 		case err == nil || errors.Is(err, ErrDamaged):
 			verdict = ErrDamaged
 		case !errors.Is(err, ErrMissing):
@@ -79,41 +79,29 @@ func (s *sources) gather(ctx context.Context, block slab.Span, read readFrom) ([
 		}
 		s.current = (s.current + 1) % len(s.all)
 	}
-	return nil, cmp.Or(dispute, silence, verdict)
+	return nil, cmp.Or(silence, verdict)
 }
 
-// confirm returns as many of the current source's frames as most of the stores agree with that have them. A store
-// could forge a frame and its checksum, and its forgery must not take the place of an honest copy.
+// confirm returns the current source's frames up to the first that another store contradicts. A store could forge a
+// frame and its checksum. No majority settles that, or a forgery that was once copied would outvote the last honest copy.
 func (s *sources) confirm(ctx context.Context, offset int64, frames []byte, read readFrom) []byte {
-	var starts []int64
-	for at := int64(0); at < int64(len(frames)); at += slab.FrameLength(frames[at:]) {
-		starts = append(starts, at)
-	}
-	// lead is by how many stores those that agree outnumber those that do not.
-	lead, heard := slices.Repeat([]int{1}, len(starts)), []string{s.all[s.current].GetAddress()}
-	for i := 1; i < len(s.all) && slices.Min(lead) < 2; i++ {
+	for i := 1; i < len(s.all) && len(frames) > 0; i++ {
 		source := s.all[(s.current+i)%len(s.all)]
-		if slices.Contains(heard, source.GetAddress()) || slices.Contains(s.silent, source) {
+		if slices.Contains(s.silent, source) {
 			continue
 		}
 		other, err := s.versionOf(ctx, source, offset, frames, read)
-		if err == nil {
-			heard = append(heard, source.GetAddress())
-		} else if !errors.Is(err, ErrMissing) && !errors.Is(err, ErrDamaged) {
+		if err != nil && !errors.Is(err, ErrMissing) && !errors.Is(err, ErrDamaged) {
 			s.silent = append(s.silent, source)
 		}
-		for j, at := range starts {
+		for at := int64(0); at < int64(len(frames)); at += slab.FrameLength(frames[at:]) {
 			theirs := other[min(at, int64(len(other))):]
 			theirs = theirs[:min(slab.FrameLength(theirs), int64(len(theirs)))]
-			if bytes.Equal(theirs, frames[at:][:slab.FrameLength(frames[at:])]) {
-				lead[j]++
-			} else if len(slab.SoundPrefix(s.slabID, offset+at, theirs)) > 0 {
-				lead[j]--
+			if !bytes.Equal(theirs, frames[at:][:slab.FrameLength(frames[at:])]) && len(slab.SoundPrefix(s.slabID, offset+at, theirs)) > 0 {
+				frames = frames[:at]
+				break
 			}
 		}
-	}
-	if first := slices.IndexFunc(lead, func(by int) bool { return by <= 0 }); first >= 0 {
-		return frames[:starts[first]]
 	}
 	return frames
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
@@ -36,7 +37,8 @@ type Server struct {
 	// Each kind of work has a limit of its own, so that none can crowd out another. Each call
 	// that waits for the disk takes a thread, so a stalled disk must not be handed every request.
 	appends, reads, seals, deletes, inventoryReads *flow.Limit
-	fetches, verifies                              *lane
+	// Other stores' verifications wait apart, so that none can keep a meta node from having a copy checked.
+	fetches, verifies, storesVerifies *lane
 }
 
 // Open starts a store on a directory. It uses the network to fetch from other stores.
@@ -68,6 +70,7 @@ func Open(rt task.Runtime, dir disk.Dir, network rpc.Network, logger *slog.Logge
 		inventoryReads: flow.NewLimit(rt, flow.Config{Capacity: 4, Queue: queue, Wait: timeout}),
 		fetches:        &lane{limit: flow.NewLimit(rt, flow.Config{Capacity: 2, Queue: backgroundQueue, Wait: fetchWait})},
 		verifies:       &lane{limit: flow.NewLimit(rt, flow.Config{Capacity: 1, Queue: backgroundQueue, Wait: task.Forever})},
+		storesVerifies: &lane{limit: flow.NewLimit(rt, flow.Config{Capacity: 1, Queue: backgroundQueue, Wait: task.Forever}), byCaller: true},
 	}, nil
 }
 
@@ -77,7 +80,13 @@ func (s *Server) Register(mux rpc.Mux) {
 	rpc.Handle(mux, sealRoute, acknowledged(s.seals, s.seal))
 	rpc.Handle(mux, deleteRoute, acknowledged(s.deletes, s.delete))
 	rpc.Handle(mux, fetchRoute, inBackground(s, s.fetches, s.fetch))
-	rpc.Handle(mux, verifyRoute, inBackground(s, s.verifies, s.verify))
+	verify, verifyForStore := inBackground(s, s.verifies, s.verify), inBackground(s, s.storesVerifies, s.verify)
+	rpc.Handle(mux, verifyRoute, func(ctx context.Context, request *ShapeRequest) (*Ack, error) {
+		if rpc.CallerOf(ctx).Role == string(config.Store) {
+			return verifyForStore(ctx, request)
+		}
+		return verify(ctx, request)
+	})
 	rpc.Handle(mux, progressRoute, s.progress)
 	rpc.Handle(mux, findRoute, inventoryHandler(s.inventoryReads, s.find))
 	rpc.Handle(mux, reachRoute, s.reach)
@@ -100,7 +109,11 @@ var errBusy = errors.New("the store has too much work of this kind; try again la
 
 // within does work once its limit has room for it.
 func within(ctx context.Context, limit *flow.Limit, work func() error) error {
-	turn, err := limit.Acquire(ctx, flow.NoKey, 1)
+	return withinShare(ctx, limit, flow.NoKey, work)
+}
+
+func withinShare(ctx context.Context, limit *flow.Limit, key flow.Key, work func() error) error {
+	turn, err := limit.Acquire(ctx, key, 1)
 	if err != nil {
 		return cmp.Or(ctx.Err(), errBusy)
 	}
