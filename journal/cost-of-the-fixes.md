@@ -22,3 +22,23 @@ A lone writer's extra 0.7 ms is about one fsync of that disk. That fits [the sec
 keeps the log's end with the node's identity. The fixes were not timed one by one, and the highest settled rate was not measured again.
 
 The protocol's version went from 1 to 2, and the format of the data folders from 5 to 6. Older nodes and folders are refused, and left untouched.
+
+## Telling the stores, and MACs
+
+389eabe, which has the fixes above, then ran alternately with 2d1a45d in the same way. That [tells the stores of each change before its answer](bugs/recent-meta-backup-loses-writes.md),
+[confirms the leader before it stamps a change](bugs/suspended-leader-expires-files-early.md), and [has a MAC for each frame](bugs/store-alters-files.md).
+The first command ran for 10 s, and `scripts/bench.sh large` was added.
+
+| | 389eabe | 2d1a45d | of the medians |
+|---|---|---|---|
+| 5,000 a second: an append's p50, ms | 6.6, 5.9, 6.7 | 10.2, 11.1, 9.5 | +55 % |
+| 40,000 a second: an append's p50, ms | 12.9, 11.2, 11.6 | 15.8, 17.9, 15.0 | +36 % |
+| a read's first byte beside that, p50, ms | 3.7, 3.3, 3.5 | 3.6, 3.9, 3.4 | +2 % |
+| a lone writer's p50, ms | 2.7, 3.1, 2.9 | 3.9, 3.9, 4.1 | +35 % |
+| large puts, MB/s | 889, 800, 749 | 839, 714, 707 | -11 % |
+| large reads, MB/s | 4,798, 4,773, 4,716 | 4,703, 4,469, 4,561 | -4 % |
+| the machine's CPU over all four commands, s | 539, 499, 517 | 710, 735, 696 | +37 % |
+
+No request failed. All nodes share one disk here, so each added fsync also slows the others. A meta node's log grew from about 360 to 510 bytes for each append, against 0742b95.
+
+The protocol's version went to 3, the format of the data folders to 7, and that of identities and `authority.json` to 3.
