@@ -583,3 +583,16 @@ now names the newest version, so that nothing but its lateness can stop it. The 
 An independent review accepts this. The test is about loss, and no document promises a rate; a file that its client's kernel has dropped never comes, however long the wait.
 With this wait, a connection whose answers are not held still fails it, with 962 and 970 files (`TestAPipelineBehindAnAnsweredWriteKeepsItsTail`).
 
+
+## The tests of a stopped shard's bystanders
+
+An independent review accepts these changes.
+
+- `TestMessagesForAStoppedShardHoldUpNoOtherSlab`, `TestARuleThatIsRemovedAndAddedAgainCoversEveryFile`, `TestADeadWritersSlabIsRepairedWhileAnotherShardIsDown` and
+  `TestASlabIsRepairedAlthoughItsHomeMissedTheWritersReport` wait one to four simulated minutes, not 30. Each only requires that something has happened by then, and nothing else
+  changed, so each is stricter.
+- `TestFilesOfRunningShardsCanBeReadWhileOtherShardsAreDown` is unchanged, but is skipped under `-short` and `-race`, because it waits for over a minute. It still runs in the full
+  tests, and `TestAFileIsReadWhileItsSlabsHomeIsDown` covers the same code under the race detector.
+
+One case of `TestNoOldOrSingleCopyDecidesASlabsLength` required that three restarted stores which agree decide a length. That [lost bytes](bugs/dead-writers-slab-waits-for-every-shard.md),
+so it now requires that they do not. What that costs has [a marked test](bugs/unmeasured-slab-waits-for-a-shard.md).

@@ -8,8 +8,8 @@ answer, only the writer knew such a length.
 
 **Fix.** The reclaimer ends the appends of the slab's copies, and takes the length from them (`inventory/measure.go`). A chunk
 is committed only once every copy has it, so that covers the silent shard, even if the writer is still alive. A length that
-is too short would cut off bytes. So it takes two copies whose stores have not restarted since the slab began, or else all
-three in agreement. The slab's deletion still waits for the silent shard.
+is too short would cut off bytes. So it takes two copies whose stores have not restarted since the slab began, or one such
+copy and another that agrees. The slab's deletion still waits for the silent shard.
 
 **Tests.** `TestADeadWritersSlabIsRepairedWhileAnotherShardIsDown` and `TestADeadWritersSlabKeepsAStoppedShardsBytes` in
 `maintenance/repair`, `TestNoOldOrSingleCopyDecidesASlabsLength` in `maintenance/inventory`, and `WITHOUT_STOPPING_THE_COPIES`
@@ -18,6 +18,11 @@ in the slab model.
 **Cost.** One field in `store.CopyInfo` and one in `CloseSlab` (protocol 3). Bytes at the end of such a slab that nobody committed stay until the
 slab goes.
 
-**What remains.** If two of the slab's stores have restarted or died as well, and the three do not all answer alike, the slab
-waits for the shard: those that answer may have old disks. And a dead writer's slab is closed only after its lease has
-lapsed, which takes 45 s under one leader in each running shard.
+**What remains.** A slab whose copies do not show a length [waits for the shard](unmeasured-slab-waits-for-a-shard.md). One
+without a lost copy is closed only after its writer's lease has lapsed, which takes 45 s under one leader in each running shard.
+
+**Review.** An independent review lost a stopped shard's acknowledged bytes in two ways. Three restarted stores that agreed were
+believed, though all had old disks (`TestOldDisksThatAgreeDoNotCutAnOpenSlab`). And two copies whose files had been cut under their
+running stores outvoted the third (`TestTwoShortCopiesDoNotCutAnOpenSlabsThird`). Neither counts any more. A shard that is cut off
+rather than stopped, and one restarted store beside a dead one, were handled. One lying store cannot shorten a slab. If a
+second store is dead, it can make the slab too long, so that it cannot be repaired. No byte was lost in that trial, and a repack moved the files out.

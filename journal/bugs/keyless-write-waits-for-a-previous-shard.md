@@ -10,3 +10,6 @@ still wait, or a repeat could take effect twice.
 **Tests.** `TestAWriteWithoutAKeyDoesNotWaitForItsNamesPreviousShard` in `gateway/files`.
 
 **Cost.** None.
+
+**Review.** An independent review followed every way in which a commit can be sent twice: repeats, rounds, awaited proposals and
+detours. Each marks the write as uncertain, so it still asks the previous shards. No write was found that could be applied twice.

@@ -6,14 +6,19 @@ failing, and 45 s more.
 **Cause.** A killed gateway or repacker had left them open. They closed only when its leases had lapsed, and each new leader
 starts those timers again.
 
-**Fix.** Repair closes an open slab that has lost a copy, at the [length that its copies
-show](dead-writers-slab-waits-for-every-shard.md). The fences follow later, and only the deletion waits for them. A pack slab
-needs only its home's fence, so repair forces that one, exactly as a renewal without the slab would.
+**Fix.** Repair forces the fences of an open slab that has lost a copy, in every shard that may name it, exactly as a renewal
+without the slab would. The reclaimer then closes it as usual, at the end of what the shards have committed.
 
 **Tests.** `TestADeadWritersSlabIsRepairedBeforeItsLeaseLapses` and `TestADeadRepackersSlabIsRepairedBeforeItsLeaseLapses` in
 `maintenance/repair`.
 
-**Cost.** Bytes at the end of such a slab that nobody committed stay until the slab goes. A live repacker may have a swap
-refused. One field in `Fence` (protocol 3, data format 7).
+**Cost.** A live gateway may have to stage a few small writes again, and a live repacker may have a swap refused. One field in
+`Fence` (protocol 3, data format 7).
 
-**What remains.** A gateway's slab still waits for the lease if its copies do not show a length, or while a shard is down.
+**What remains.** While a shard is down, the slab [may have to wait](unmeasured-slab-waits-for-a-shard.md).
+
+**Review.** The first fix closed a gateway's slab at the length of its copies, and asked no shard. An independent review lost
+acknowledged bytes with that: three stores started on backups from the slab's middle, repair took their length, and their own
+disks were cut to it when they came back (`TestOldDisksThatAgreeDoNotCutAnOpenSlab`). Hence the forced fences for all slabs. Also, a
+renewal that arrived late after a forced fence fenced the writer's other new slabs, which would have failed their uploads
+(`forced_fence_spares_other_slabs`). A writer that was only paused goes on (`TestAPausedWriterGoesOnAfterItsSlabWasFenced`).

@@ -13,3 +13,7 @@ next attempt asks for twice the time that the last one took, up to 10 s.
 
 **Cost.** If a gateway dies in such a second attempt, its names are blocked for up to 10 s. One field in a command and in a
 record (protocol 3, data format 7).
+
+**Review.** An independent review read the change and found no wrong answer: an abort is still decided in the transaction's own
+log. One more cost: the locks of a dead gateway that are in nobody's way now stay for a minute, so a shard that stops within
+that minute blocks their names.

@@ -2,31 +2,38 @@ package repair
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
-// closeDamaged closes the open slabs that have lost a copy, so that the next scan can repair them. Their writer may
-// be dead, and its leases lapse only under leaders that last. The fences follow, and only the deletion waits for them.
-// A pack slab needs only this shard's fence, so that is forced, and the reclaimer closes it as usual.
-func (s *scan) closeDamaged(ctx context.Context, checked []checkedSlab) {
-	var open []*catalog.Slab
-	var commands []*catalog.Command
+// fenceTimeout keeps a silent shard from holding up the scan.
+const fenceTimeout = 2 * time.Second
+
+// fenceDamaged forces the fences of the open slabs that have lost a copy, so that the reclaimer closes them and a later
+// scan can repair them. Their writer may be dead, and its leases lapse only under leaders that last. Their length
+// must come from the shards, as usual: the copies are just what is in doubt.
+func (s *scan) fenceDamaged(ctx context.Context, checked []checkedSlab) {
+	var shared []*catalog.Slab
+	fences := make([]meta.ShardCommands, s.Meta.Shards())
 	for _, p := range checked {
-		switch slab := p.slab; {
-		case slab.State != catalog.SlabState_SLAB_STATE_OPEN || len(p.bad) == 0:
-		case slab.Kind == catalog.SlabKind_SLAB_KIND_PACK:
-			fence := &catalog.Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial, Forced: true}
-			commands = append(commands, &catalog.Command{Kind: &catalog.Command_Fence{Fence: fence}})
-		default:
-			open = append(open, slab)
+		if p.slab.State != catalog.SlabState_SLAB_STATE_OPEN || len(p.bad) == 0 {
+			continue
+		}
+		if p.slab.Kind != catalog.SlabKind_SLAB_KIND_PACK {
+			shared = append(shared, p.slab)
+		}
+		fence := &catalog.Fence{Slab: p.slab.Id, Writer: p.slab.Writer, Serial: p.slab.Serial, Forced: true}
+		for _, shard := range p.slab.ReferringShards(len(fences)) {
+			to := &fences[shard-1]
+			to.Shard, to.Commands = shard, append(to.Commands, &catalog.Command{Kind: &catalog.Command_Fence{Fence: fence}})
 		}
 	}
-	for i, length := range s.Measure(ctx, open) {
-		if length != nil {
-			closing := &catalog.CloseSlab{Slab: open[i].Id, SilentShards: open[i].ReferringShards(s.Meta.Shards()), MeasuredLength: length}
-			commands = append(commands, &catalog.Command{Kind: &catalog.Command_CloseSlab{CloseSlab: closing}})
-		}
-	}
-	_, _ = s.Meta.DoEach(ctx, s.shard, commands) // The next scan tries again.
+	s.Stop(ctx, shared) // A gateway that is alive then moves on, and does not have one write after another refused.
+	ctx, cancel := s.Runtime.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	// The next scan tries again.
+	s.Meta.CommitAll(ctx, slices.DeleteFunc(fences, func(to meta.ShardCommands) bool { return to.Commands == nil }))
 }

@@ -80,7 +80,7 @@ func (s *scan) visit(ctx context.Context, slabs []*catalog.Slab) {
 		s.shardSilent = true
 		s.underReplicated++ // Nobody can tell that they are whole, but the others need not wait for a shard that is down.
 	}
-	s.closeDamaged(ctx, checked)
+	s.fenceDamaged(ctx, checked)
 	_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byLoss(checked)) // The next scan tries again.
 	for _, p := range checked {
 		if p.good < len(p.slab.Copies) {

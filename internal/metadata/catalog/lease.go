@@ -48,6 +48,9 @@ func (t *leaseTable) renew(c *Renew) *Result {
 	case lease.Sequence <= old.Sequence:
 		return &Result{Index: t.index, RenewSoon: true, Suspension: old.Suspension}
 	default:
+		// A forced fence may have listed slabs that the holder opened after it wrote this renewal. They stay open.
+		later, _ := slices.BinarySearch(old.OpenSerials, lease.NextSerial)
+		lease.OpenSerials = append(lease.OpenSerials, old.OpenSerials[later:]...)
 		// A fence is final, whatever the holder says.
 		lease.NextSerial = max(lease.NextSerial, old.NextSerial)
 		lease.OpenSerials = slices.DeleteFunc(lease.OpenSerials, func(serial uint64) bool {

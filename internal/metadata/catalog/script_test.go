@@ -135,7 +135,7 @@ func (s *script) play(verb, subject string, o options) string {
 		}
 		return outcome(result)
 	case "fence":
-		return outcome(s.do(&Command_Fence{&Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial}}))
+		return outcome(s.do(&Command_Fence{&Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial, Forced: o["by"] == "force"}}))
 	case "close":
 		closing := &CloseSlab{Slab: slab.Id}
 		if hold := s.view().holds.get(slab.Id); hold != nil {

@@ -17,7 +17,8 @@ type Info struct {
 	// Growing is set from its first append until it is sealed. A restart clears it,
 	// unless the copy's file is padded.
 	Growing bool
-	// Uninterrupted is Growing without a restart since the first append. So the disk cannot have been swapped for an old one.
+	// Uninterrupted says that a growing copy has all that it ever acknowledged: its file has not been cut, and the
+	// store has not restarted since the first append, so the disk cannot have been swapped for an old one.
 	Uninterrupted bool
 	disk.Info
 }
@@ -33,7 +34,8 @@ func (e *Engine) Stat(id ID) (Info, error) {
 	}
 	held, _ := e.index.find(id)
 	info.SizeBytes = held.framesEnd(info.SizeBytes)
-	return Info{ID: id, Present: err == nil, Growing: held.unsealed(), Uninterrupted: held.length == entry.Growing, Info: info}, err
+	uninterrupted := held.length == entry.Growing && info.SizeBytes == held.storedBytes
+	return Info{ID: id, Present: err == nil, Growing: held.unsealed(), Uninterrupted: uninterrupted, Info: info}, err
 }
 
 // List describes up to limit copies in order of id, from the first or, given
