@@ -15,17 +15,15 @@ A new identity also names the founders that were removed or revived, and those a
 or starts with only the thief in reach. `TestAMetaNodeThatMissedARemovalTakesNoRaftMessageFromTheRemovedOne`.
 
 **Cost.** Each node makes one small call to each replica of the root group every five seconds. A start takes 0.1 s longer while one of them is silent. A node that reaches only one meta node
-believes none of its answers after a start, nor ever a roster that changes the meta nodes, and such a store takes no orders. A field in the protocol, and one in `node.json`.
+believes none of its answers after a start, or after eight seconds, and such a store takes no orders. A field in the protocol, and one in `node.json`.
 
-**What remains.** A running node that reaches only the removed one goes on believing it, and so does one that the removed node relays for, until its next poll.
-A meta node counts itself as one of the two, and waits for its first poll for only a second, because the others may need its vote. Where the root group had one replica, that one's word counts.
-Two stolen meta nodes can vouch for each other to a node that missed both removals.
-That is the known issue [alone-with-a-removed-meta-node](alone-with-a-removed-meta-node.md).
+**What remains.** The known issue [removed-meta-nodes-vouch-for-each-other](removed-meta-nodes-vouch-for-each-other.md).
 
-**Review.** An independent review found three holes, and closed them.
+**Review.** An independent review found four holes, and closed them.
 
 - Only answers about the roster were vetted. A gateway that started with only the thief in reach took its word for a commit. Now all answers are
   (`TestAGatewayThatStartsAloneWithARemovedMetaNodeBelievesNoCommit`). So a gateway that starts must reach two meta nodes to serve anything.
+- A running node went on believing a thief for as long as it reached nobody else. It now waits once no poll has passed for eight seconds (`TestARunningGatewayAloneWithARemovedMetaNodeBelievesNoCommit`).
 - One meta node that had missed a recovery, and remembered a removal which that had given up, sent every node back to its older roster. Going back now takes most of the voices.
 - A poll asked only the root group's replicas, so two thieves, or one where there was one replica, were believed while meta nodes that knew better were in reach.
   The first poll after a start or an absence now asks all, as does each where there is one replica. `TestWhichRosterAPollLeaves` has these two.

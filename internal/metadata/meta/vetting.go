@@ -39,7 +39,7 @@ type vetting struct {
 	client   *Client
 	contacts []string
 
-	// passed says that a poll has succeeded since the start, and polledAt is when any meta node last answered one.
+	// passed says that a poll has succeeded since the start, and polledAt is when the last one did.
 	passed   atomic.Bool
 	polledAt atomic.Int64
 
@@ -70,7 +70,7 @@ func (c *Client) KeepVetting(ctx context.Context) {
 }
 
 // Vetted returns nil if the roster can be trusted to say which meta nodes are members. It may have to poll them first.
-// After one success it fails no more, so that a node which later reaches only one of them goes on working.
+// A node that reaches only one of them cannot tell whether that one was removed, so it waits.
 func (c *Client) Vetted(ctx context.Context) error {
 	if c.vetting == nil {
 		return nil
@@ -79,10 +79,8 @@ func (c *Client) Vetted(ctx context.Context) error {
 }
 
 func (v *vetting) check(ctx context.Context, lead string) error {
-	if v.overdue() {
-		if v.poll(ctx, lead); !v.passed.Load() || ctx.Err() != nil {
-			return errUnvetted
-		}
+	if v.overdue() && !v.poll(ctx, lead) {
+		return errUnvetted
 	}
 	return nil
 }
@@ -192,7 +190,7 @@ func (v *vetting) survey(ctx context.Context, lead string) bool {
 	for _, heard := range believed {
 		passed = passed && v.learnFrom(ctx, heard, believed)
 	}
-	if len(voices) > 0 {
+	if passed {
 		v.polledAt.Store(int64(max(began, v.client.rt.Elapsed()-pollPause)))
 	}
 	return passed

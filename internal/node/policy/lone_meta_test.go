@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -12,21 +13,23 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-// leaveAloneWithRemovedMeta removes meta-2 behind gateway-2's back. Its thief then says yes to everything, and is the only meta node in reach.
-func leaveAloneWithRemovedMeta(c *rig.Cluster) {
+// leaveAloneWithRemovedMeta removes meta nodes behind gateway-2's back. Their thieves then say yes to everything, and no others are in reach.
+func leaveAloneWithRemovedMeta(c *rig.Cluster, names ...string) {
 	c.AddGateway("gateway-2")
 	c.Sleep(3 * time.Second)
 	c.Isolate("gateway-2")
-	c.Must(c.Operator().Drain(context.Background(), "meta-2"))
-	c.Until("the removal", 10*time.Minute, func() bool { return c.Operator().Remove(context.Background(), "meta-2") == nil })
 	yes := func(context.Context, []byte) (rpc.Message, error) {
 		return &meta.Response{Results: []*catalog.Result{{}}}, nil
 	}
 	directions := func(context.Context, []byte) (rpc.Message, error) { return &meta.MetaAddresses{}, nil }
-	c.Impersonate("meta-2", rpc.Mux{"meta.roster": yes, "meta.propose": yes, "node.directions": directions}, "meta-2")
+	for _, name := range names {
+		c.Must(c.Operator().Drain(context.Background(), name))
+		c.Until("the removal", 10*time.Minute, func() bool { return c.Operator().Remove(context.Background(), name) == nil })
+		c.Impersonate(name, rpc.Mux{"meta.roster": yes, "meta.propose": yes, "node.directions": directions}, name)
+	}
 	c.Heal()
-	for _, name := range []string{"meta-1", "meta-3", "meta-4"} {
-		c.Cut("gateway-2", name)
+	for _, n := range c.Meta.Roster().WithRole(config.Meta) {
+		c.Cut("gateway-2", n.Name)
 	}
 }
 
@@ -43,7 +46,7 @@ func checkThatNoCommitIsBelieved(c *rig.Cluster) {
 
 func TestAGatewayThatStartsAloneWithARemovedMetaNodeBelievesNoCommit(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 4, Replicas: 3}, func(c *rig.Cluster) {
-		leaveAloneWithRemovedMeta(c)
+		leaveAloneWithRemovedMeta(c, "meta-2")
 		c.CutPower("gateway-2")
 		c.Start("gateway-2")
 		checkThatNoCommitIsBelieved(c)
@@ -51,14 +54,20 @@ func TestAGatewayThatStartsAloneWithARemovedMetaNodeBelievesNoCommit(t *testing.
 }
 
 func TestARunningGatewayAloneWithARemovedMetaNodeBelievesNoCommit(t *testing.T) {
-	knownbug.Open(t, "alone-with-a-removed-meta-node")
 	rig.Play(t, rig.Shape{Metas: 4, Replicas: 3}, func(c *rig.Cluster) {
-		leaveAloneWithRemovedMeta(c)
+		leaveAloneWithRemovedMeta(c, "meta-2")
 		checkThatNoCommitIsBelieved(c)
 	})
 }
 
-// The second shard's replicas are not the root group's.
+func TestAGatewayAloneWithTwoRemovedMetaNodesBelievesNoCommit(t *testing.T) {
+	knownbug.Open(t, "removed-meta-nodes-vouch-for-each-other")
+	rig.Play(t, rig.Shape{Metas: 5, Replicas: 3}, func(c *rig.Cluster) {
+		leaveAloneWithRemovedMeta(c, "meta-2", "meta-3")
+		checkThatNoCommitIsBelieved(c)
+	})
+}
+
 func TestNodesThatRestartWithoutTheRootGroupServeTheOtherShards(t *testing.T) {
 	for _, fault := range []string{"killed", "cut off"} {
 		t.Run(fault, func(t *testing.T) {
