@@ -9,3 +9,6 @@
 **Tests.** `TestTheLastFounderThatIsRevivedElsewhereFindsItsCluster`.
 
 **Cost.** None.
+
+**Review.** In an independent review the cluster once did not serve after the first revival, beside other clusters on the same loopback addresses, and no logs were kept. The cause is not known.
+In 106 more runs of that step, with ports of their own and 47 of them on starved cores, it served within 7 s.
