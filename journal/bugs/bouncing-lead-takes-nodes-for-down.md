@@ -30,7 +30,7 @@ died or was cut off from the new member, or a store died, mostly after stalls of
 dead store was found within about 6 s. A successor that hung just as it took the lead paused the group for 2.7 s, as before. Each rule's tests fail without it, and
 the four pass under the race detector. Nothing was tried on real processes.
 
-It found one older flaw, which is **open** ([its entry](leaving-leader-retries-a-hung-successor.md)). If every successor counts as slow, a leader that leaves tries the same one again and again, even if
+It found one older flaw, which has since been fixed ([its entry](leaving-leader-retries-a-hung-successor.md)). If every successor counts as slow, a leader that leaves tries the same one again and again, even if
 that one's disk hangs, and the group takes no commands during an attempt. With one successor hung and the two others just recovered from a stall, the root group took no command for
 59 to 112 s, and the drain ended after 114 s, when those two no longer counted as slow. Without the fix it had not ended after 150 s; the code of 0742b95 also always
 picks the first. Trying the successors in turn might mend it.

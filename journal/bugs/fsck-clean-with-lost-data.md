@@ -14,8 +14,7 @@ status counts such a slab as [unreadable](lost-data-fires-no-unreadable-alert.md
 
 **Cost.** fsck takes as long again as it needs to read the suspects. Gateways may ask a shard for its suspects.
 
-**What remains.** All chunks of a slab with a lost frame count as missing until the readable ones have moved out. Damage
-that nobody has met yet is left to the scrub.
+**What remains.** Damage that nobody has met yet is left to the scrub.
 
 **Review.** With bad sectors in different frames of copies and of stripes, fsck reports damage and no loss. Where the report
-is worse than the truth, that is [an open bug](readable-damage-is-reported-as-loss.md).
+is worse than the truth, that was [another bug](readable-damage-is-reported-as-loss.md), since fixed.

@@ -12,7 +12,7 @@ it passes the limit of one of its stores.
 
 **Cost.** More slabs on small disks. Protocol: the field `Node.slab_limit_bytes`.
 
-**What remains.** A chunk of 8 MiB is never split, so on a disk under about 80 MiB one chunk can exceed the emergency space:
+**What remains.** On a disk under about 80 MiB, one chunk of 8 MiB could exceed the emergency space. That has since been fixed:
 [chunk-exceeds-a-tiny-disks-emergency-space](chunk-exceeds-a-tiny-disks-emergency-space.md).
 
 **Review.** It holds with eight shards and three repackers, and with multipart uploads. What remains was reproduced.
