@@ -596,3 +596,10 @@ An independent review accepts these changes.
 
 One case of `TestNoOldOrSingleCopyDecidesASlabsLength` required that three restarted stores which agree decide a length. That [lost bytes](bugs/dead-writers-slab-waits-for-every-shard.md),
 so it now requires that they do not. What that costs has [a marked test](bugs/unmeasured-slab-waits-for-a-shard.md).
+
+## Two more checks
+
+Someone who made neither change read these two, and accepts them.
+
+- `TestALateCommandUndoesNoLaterOne/finish_a_rotation`: the abandoned attempt now names a version that could be kept, so only its lateness refuses it. The repeat is still the first request.
+- `TestAStoreTellsAMissingMountFromANewDisk`: it demanded that a mount in the old one's place ends the mark, which lost files on a container's volume. It now demands the operator's word for each, and still that all ends healthy.
