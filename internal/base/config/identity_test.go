@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/base/config"
 )
 
 func handshake(t *testing.T, client, server *tls.Config) error {
@@ -89,5 +91,18 @@ func TestSecretsArePrivate(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestEachRoleHoldsOnlyItsOwnSecrets(t *testing.T) {
+	dir := found(t, "hosts: [{host: 10.0.0.1, roles: [meta, store, store, store, gateway, repacker]}]")
+	for _, role := range []config.Role{config.Meta, config.Store, config.Gateway, config.Repacker} {
+		own := identity(dir, string(role)+"-1")
+		if has := own.Secrets != (config.Secrets{}); has != (role == config.Gateway) {
+			t.Errorf("a %s has the tokens or the key seed: %v", role, has)
+		}
+		if has := len(own.WitnessKey) > 0; has != (role == config.Meta) {
+			t.Errorf("a %s has the key that seals what stores are told: %v", role, has)
+		}
 	}
 }

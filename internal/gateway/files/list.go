@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
@@ -20,6 +21,8 @@ const (
 	MaxListed = 10_000
 	// queriesPerListing bounds the queries that one listing has under way, and so the answers that it holds.
 	queriesPerListing = 128
+	// listingTimeout bounds one page, which may have to pass any number of names whose files have expired.
+	listingTimeout = time.Minute
 )
 
 // Listing asks for the keys of a bucket that have a prefix and come after a key.
@@ -70,6 +73,8 @@ func (ls *lister) list(ctx context.Context, l Listing, root, after string) (list
 		return nil, false, err
 	}
 	defer permit.Release()
+	ctx, cancel := ls.rt.WithTimeout(ctx, listingTimeout)
+	defer cancel()
 	limit, query := min(l.Limit, MaxListed), &catalog.List{Prefix: root + l.Prefix, Delimiter: l.Delimiter}
 	confined := keyring.From(ctx).Scoped()
 	ctx = keyring.Without(ctx) // A link to a file of another bucket is listed too.

@@ -100,3 +100,16 @@ func TestAPageOfAListingLooksUpAboutAsManyFilesAsItHolds(t *testing.T) {
 		}
 	})
 }
+
+// Each query of this listing is answered in time, but it needs one after another.
+func TestAListingOfManySlowStepsEnds(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		ctx, listing := context.Background(), files.Listing{Bucket: "default", Limit: files.MaxListed}
+		task.Each(c.Runtime, 4*catalog.MaxListPage, 256, func(i int) { c.Must(c.Append(fmt.Sprint("default/", i), []byte{1})) })
+		c.BeforeListing = func(rt task.Runtime) { task.Sleep(ctx, rt, 20*time.Second) }
+		began := c.Runtime.Elapsed()
+		page, _, err := c.Files.Browse(ctx, listing)
+		took := c.Runtime.Elapsed() - began
+		c.Check(err != nil && took >= time.Minute && took < 61*time.Second, "it took %v, listed %d, and ended with: %v", took, len(page), err)
+	})
+}

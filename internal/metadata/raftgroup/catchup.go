@@ -1,5 +1,10 @@
 package raftgroup
 
+import (
+	"maps"
+	"slices"
+)
+
 // A follower that is sent a snapshot needs all entries that come after it. Those pile up while the snapshot
 // travels and is installed, and if the leader dropped them it would send another snapshot, without end.
 // So it keeps them until the follower has caught up, as far as the host's Config.CatchUpBytes allow.
@@ -25,7 +30,7 @@ func (h *Host) keepLogFor(to uint64, page *Page, snapshotIndex uint64) {
 
 // retainBytes returns how much of the flushed log to keep, and how much of that comes out of spareBytes.
 func (g *group) retainBytes(spareBytes int64) (retain, spent int64) {
-	if retain = g.host.config.RetainBytes; len(g.sendingTo) > 0 {
+	if retain = g.host.config.RetainBytes; g.isSending() {
 		retain *= retainWhileSending
 	}
 	if g.lead == nil {
@@ -43,6 +48,11 @@ func (g *group) retainBytes(spareBytes int64) (retain, spent int64) {
 		}
 	}
 	return retain + spent, spent
+}
+
+// isSending leaves out the snapshots that wait for their turn. Those are not taken yet, and all groups may have one.
+func (g *group) isSending() bool {
+	return slices.Contains(slices.Collect(maps.Values(g.sendingTo)), true)
 }
 
 // outrun returns GroupStatus.Outrun.

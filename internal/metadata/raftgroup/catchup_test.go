@@ -1,6 +1,7 @@
 package raftgroup_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -28,4 +29,30 @@ func TestALeaderNamesAFollowerForWhichItCannotKeepEnoughLog(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// A snapshot is taken only when its turn has come, so it needs none of the log from before.
+func TestASnapshotThatWaitsForItsTurnKeepsNoLog(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		follower := fallBehind(c)
+		var releases []func()
+		for _, n := range c.without(follower) {
+			c.on(n, func(context.Context) { releases = append(releases, n.host.TakeSendingTurns()) })
+		}
+		c.network.Heal()
+		c.until("a snapshot to wait", func() (waits bool) {
+			for _, n := range c.without(follower) {
+				c.on(n, func(context.Context) {
+					hasSnapshot, times := n.host.LogToKeep(theGroup)
+					c.check(times == 1, "node %d keeps %d times the usual log", n.id, times)
+					waits = waits || hasSnapshot
+				})
+			}
+			return waits
+		})
+		for i, n := range c.without(follower) {
+			c.on(n, func(context.Context) { releases[i]() })
+		}
+		c.converge(c.nodes...)
+	})
 }

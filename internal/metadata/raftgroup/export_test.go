@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/kv"
 )
 
@@ -43,3 +44,19 @@ func (g *group) proposeAnyChange(change Change) (*answer, error) {
 
 // WasDropped stands in for a roster that says that the node has left.
 func WasDropped(store kv.Reader, group uint32) bool { return readState(store, group).Dropped }
+
+// TakeSendingTurns keeps the host's snapshots waiting, as those of other groups would.
+func (h *Host) TakeSendingTurns() (release func()) {
+	turns, _ := h.sendings.Acquire(context.Background(), flow.NoKey, maxSendings)
+	return func() { turns.Release() }
+}
+
+// LogToKeep tells whether a group has a snapshot to send, and how many times the usual log it would keep.
+func (h *Host) LogToKeep(group uint32) (hasSnapshot bool, times int64) {
+	g := h.group(group)
+	g.do(func() {
+		retain, _ := g.retainBytes(0)
+		hasSnapshot, times = len(g.sendingTo) > 0, retain/h.config.RetainBytes
+	})
+	return hasSnapshot, times
+}

@@ -51,7 +51,7 @@ type group struct {
 	writes    pendingWrites
 	proposals proposals
 	contacts  map[uint64]contact
-	sendingTo map[uint64]bool // the followers to which a snapshot is on its way
+	sendingTo map[uint64]bool // the followers that are to get a snapshot; true once that has its turn
 	incoming  incomingSnapshot
 }
 

@@ -26,15 +26,15 @@ const (
 var errNotNeeded = errors.New("the sender's term is over, or the follower has caught up")
 
 func (g *group) startSending(to uint64) {
-	if g.sendingTo[to] {
+	if _, started := g.sendingTo[to]; started {
 		g.node.ReportSnapshot(to, raft.SnapshotFailure)
 		return
 	}
-	g.sendingTo[to] = true
+	g.sendingTo[to] = false
 	h, first := g.host, &Page{From: g.self, Group: g.id, Term: g.known.term, Transfer: g.host.rt.Random()}
 	h.spawn(func(ctx context.Context) {
 		status := raft.SnapshotFinish
-		if err := h.sendSnapshot(ctx, to, first); err != nil {
+		if err := h.sendSnapshot(ctx, g, to, first); err != nil {
 			g.logger.Debug("a snapshot was not delivered", "to", to, "error", err)
 			status = raft.SnapshotFailure
 			task.Sleep(ctx, h.rt, resendPause)
@@ -49,13 +49,14 @@ func (g *group) startSending(to uint64) {
 }
 
 // sendSnapshot sends one page at a time, reusing the one that it is given.
-func (h *Host) sendSnapshot(ctx context.Context, to uint64, page *Page) error {
+func (h *Host) sendSnapshot(ctx context.Context, g *group, to uint64, page *Page) error {
 	turn, err := h.sendings.Acquire(ctx, flow.NoKey, 1)
 	if err != nil {
 		return err
 	}
 	defer turn.Release()
-	if !h.awaitWriteBack(h.group(page.Group), task.Forever) {
+	g.do(func() { g.sendingTo[to] = true })
+	if !h.awaitWriteBack(g, task.Forever) {
 		return errNotNeeded
 	}
 	snapshot := h.config.Store.NewSnapshot()
