@@ -12,6 +12,7 @@ const (
 	LateOdds, promptCommit = 40, 10 * time.Millisecond
 	// Some leader is always the slowest, and all are late while a load rises. So a leader is an outlier only if
 	// it is late standOutRatio times as often as the others are nearly late. Its first chanceLate do not count.
+	// If commits take much the same time, many sound ones are nearly late. So the same is asked one margin higher too.
 	chanceLate, standOutRatio, nearlyLate = 2, 3, 0.85
 	// The counts are halved whenever both this time and so many commits have passed.
 	fadeTime, fadeCommits = 2 * time.Second, 1000
@@ -30,9 +31,9 @@ type Outliers struct {
 	fresh   int
 }
 
-// commitCounts counts commits. The late ones are among the nearly late.
+// commitCounts counts commits. Each kind is among the one before.
 type commitCounts struct {
-	commits, nearlyLate, late float64
+	commits, nearlyLate, late, veryLate float64
 	// lateReports are the late commits that a leader is to be told of.
 	lateReports uint32
 }
@@ -47,7 +48,8 @@ func (o *Outliers) Threshold() time.Duration { return o.threshold.Value() }
 
 // Note takes in a commit that a leader has answered.
 func (o *Outliers) Note(leader uint64, took, now time.Duration) {
-	nearly := float64(took) > nearlyLate*float64(o.threshold.Value())
+	threshold := float64(o.threshold.Value())
+	nearly, very := float64(took) > nearlyLate*threshold, nearlyLate*float64(took) > threshold
 	late := o.threshold.Note(took)
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -57,10 +59,12 @@ func (o *Outliers) Note(leader uint64, took, now time.Duration) {
 		own = &commitCounts{}
 		o.leaders[leader] = own
 	}
-	own.count(nearly, late)
-	o.all.count(nearly, late)
-	othersCommits, othersNearlyLate := o.all.commits-own.commits, o.all.nearlyLate-own.nearlyLate
-	if late && (own.late-chanceLate)*othersCommits > standOutRatio*othersNearlyLate*own.commits {
+	own.count(nearly, late, very)
+	o.all.count(nearly, late, very)
+	standsOut := func(ownCount, othersCount float64) bool {
+		return (ownCount-chanceLate)*(o.all.commits-own.commits) > standOutRatio*othersCount*own.commits
+	}
+	if late && (standsOut(own.late, o.all.nearlyLate-own.nearlyLate) || standsOut(own.veryLate, o.all.late-own.late)) {
 		own.lateReports++
 	}
 }
@@ -86,7 +90,7 @@ func (o *Outliers) fade(now time.Duration) {
 	}
 }
 
-func (c *commitCounts) count(nearly, late bool) {
+func (c *commitCounts) count(nearly, late, very bool) {
 	c.commits++
 	if nearly {
 		c.nearlyLate++
@@ -94,8 +98,11 @@ func (c *commitCounts) count(nearly, late bool) {
 	if late {
 		c.late++
 	}
+	if very {
+		c.veryLate++
+	}
 }
 
 func (c *commitCounts) halve() {
-	c.commits, c.nearlyLate, c.late = c.commits/2, c.nearlyLate/2, c.late/2
+	c.commits, c.nearlyLate, c.late, c.veryLate = c.commits/2, c.nearlyLate/2, c.late/2, c.veryLate/2
 }

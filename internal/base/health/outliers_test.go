@@ -29,3 +29,18 @@ func TestOnlyALeaderThatStandsOutIsReported(t *testing.T) {
 		}
 	}
 }
+
+// All sound commits are nearly late here, which must not hide a leader that stalls now and then.
+func TestALeaderThatStallsStandsOutAmongVerySteadyOnes(t *testing.T) {
+	random, l := rand.New(rand.NewPCG(1, 2)), NewOutliers()
+	for i := range 8000 {
+		leader, took := uint64(i%8+1), 13*time.Millisecond+time.Duration(random.Int64N(int64(time.Millisecond)))
+		if leader == 1 && random.IntN(8) == 0 {
+			took += 10 * time.Millisecond
+		}
+		l.Note(leader, took, time.Duration(i)*time.Millisecond)
+	}
+	if first, second := l.TakeLateReports(1), l.TakeLateReports(2); first < 1000/LateOdds || second > 0 {
+		t.Errorf("%d late reports for that leader, and %d for another", first, second)
+	}
+}
