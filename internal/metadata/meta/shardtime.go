@@ -13,14 +13,20 @@ const (
 	keptReadings = 128
 	// driftDivisor bounds how fast two clocks part: by a thousandth.
 	driftDivisor = 1000
+	// stillAfter is how long a shard must keep one time for that to mean a fault. Commands
+	// of one log entry share theirs, and a new leader's clock may be a little behind.
+	stillAfter = time.Second / 2
 )
 
 // reading bounds by how much a shard's clock is ahead of this process's Elapsed.
 type reading struct {
 	heardAt     time.Duration
 	least, most int64
-	// unixNanos is what the shard said.
-	unixNanos int64
+	// unixNanos is what the shard said, and has been saying since firstHeardAt.
+	unixNanos    int64
+	firstHeardAt time.Duration
+	// still is set if the shard has kept that time for stillAfter.
+	still bool
 }
 
 // shardTime is what a process has heard of a shard's clock. Its own wall clock plays no part.
@@ -38,13 +44,16 @@ func (c *Client) NoteTime(shard uint32, unixNanos int64, sent time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := c.rt.Elapsed()
-	next := reading{now, unixNanos - int64(now), unixNanos - int64(sent), unixNanos}
+	next := reading{heardAt: now, least: unixNanos - int64(now), most: unixNanos - int64(sent), unixNanos: unixNanos, firstHeardAt: now}
 	if count := len(t.readings); count > 0 {
 		// A slow answer says little. So the last reading narrows it, unless one of the clocks has jumped.
 		last := t.readings[count-1]
 		drift := int64(now-last.heardAt) / driftDivisor
 		if least, most := max(next.least, last.least-drift), min(next.most, last.most+drift); least <= most {
 			next.least, next.most = least, most
+		}
+		if last.unixNanos == unixNanos {
+			next.firstHeardAt, next.still = last.firstHeardAt, last.still || sent-last.firstHeardAt > stillAfter
 		}
 	}
 	if len(t.readings) == keptReadings {
@@ -71,11 +80,11 @@ func (t *shardTime) at(moment time.Duration) (earliest, latest int64) {
 func (t *shardTime) stoodAt(moment time.Duration) (unixNanos int64) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	for i := len(t.readings) - 1; i > 0; i-- {
-		if t.readings[i].unixNanos == t.readings[i-1].unixNanos {
-			unixNanos = t.readings[i].unixNanos
+	for _, r := range slices.Backward(t.readings) {
+		if r.still {
+			unixNanos = r.unixNanos
 		}
-		if t.readings[i].heardAt <= moment {
+		if r.heardAt <= moment {
 			break
 		}
 	}
