@@ -11,3 +11,6 @@ The status no longer counts such a group as stopped, and names only the node tha
 **Tests.** `TestALeaderThatNoGatewayReachesGivesWay`, `TestRequestsGoThroughAFollowerWhileTheirLeaderIsOutOfReach`, and the drill `TestShardsLeaveALeaderThatNoGatewayReaches`.
 
 **Cost.** One more hop while the fault lasts, after a first wait of about three seconds. The protocol has a new call, which only meta nodes may make, and new fields.
+
+**Review.** The fix let a removed node in. Through a meta node that had missed its removal, it reached leaders that knew of it. A forwarded request now names its sender, and the leader checks that too
+(`TestARemovedNodeGetsNothingThroughAMetaNodeThatMissedItsRemoval`). A role gains no right by forwarding, and a request is forwarded only once.

@@ -9,3 +9,6 @@
 **Tests.** `TestAGroupElectsThoughItsNewestVoterTakesItselfForALearner`.
 
 **Cost.** A new field in the protocol.
+
+**Review.** Reading found it safe. An entry with the index and term of one that the candidate has applied is committed, and so is all before it. The made-up heartbeat has the learner's own term,
+changes no vote, and its answer confirms no read.

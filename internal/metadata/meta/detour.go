@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // A broken route or a firewall may keep a client from a leader that its followers still hear. No election helps
@@ -151,7 +152,9 @@ func (s *Server) forward(ctx context.Context, node uint64, route rpc.Route, requ
 	}
 	ctx, cancel := s.rt.WithTimeout(ctx, longestCall)
 	defer cancel()
-	response, forwarded := &Response{}, &ForwardedRequest{Route: route.Name, Request: rpc.Marshal(request)}
+	caller := rpc.CallerOf(ctx)
+	sender := &roster.Node{Id: caller.ID, Name: caller.Name, Serial: caller.Serial, RevivedAt: caller.RevivedAt}
+	response, forwarded := &Response{}, &ForwardedRequest{Route: route.Name, Request: rpc.Marshal(request), Sender: sender}
 	err := s.client.network.Call(ctx, s.client.address(node), rpc.Route{Name: forwardedRoute.Name, Class: route.Class}, forwarded, response)
 	switch {
 	case errors.Is(err, rpc.ErrNotSent):

@@ -533,9 +533,11 @@ func (x *ProbeRequest) GetForwardTo() uint64 {
 
 // ForwardedRequest is a request that a meta node has checked, and passes to the one that its forward_to names.
 type ForwardedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Route         string                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	Request       []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Route   string                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Request []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// Who made it, as certified. The node that it is meant for may know of a removal that the other has missed.
+	Sender        *roster.Node `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +582,13 @@ func (x *ForwardedRequest) GetRoute() string {
 func (x *ForwardedRequest) GetRequest() []byte {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *ForwardedRequest) GetSender() *roster.Node {
+	if x != nil {
+		return x.Sender
 	}
 	return nil
 }
@@ -1555,10 +1564,11 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"B\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"o\n" +
 	"\x10ForwardedRequest\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\tR\x05route\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"@\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12+\n" +
+	"\x06sender\x18\x03 \x01(\v2\x13.quarry.roster.NodeR\x06sender\"@\n" +
 	"\x10SuccessorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\"\x95\x01\n" +
@@ -1678,8 +1688,8 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(catalog.Outcome)(0),          // 28: quarry.catalog.Outcome
 	(*timeline.Point)(nil),        // 29: quarry.timeline.Point
 	(*catalog.Query)(nil),         // 30: quarry.catalog.Query
-	(*catalog.FileQuery)(nil),     // 31: quarry.catalog.FileQuery
-	(*roster.Node)(nil),           // 32: quarry.roster.Node
+	(*roster.Node)(nil),           // 31: quarry.roster.Node
+	(*catalog.FileQuery)(nil),     // 32: quarry.catalog.FileQuery
 	(*raftgroup.LogEnd)(nil),      // 33: quarry.raftgroup.LogEnd
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
@@ -1693,17 +1703,18 @@ var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	29, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
 	2,  // 8: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
 	30, // 9: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	31, // 10: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	31, // 11: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
-	13, // 12: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	32, // 13: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	29, // 14: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	33, // 15: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	31, // 10: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
+	32, // 11: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	32, // 12: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	13, // 13: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	31, // 14: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	29, // 15: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	33, // 16: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_meta_meta_proto_init() }

@@ -217,6 +217,13 @@ var ownHeartbeat = decoded(func(c *call, request *meta.RosterRequest) error {
 	return nil
 })
 
+var isMember = decoded(func(c *call, n *roster.Node) error {
+	if refusal := c.checkMembership(rpc.Identity{ID: n.Id, Name: n.Name, Serial: n.Serial, RevivedAt: n.RevivedAt}); refusal != nil {
+		return errors.New(refusal.Message) // It is not the caller who has been removed.
+	}
+	return nil
+})
+
 func ownNameIfStore(protoreflect.MessageDescriptor) check {
 	return func(c *call, name protocol.Field) error {
 		if c.role == stores && string(name.Bytes) != c.caller.Name {

@@ -41,7 +41,7 @@ var routes = map[string]route{
 	"meta.claim":        allow(&meta.ClaimRequest{}, repackers, isShard("shard")),
 	"meta.backlogs":     allow(&meta.BacklogsRequest{}, repackers),
 	"meta.refresh_bars": allow(&meta.RefreshCordonsRequest{}, writers, isShard("shard")),
-	"meta.forwarded":    allow(&meta.ForwardedRequest{}, metas),
+	"meta.forwarded":    allow(&meta.ForwardedRequest{}, metas, within("sender", isMember)),
 	"meta.compare":      allow(&meta.CompareRequest{}, metas),
 	"meta.accept_loss":  allow(&meta.AcceptLossRequest{}, gateways),
 
