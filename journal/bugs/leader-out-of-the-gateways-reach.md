@@ -14,3 +14,4 @@ The status no longer counts such a group as stopped, and names only the node tha
 
 **Review.** The fix let a removed node in. Through a meta node that had missed its removal, it reached leaders that knew of it. A forwarded request now names its sender, and the leader checks that too
 (`TestARemovedNodeGetsNothingThroughAMetaNodeThatMissedItsRemoval`). A role gains no right by forwarding, and a request is forwarded only once.
+Scans and watches work through a follower, and no append was lost or repeated while the second hop failed (`TestScansAndWatchesGoThroughAFollower`, `TestAForwardedAppendIsAppliedOnce`).

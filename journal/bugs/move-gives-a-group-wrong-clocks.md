@@ -9,3 +9,5 @@
 **Tests.** `TestAMoveWaitsRatherThanGiveAGroupAMajorityOfWrongClocks`.
 
 **Cost.** Such a group lacks a replica until then, even if another node with a right clock could take it. A group's report has a new field.
+
+**Review.** Reading found no wait that outlasts the setting of the clocks. New members are still added as learners, so the leader goes on hearing theirs.

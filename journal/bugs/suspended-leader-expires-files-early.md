@@ -29,3 +29,5 @@ Envelopes now say how far the sender's monotonic clock has leapt between ticks, 
 `TestAFollowerWhoseClocksLeapDoesNotMoveTheTimeWhileANodeIsDown` fails without that. The same jump on a leader is [an older bug](leaping-leader-expires-files-early.md).
 
 A second review made nodes leap and pause in turn, as leaders and followers, with up to two of five down (`TestLeapsAndPausesInTurnDoNotMoveTheTime`), and found no fault in that rule.
+
+A second review held commands through handovers, pauses, and moves to one replica and back. Each got an answer, and a true one (`TestHeldCommandsSurviveHandoversAndMoves`).

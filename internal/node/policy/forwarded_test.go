@@ -16,7 +16,9 @@ import (
 // Each group has one replica. The node that forwards is cut off from the root group's, but not from the shard's.
 func TestARemovedNodeGetsNothingThroughAMetaNodeThatMissedItsRemoval(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Repackers: 2}, func(c *rig.Cluster) {
-		holder := func(group uint32) *roster.Node { return c.Meta.Roster().NodeByID(c.Meta.Roster().Groups[group].Replicas[0]) }
+		holder := func(group uint32) *roster.Node {
+			return c.Meta.Roster().NodeByID(c.Meta.Roster().Groups[group].Replicas[0])
+		}
 		root, leader, forwarder := holder(roster.RootGroup), holder(1), holder(2)
 		c.Check(root.Id != forwarder.Id && leader.Id != forwarder.Id && root.Id != leader.Id, "the groups share nodes")
 		thief := stealing(c, "repacker-2")
