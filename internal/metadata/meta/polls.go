@@ -15,6 +15,9 @@ const (
 	// spareStores are asked too once a request has waited for hedgeAfter, so a slow or lost store delays it no longer.
 	spareStores = 2
 	hedgeAfter  = 5 * time.Millisecond
+	// mostSpares are asked after widenAfter, as a rack that falls silent can have more stores in the line than two.
+	mostSpares = 5
+	widenAfter = 50 * time.Millisecond
 	// longestPoll keeps a request from waiting for one silent store after another.
 	longestPoll = 2 * witnessTimeout
 )
@@ -65,6 +68,8 @@ type polledStore struct {
 	busy, silent bool
 	// settled is the last ticket that a finished call was made for.
 	settled uint64
+	// missed is what a silent store is asked again, if no request comes first.
+	missed *timeline.Points
 }
 
 // add neither blocks nor calls the host, and neither may done.
@@ -81,13 +86,7 @@ func (p *polls) change(change func()) {
 	change()
 	p.followRoster()
 	ended := p.takeDecided()
-	chosen, settled := p.choose(p.enough)
-	if len(p.waiting) > 0 && (p.waiting[0].ticket <= settled || p.waited(p.waiting[0]) >= hedgeAfter) {
-		chosen, _ = p.choose(p.enough + spareStores)
-	} else if len(p.waiting) > 0 && p.stopHedge == nil {
-		p.stopHedge = p.server.rt.AfterFunc(hedgeAfter-p.waited(p.waiting[0]), func() { p.change(func() { p.stopHedge = nil }) })
-	}
-	for _, store := range chosen {
+	for _, store := range p.chooseForOldest() {
 		switch {
 		case store.busy:
 		case store.silent: // No poll waits for it, so it might never be tried again.
@@ -102,11 +101,32 @@ func (p *polls) change(change func()) {
 	}
 }
 
+// chooseForOldest returns more stores the longer the oldest request has waited, or once the first have all settled it in vain.
+func (p *polls) chooseForOldest() []*polledStore {
+	chosen, settled := p.choose(p.enough)
+	if len(p.waiting) == 0 {
+		return chosen
+	}
+	for _, hedge := range [...]struct {
+		after  time.Duration
+		spares int
+	}{{hedgeAfter, spareStores}, {widenAfter, mostSpares}} {
+		if left := hedge.after - p.waited(p.waiting[0]); left > 0 && p.waiting[0].ticket > settled {
+			if p.stopHedge == nil {
+				p.stopHedge = p.server.rt.AfterFunc(left, func() { p.change(func() { p.stopHedge = nil }) })
+			}
+			break
+		}
+		chosen, settled = p.choose(p.enough + hedge.spares)
+	}
+	return chosen
+}
+
 func (p *polls) waited(w *heldRequest) time.Duration { return p.server.rt.Elapsed() - w.began }
 
 // takeDecided returns the requests that need not wait any longer.
 func (p *polls) takeDecided() (ended []*heldRequest) {
-	_, settled := p.choose(p.enough + spareStores)
+	_, settled := p.choose(p.enough + mostSpares)
 	p.waiting = slices.DeleteFunc(p.waiting, func(w *heldRequest) bool {
 		if w.agreed >= p.enough {
 			w.doubted = false // Whether that store stops the groups is decided elsewhere.
@@ -155,12 +175,24 @@ func (p *polls) call(store *polledStore, polls []*heldRequest) {
 			points.Set(w.point)
 		}
 	}
-	if len(points.Points) == 0 {
-		return
+	if len(points.Points) > 0 {
+		p.send(store, points, last)
 	}
+}
+
+func allSilent(verdicts []verdict) bool {
+	return !slices.ContainsFunc(verdicts, func(v verdict) bool { return v != silent })
+}
+
+// send settles the tickets up to the last.
+func (p *polls) send(store *polledStore, points *timeline.Points, last uint64) {
 	store.busy, store.witness.store = true, store.node
+	began, wasSilent := p.server.rt.Elapsed(), store.silent
 	p.server.rt.Go(func() {
 		verdicts := p.ask(p.server.lifetime, &store.witness, points.Points)
+		if allSilent(verdicts) && !wasSilent && p.server.rt.Elapsed()-began < widenAfter { // Perhaps only the connection was broken.
+			verdicts = p.ask(p.server.lifetime, &store.witness, points.Points)
+		}
 		p.change(func() {
 			for _, w := range p.waiting {
 				if w.ticket > store.settled && w.ticket <= last {
@@ -170,9 +202,27 @@ func (p *polls) call(store *polledStore, polls []*heldRequest) {
 					}
 				}
 			}
-			store.busy, store.silent, store.settled = false, !slices.ContainsFunc(verdicts, func(v verdict) bool { return v != silent }), last
+			store.busy, store.silent, store.settled = false, allSilent(verdicts), last
+			if store.silent {
+				p.askAgainLater(store, points)
+			}
 		})
 	})
+}
+
+// askAgainLater ends a store's silence soon after it has returned. Otherwise the next request, however late, would not wait for it.
+func (p *polls) askAgainLater(store *polledStore, points *timeline.Points) {
+	if store.missed == nil && p.server.lifetime.Err() == nil {
+		p.server.rt.AfterFunc(witnessPause, func() {
+			p.change(func() {
+				if store.silent && !store.busy && slices.Contains(p.stores, store) {
+					p.send(store, store.missed, store.settled)
+				}
+				store.missed = nil
+			})
+		})
+	}
+	store.missed = points
 }
 
 // followRoster lines up the stores that serve and count at a restart. Neighbours
