@@ -560,6 +560,9 @@ version never comes back. The second changes one expectation, which was the bug,
 - `TestAGatewayStopsWholeMachinesThatGoBackByAMoment` cuts the meta nodes off from the stores during the write, or a store would object before the gateway. Its checks are unchanged.
 - `TestWrongMetadata` no longer waits before whole machines go back. In half of its runs the stores and gateways lose power too, and in some only the marks can tell.
 
+An independent review checked these three. The second and the third are as strict as before. The first was not: with pacing taken out it still passed, where the old test failed, because many writers also wait for each other's calls to the witnesses.
+It now also counts their batches, which must be over 2 ms apart. They are 2.7 ms apart, and 0.4 ms without pacing. It fails, as before, if a lone writer is paced.
+
 ## `TestTruncatingLongChunksMakesRoomOnTinyDisks`
 
 It shrank the disks under running stores and wrote its files before their next heartbeat, so no gateway could know of tiny disks. A real store tells its size

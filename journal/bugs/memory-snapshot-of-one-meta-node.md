@@ -26,3 +26,4 @@ It costs up to three calls to stores for each round of reads, without an fsync, 
 A log that has passed the lost entries can be told from the right one only while it still has those indexes, which is until its second restart.
 
 **Review.** The reproduction passes. By reading: a reverted node also goes unnoticed if it writes more often before it hears from a peer than that peer had known it to.
+A review of the second fix got an old answer from reverted nodes that could reach every store, because an earlier outage had left those counted as silent. That is [mended](recent-meta-backup-loses-writes.md).

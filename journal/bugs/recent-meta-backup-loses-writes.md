@@ -45,3 +45,16 @@ so that would trade a promise which holds for a case that the promises exclude. 
 - The status's advice for founding a cluster anew left the nodes with their old rosters, so that it never became healthy. It now asks for new identities.
 - With two fsyncs in a commit, a stuttering leader went unnoticed in five seeds of eight. Other leaders' commits now count as nearly late from 85 % of the threshold, not 75 %.
   All eight seeds then find it, and none blames a sound leader.
+
+**Review of the second fix.** In 120 power cuts of all nodes under load, each after a meta node's pause, with three to six meta nodes and up to seven stores, no current cluster was taken for old.
+Drains of meta nodes under load gave no unknown outcome, also with slow stores. Three things were mended in `meta/polls.go`:
+
+- A store counted as silent until the next request, however late that came. So after an outage that was long over, one change was acknowledged before any store knew, and one read asked none.
+  A silent store is now asked again each second. `TestStoresThatWereOnceSilentAreWaitedForAgain`.
+- One failed call, as on a broken connection, made a store silent. A call that fails within 50 ms is now repeated once. `TestOneFailedCallLeavesNoStoreUntold`.
+- With nine stores or more, a silent rack could hold three of the seven that were told, and all changes then waited for a second. After 50 ms five spares are now told. `TestARackThatFallsSilentHoldsUpNoChange`.
+
+Two costs stay, by reading. Where the stores that are up are a bare majority, the slowest of them sets the time of each change, up to a second. And a reader can see a change a moment before its writer and the stores do.
+
+Two changes that the slower commits had called for now have tests. A joining meta node idled for two seconds (`TestAJoiningNodeAsksForAdmissionAsSoonAsItHasItsReplica`).
+Renames that cross pause for as long as an attempt took, now also beyond 200 ms (`TestRenamesThatCrossGetPastEachOther`). Where every commit takes over 300 ms, such a pair can still use up its time and get 503.

@@ -17,6 +17,8 @@ Without the operator's word, the rules of elections are unchanged.
 **Cost.** None.
 
 **What remains.** As the runbook says, the backup must be later than the last addition or removal of a meta node.
+That is no promise which is broken, so no test is marked for it. An earlier backup's groups have a member that was removed, and three restarted replicas need all three votes: to count that node would let a removed one back in,
+and to go on without it would lose whatever only it and one other had. The groups wait and say so, and nothing wrong is served.
 
 **Review.** The reproduction passes. A backup from before a meta node's removal, which the runbook rules out, was tried with three replicas. Groups that had a replica on that node wait for it, and the status
 says so. That now holds even if its machine is restored too: the recovery [shuts it out again](recover-revives-revoked-access.md), and a shard that has not elected a leader by then stays down.

@@ -19,6 +19,8 @@ A store that was removed since stays listed, as down and draining, though no nod
 **What remains.** A change is undone if the meta nodes' identities have gone back too, and no gateway that knows of it answers (nor, for a removal, two stores). For a meta node's removal or revival a gateway does not count. If old metadata has run unnoticed and the right folders are then recovered, the keys that it lacked are dropped too.
 The command itself goes through a gateway, so that one must have missed the change too. Stores are told of no keys, and to wait for every gateway would let a lost one block the recovery.
 Only nodes that the meta nodes know of are asked. If two gateways each call the other removed, and neither a meta node nor two stores know better, both are ignored.
+`TestARecoveryOfWholeMachinesKeepsOutAKeyThatNoGatewayReports` shows the first case, and is expected to fail. All that answers is then as it would be had the key never been revoked, but for the stores' points,
+which do not say what has changed. The recovery could only end every key, the operator's among them, or the stores would have to keep the keys' names.
 
 **Review.** The reproduction passes, and one lying store changes nothing. Any one gateway was believed in everything, which made two new holes. After whole machines had gone back,
 a gateway that had been removed since could set the admin's key and remove stores, although every other node knew of its removal. And a gateway could have all meta nodes

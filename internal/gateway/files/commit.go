@@ -117,6 +117,7 @@ func (c *committer) commit(ctx context.Context, w *write) (*catalog.Info, error)
 			began := c.rt.Elapsed()
 			result, err = c.transact(ctx, w, result.Transaction)
 			w.route.backoff.First = c.rt.Elapsed() - began // After a shorter pause, two that blocked each other would do so again.
+			w.route.backoff.Longest = max(w.route.backoff.Longest, w.route.backoff.First)
 		}
 		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS {
 			var replayed []*catalog.Result

@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -107,5 +108,18 @@ func TestOneStoreDecidesNothingAboutAccessInARecovery(t *testing.T) {
 		restart(c, allMetas, backup)
 		current := recoverOnce(c)
 		c.Check(asked && current.HasKey("kept") && len(current.ClusterKeys)+len(current.Removed) == 0, "asked: %v; the roster is %v", asked, current)
+	})
+}
+
+// The only gateway that knows of the revocation does not answer while the recovery asks.
+func TestARecoveryOfWholeMachinesKeepsOutAKeyThatNoGatewayReports(t *testing.T) {
+	knownbug.Open(t, "recover-revives-revoked-access")
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		addBareKey(c, "revoked")
+		backup := quietBackup(c)
+		changeRosterTo(c, &roster.Command{Kind: &roster.Command_RevokeKey{RevokeKey: "revoked"}})
+		c.Sleep(witnessWindow)
+		restartMachines(c, allMetas, backup)
+		c.Check(!recoverOnce(c).HasKey("revoked"), "the revoked key is back")
 	})
 }

@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -73,8 +76,8 @@ func TestBatchesArePacedUnderLoadButNotForALoneWriter(t *testing.T) {
 			disk.ShortestSync, disk.LongestSync = time.Microsecond, 2*time.Microsecond
 		}
 		c.HastenIdentities()
+		const each = 200
 		meanTime := func(writers int) time.Duration {
-			const each = 200
 			began := c.Runtime.Elapsed()
 			task.Each(c.Runtime, writers, writers, func(writer int) {
 				for range each {
@@ -83,7 +86,16 @@ func TestBatchesArePacedUnderLoadButNotForALoneWriter(t *testing.T) {
 			})
 			return (c.Runtime.Elapsed() - began) / each
 		}
-		alone, crowded := meanTime(1), meanTime(50)
+		alone, copies := meanTime(1), 0
+		c.Overhear = func(_ string, request, _ rpc.Message) {
+			if _, ok := request.(*store.AppendRequest); ok {
+				copies++
+			}
+		}
+		crowded := meanTime(50)
+		// Many writers are slow even without a pace, as they wait for each other's calls to the witnesses.
+		apart := crowded * each * placement.Copies / time.Duration(copies)
+		c.Check(apart > 2*time.Millisecond, "the batches of many writers were %v apart", apart)
 		told := timeToTellStores(c)
 		alone, crowded = alone-told, crowded-told
 		c.Check(alone < 1500*time.Microsecond && crowded > 2*time.Millisecond, "an append took %v alone, and %v among many", alone, crowded)
