@@ -157,3 +157,20 @@ Seen, and left:
 - A shard hands out only its first 1,024 notices. If all are for a shard that is down, those for the others wait too. Not tried.
 - The new store among 40 does stop at 87 % because rounds end once they gain under 5 %. With 2 % it gets 90 in 16 rounds, with 1 % 92 in 17, and eleven
   other shapes do not change. But the same figure makes useless rounds rare, and a young cluster has too many already.
+
+## The first fixes, read afresh and against each other
+
+An independent review read what 0742b95..389eabe had changed, for lost data and wrong answers only. Each test failed before its fix.
+
+| what went wrong | test |
+|---|---|
+| [**A suspended gateway carried out old writes** once it had refused 125](bugs/refusals-make-late-requests-look-new.md) | `TestAllRequestsOfASuspendedGatewayAreLate` |
+| After two refusals in one entry of the log, the latest put of a sender that does not wait could be dropped (the same file) | `TestOthersRefusalsDropNoLatestRequest` |
+| [An abandoned copy onto itself in parts undid a later change of class](bugs/late-copy-in-parts-undoes-a-class.md) | `TestAnAbandonedCopyOntoItselfInPartsUndoesNoLaterClass` |
+
+Nothing else was found, by reading alone, in: terms and their renewal; tombstones and receipts against renames, links, expiry, parts and batches; the root group's receipts;
+relabelling against late commands and lifecycle rules; skipped ids, floors and suspended leases over two rollbacks; the sweep of replaced copies, and repair from them;
+the Shipper, the client's repeats, resumed reads and follows. The changes to `raftgroup`, the witnesses, the making of room and most of `httpserver` were not read.
+
+Seen, and not tried: the numbers of versions repeat after acknowledged changes were lost with old metadata, and so does `Quarry-Rewrite-Version`. A follower that resumes
+across that has only the size and its last 4 KiB to tell it.

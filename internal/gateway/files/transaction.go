@@ -33,6 +33,7 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination}
 		freeze.AwaitedAt = w.term.Times(entry.ShardOf(held.Pointer.File)).AwaitedAt
+		freeze.Adjusts = decide.Assembly.GetVerbatim() && decide.Assembly.CopyOf == held.Pointer.File
 		frozen, err := c.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
 		switch {
 		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED || meta.IsLate(frozen.Outcome):

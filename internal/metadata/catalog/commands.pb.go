@@ -1683,8 +1683,10 @@ type Freeze struct {
 	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Pointer     *Pointer               `protobuf:"bytes,2,opt,name=pointer,proto3" json:"pointer,omitempty"`
 	// The destination, and the time as in a Change.
-	Name          string `protobuf:"bytes,70,opt,name=name,proto3" json:"name,omitempty"`
-	AwaitedAt     int64  `protobuf:"varint,71,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	Name      string `protobuf:"bytes,70,opt,name=name,proto3" json:"name,omitempty"`
+	AwaitedAt int64  `protobuf:"varint,71,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	// The transaction would leave the file's content as it is, and change only its attributes and tier.
+	Adjusts       bool `protobuf:"varint,72,opt,name=adjusts,proto3" json:"adjusts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1745,6 +1747,13 @@ func (x *Freeze) GetAwaitedAt() int64 {
 		return x.AwaitedAt
 	}
 	return 0
+}
+
+func (x *Freeze) GetAdjusts() bool {
+	if x != nil {
+		return x.Adjusts
+	}
+	return false
 }
 
 // Decide commits a transaction if it can, and otherwise aborts it.
@@ -3718,13 +3727,14 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06roster\x18\x03 \x01(\x04R\x06roster\x12\x1d\n" +
 	"\n" +
-	"awaited_at\x18F \x01(\x03R\tawaitedAt\"\x90\x01\n" +
+	"awaited_at\x18F \x01(\x03R\tawaitedAt\"\xaa\x01\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x12\n" +
 	"\x04name\x18F \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"awaited_at\x18G \x01(\x03R\tawaitedAt\"\xc0\x02\n" +
+	"awaited_at\x18G \x01(\x03R\tawaitedAt\x12\x18\n" +
+	"\aadjusts\x18H \x01(\bR\aadjusts\"\xc0\x02\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +

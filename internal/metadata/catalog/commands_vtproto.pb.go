@@ -660,6 +660,7 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.Pointer = m.Pointer.CloneVT()
 	r.Name = m.Name
 	r.AwaitedAt = m.AwaitedAt
+	r.Adjusts = m.Adjusts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2535,6 +2536,9 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 		return false
 	}
 	if this.AwaitedAt != that.AwaitedAt {
+		return false
+	}
+	if this.Adjusts != that.Adjusts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4974,6 +4978,18 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Adjusts {
+		i--
+		if m.Adjusts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.AwaitedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedAt))
@@ -7529,6 +7545,9 @@ func (m *Freeze) SizeVT() (n int) {
 	}
 	if m.AwaitedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedAt))
+	}
+	if m.Adjusts {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11407,6 +11426,26 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Adjusts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Adjusts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18708,6 +18747,26 @@ func (m *Freeze) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Adjusts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Adjusts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,10 +83,13 @@ func (t *nameTable) lock(c *Lock) *Result {
 }
 
 func (s *Shard) freeze(c *Freeze) *Result {
-	if refused := s.superseded(c.AwaitedAt, s.lastWrite(c.Name, c.Pointer, c.AwaitedAt)); refused != nil {
+	e, last := s.entries.live(c.Pointer.GetFile()), s.lastWrite(c.Name, c.Pointer, c.AwaitedAt)
+	if c.Adjusts {
+		last = max(last, e.GetAdjustmentBeganAt())
+	}
+	if refused := s.superseded(c.AwaitedAt, last); refused != nil {
 		return refused
 	}
-	e := s.entries.live(c.Pointer.GetFile())
 	if e == nil || e.Link(c.Pointer.GetGeneration()) == nil {
 		return ended(Outcome_OUTCOME_RETIRED)
 	}

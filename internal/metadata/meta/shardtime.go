@@ -5,12 +5,14 @@ import (
 	"sync"
 	"time"
 
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 const (
-	// keptReadings cover some minutes, as a shard tells its time with each renewal of a lease.
-	keptReadings = 128
+	// Each refusal of a late request is a reading. One that comes within readingPause
+	// of the last, and agrees with it to within readingSlack, only corrects that.
+	readingPause, readingSlack = time.Second, 10 * time.Millisecond
 	// driftDivisor bounds how fast two clocks part: by a thousandth.
 	driftDivisor = 1000
 	// stillAfter is how long a shard must keep one time for that to mean a fault. Commands
@@ -47,7 +49,7 @@ func (c *Client) NoteTime(shard uint32, unixNanos int64, sent time.Duration) {
 	next := reading{heardAt: now, least: unixNanos - int64(now), most: unixNanos - int64(sent), unixNanos: unixNanos, firstHeardAt: now}
 	if count := len(t.readings); count > 0 {
 		// A slow answer says little. So the last reading narrows it, unless one of the clocks has jumped.
-		last := t.readings[count-1]
+		last := &t.readings[count-1]
 		drift := int64(now-last.heardAt) / driftDivisor
 		if least, most := max(next.least, last.least-drift), min(next.most, last.most+drift); least <= most {
 			next.least, next.most = least, most
@@ -55,9 +57,15 @@ func (c *Client) NoteTime(shard uint32, unixNanos int64, sent time.Duration) {
 		if last.unixNanos == unixNanos {
 			next.firstHeardAt, next.still = last.firstHeardAt, last.still || sent-last.firstHeardAt > stillAfter
 		}
+		if now-last.heardAt < readingPause && next.still == last.still && max(next.least-last.most, last.least-next.most) <= int64(readingSlack) {
+			next.heardAt = last.heardAt
+			*last = next
+			return
+		}
 	}
-	if len(t.readings) == keptReadings {
-		t.readings = slices.Delete(t.readings, 0, 1)
+	// A reading is kept for as long as a request that it dates may take effect.
+	for len(t.readings) > 1 && now-t.readings[1].heardAt > catalog.FullTerm {
+		t.readings = t.readings[1:]
 	}
 	t.readings = append(t.readings, next)
 }
