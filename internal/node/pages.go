@@ -46,6 +46,7 @@ func (n *Node) withPages(api http.Handler, registry *prometheus.Registry) http.H
 func (n *Node) oneAtATime(page http.Handler) http.Handler {
 	turns := flow.NewLimit(n.Runtime, flow.Config{Capacity: 1, Queue: 256, Wait: 5 * time.Second})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		httpserver.SetApart(r, "metrics")
 		made := &heldBack{ResponseWriter: w}
 		turn, err := turns.Acquire(httpserver.Connection(r), flow.AddressKey(r.RemoteAddr), 1)
 		if err != nil {

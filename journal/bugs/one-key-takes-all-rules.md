@@ -4,8 +4,9 @@
 
 **Cause.** The only limit was that of all buckets together.
 
-**Fix.** A key that is limited to some buckets must leave as many rules free as those have. It can always lessen them.
+**Fix.** Beyond the 1,000 there are 256 for buckets that have at most four. One key, with its 16 buckets, can take 64 of them. A first fix gave such a key
+at most 500 rules; that took away what a bucket is promised, and `TestUnreadAnswersWithRulesAreCharged` failed.
 
-**Tests.** `TestAKeyForSomeBucketsLeavesRulesForOthers`.
+**Tests.** `TestOneBucketLeavesRulesForOthers`.
 
-**Cost.** Such a key gets at most 500 rules. One field in the protocol.
+**Cost.** The rules can be a quarter longer.

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// MaxRules bounds the rules of all buckets together, which are sent whole.
+// MaxRules bounds the rules of all buckets together, which are sent whole. The roster keeps a few more in reserve.
 const MaxRules = 1000
 
 // Permanent asks for no expiry, whatever a rule says. A request with a nil expiry

@@ -93,7 +93,7 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if err := checkRules(rules); err != nil {
 		return err
 	}
-	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected, Match: call.Match, LimitedTo: keyring.From(ctx).Buckets()}
+	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected, Match: call.Match}
 	if rules != nil {
 		put.Rules = (&entry.RuleSet{Rules: rules}).CloneVT()
 		for _, rule := range put.Rules.Rules {
@@ -129,8 +129,6 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 		return noSuchBucket(call.Bucket)
 	case !exists && len(then.Buckets) >= roster.MaxBuckets:
 		return fmt.Errorf("%w: a cluster has at most %d buckets", files.ErrInvalid, roster.MaxBuckets)
-	case len(put.LimitedTo) > 0:
-		return fmt.Errorf("%w, and a key for some buckets must leave as many free as those have", errManyRules)
 	default:
 		return errManyRules
 	}

@@ -7,12 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/rig"
@@ -53,19 +51,15 @@ func TestANewBucketDoesNotInheritTheRulesOfADeletedOne(t *testing.T) {
 	})
 }
 
-func TestAKeyForSomeBucketsLeavesRulesForOthers(t *testing.T) {
+func TestOneBucketLeavesRulesForOthers(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
-		ring := keyring.New(c.Runtime, c.Meta, config.Secrets{KeySeed: "seed"})
-		_, key, err := ring.Create(t.Context(), "k", "greedy", keyring.Admin, []string{"first", "second"})
-		c.Must(err)
-		put := func(ctx context.Context, bucket string, rules int) error {
-			return c.Buckets.Put(ctx, buckets.Call{Bucket: bucket}, slices.Repeat(someRule, rules))
+		put := func(bucket string, rules int) error {
+			return c.Buckets.Put(t.Context(), buckets.Call{Bucket: bucket}, slices.Repeat(someRule, rules))
 		}
-		greedy := keyring.With(t.Context(), key)
-		c.Must(expect(put(greedy, "first", entry.MaxRules), files.ErrInvalid))
-		c.Must(put(greedy, "first", entry.MaxRules/2))
-		c.Must(expect(put(greedy, "second", 1), files.ErrInvalid))
-		c.Must(put(t.Context(), "other", entry.MaxRules/2))
-		c.Must(put(greedy, "first", entry.MaxRules/4))
+		c.Must(put("greedy", entry.MaxRules))
+		c.Must(expect(put("modest", roster.FewRules+1), files.ErrInvalid))
+		c.Must(put("modest", roster.FewRules))
+		c.Must(put("greedy", entry.MaxRules-1))
+		c.Must(expect(put("greedy", entry.MaxRules), files.ErrInvalid))
 	})
 }

@@ -86,6 +86,14 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 	return nil
 }
 
+// SetApart has a request that needs no key count apart from its address's other connections,
+// so that a flood of those does not close it while it is served.
+func SetApart(r *http.Request, kind flow.Key) {
+	if s := sessionOf(r); s != nil && s.conn.slot.Pin(kind) {
+		s.conn.slot.Unpin()
+	}
+}
+
 // UntilClosed returns a context for what a request waits for before it is admitted. It ends when
 // the server closes the connection, as to make room, after which no limit counts the request.
 func UntilClosed(r *http.Request) context.Context {

@@ -23,3 +23,30 @@ func TestAnAnswerThatOutweighsASmallLimitIsServedAlone(t *testing.T) {
 		t.Fatal(status)
 	}
 }
+
+func TestAFloodOfIdleConnectionsDoesNotCloseARequestThatIsSetApart(t *testing.T) {
+	const connections = 16
+	listener, err := NewAdmission(task.System(), connections).Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	begun, flooded, status := make(chan struct{}), make(chan struct{}), make(chan int, 1)
+	serve(t, listener, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/metrics" {
+			SetApart(r, "metrics")
+			close(begun)
+			<-flooded
+		}
+	}))
+	s := &site{t: t, address: listener.Addr().String()}
+	scraper := s.dial()
+	go func() { status <- scraper.ask("metrics", "") }()
+	<-begun
+	for range 4 * connections {
+		s.dial().ask("healthz", "")
+	}
+	close(flooded)
+	if got := <-status; got != http.StatusOK {
+		t.Fatalf("the answer is %d", got)
+	}
+}

@@ -100,14 +100,6 @@ func (k *Key) AllowAuthority() error {
 // Scoped reports whether the key is for some buckets only.
 func (k *Key) Scoped() bool { return k != nil && len(k.buckets) > 0 }
 
-// Buckets returns those that the key is limited to, if it is. The caller must not change them.
-func (k *Key) Buckets() []string {
-	if k == nil {
-		return nil
-	}
-	return k.buckets
-}
-
 // MayRead reports whether the key may learn the content of files in its buckets.
 func (k *Key) MayRead() bool { return k == nil || k.right.includes(Read) }
 

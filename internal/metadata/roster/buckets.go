@@ -37,20 +37,14 @@ func (r *Roster) putBucket(c *PutBucket) bool {
 	case !known:
 		r.Buckets = slices.Insert(slices.Clone(r.Buckets), i, c.Bucket)
 	}
-	if c.Rules != nil && !slices.EqualFunc(r.RuleSet.In(c.Bucket), c.Rules.Rules, (*entry.Rule).EqualVT) {
-		grows := len(c.Rules.Rules) > len(r.RuleSet.In(c.Bucket))
-		if r.RuleSet = r.RuleSet.With(c.Bucket, c.Rules.Rules); grows && !r.leavesRules(c.LimitedTo) {
-			return false
-		}
+	before := r.RuleSet.In(c.Bucket)
+	if c.Rules == nil || slices.EqualFunc(before, c.Rules.Rules, (*entry.Rule).EqualVT) {
+		return true
 	}
-	return len(r.RuleSet.GetRules()) <= entry.MaxRules
+	r.RuleSet = r.RuleSet.With(c.Bucket, c.Rules.Rules)
+	own, all := len(c.Rules.Rules), len(r.RuleSet.Rules)
+	return own <= len(before) || all <= entry.MaxRules || own <= FewRules && all <= entry.MaxRules+spareRules
 }
 
-// leavesRules reports whether at least as many rules are free as some buckets have.
-func (r *Roster) leavesRules(buckets []string) bool {
-	taken := 0
-	for _, bucket := range buckets {
-		taken += len(r.RuleSet.In(bucket))
-	}
-	return taken <= entry.MaxRules-len(r.RuleSet.GetRules())
-}
+// Buckets that have only FewRules can share spareRules more, so that one bucket's admin cannot take all.
+const FewRules, spareRules = 4, 256

@@ -1660,9 +1660,7 @@ type PutBucket struct {
 	// Unset, it leaves them as they are. Its revision is ignored.
 	Rules *entry.RuleSet `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
 	// If there are any, the bucket must exist, and one of them must be "*" or the ETag of its rules.
-	Match []string `protobuf:"bytes,4,rep,name=match,proto3" json:"match,omitempty"`
-	// The buckets that the sender's key is limited to. Together they may take no more rules than they leave for others.
-	LimitedTo     []string `protobuf:"bytes,5,rep,name=limited_to,json=limitedTo,proto3" json:"limited_to,omitempty"`
+	Match         []string `protobuf:"bytes,4,rep,name=match,proto3" json:"match,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1721,13 +1719,6 @@ func (x *PutBucket) GetRules() *entry.RuleSet {
 func (x *PutBucket) GetMatch() []string {
 	if x != nil {
 		return x.Match
-	}
-	return nil
-}
-
-func (x *PutBucket) GetLimitedTo() []string {
-	if x != nil {
-		return x.LimitedTo
 	}
 	return nil
 }
@@ -2079,14 +2070,12 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aReceipt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x04R\vfingerprint\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04note\"\xba\x01\n" +
+	"\x04note\x18\x03 \x01(\fR\x04note\"\x9b\x01\n" +
 	"\tPutBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
 	"\bexpected\x18\x02 \x01(\x0e2\x17.quarry.roster.ExpectedR\bexpected\x12+\n" +
 	"\x05rules\x18\x03 \x01(\v2\x15.quarry.entry.RuleSetR\x05rules\x12\x14\n" +
-	"\x05match\x18\x04 \x03(\tR\x05match\x12\x1d\n" +
-	"\n" +
-	"limited_to\x18\x05 \x03(\tR\tlimitedTo\";\n" +
+	"\x05match\x18\x04 \x03(\tR\x05match\";\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

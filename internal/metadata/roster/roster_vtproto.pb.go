@@ -636,11 +636,6 @@ func (m *PutBucket) CloneVT() *PutBucket {
 		copy(tmpContainer, rhs)
 		r.Match = tmpContainer
 	}
-	if rhs := m.LimitedTo; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.LimitedTo = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1846,15 +1841,6 @@ func (this *PutBucket) EqualVT(that *PutBucket) bool {
 	}
 	for i, vx := range this.Match {
 		vy := that.Match[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.LimitedTo) != len(that.LimitedTo) {
-		return false
-	}
-	for i, vx := range this.LimitedTo {
-		vy := that.LimitedTo[i]
 		if vx != vy {
 			return false
 		}
@@ -3521,15 +3507,6 @@ func (m *PutBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.LimitedTo) > 0 {
-		for iNdEx := len(m.LimitedTo) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.LimitedTo[iNdEx])
-			copy(dAtA[i:], m.LimitedTo[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LimitedTo[iNdEx])))
-			i--
-			dAtA[i] = 0x2a
-		}
-	}
 	if len(m.Match) > 0 {
 		for iNdEx := len(m.Match) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Match[iNdEx])
@@ -4493,12 +4470,6 @@ func (m *PutBucket) SizeVT() (n int) {
 	}
 	if len(m.Match) > 0 {
 		for _, s := range m.Match {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.LimitedTo) > 0 {
-		for _, s := range m.LimitedTo {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8241,38 +8212,6 @@ func (m *PutBucket) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Match = append(m.Match, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LimitedTo", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LimitedTo = append(m.LimitedTo, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -12507,42 +12446,6 @@ func (m *PutBucket) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Match = append(m.Match, stringValue)
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LimitedTo", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.LimitedTo = append(m.LimitedTo, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
