@@ -600,6 +600,9 @@ An independent review accepts these changes.
 One case of `TestNoOldOrSingleCopyDecidesASlabsLength` required that three restarted stores which agree decide a length. That [lost bytes](bugs/dead-writers-slab-waits-for-every-shard.md),
 so it now requires that they do not. What that costs has [a marked test](bugs/unmeasured-slab-waits-for-a-shard.md).
 
+An independent review accepts this. Three stores that started on backups of the same moment give exactly the old case's answers, so no rule can take that length and be safe.
+The new case demands an exact result too, and fails on the old code. The other cases are unchanged, and two new ones bound from both sides what a restarted store may confirm.
+
 ## Two more checks
 
 Someone who made neither change read these two, and accepts them.

@@ -18,8 +18,8 @@ The commit of a body of 2 TiB has no room for all those MACs. So each chunk beyo
 A command may have 28 MiB, where it had 16. A repair of a copy reads two disks, and a move three. A repair of a fragment fetches one more fragment than before, and a move of one fetches
 as much as a repair. Beyond the first 64 GiB of one request's body, a small read fetches 8 MiB, and a frame that is lost in all copies costs its whole chunk.
 
-**What remains.** A repair that only one copy answers, or only as many fragments as it takes, has nothing to compare, and can copy a forgery. Reads still refuse that, but
-it can cost the honest copies: see [unconfirmed-repair-spreads-a-forgery](unconfirmed-repair-spreads-a-forgery.md).
+**What remains.** A repair that only one copy answers, or only as many fragments as it takes, has nothing to compare, and can copy a forgery. Reads still refuse that, and
+the honest copies are kept: see [unconfirmed-repair-spreads-a-forgery](unconfirmed-repair-spreads-a-forgery.md).
 A forged copy that no repair meets stays where it is, and counts as a copy; a store could as well drop a copy and claim to have it.
 
 **Review.** An independent review read the paths of ranges, compressed blocks, padded stripes, other frame borders, condensed chunks and the search of all stores. It found

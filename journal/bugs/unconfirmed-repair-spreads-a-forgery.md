@@ -1,20 +1,28 @@
-# A repair that nobody can confirm puts a forgery in the place of honest copies (open)
+# A repair that nobody could confirm put a forgery in the place of honest copies
 
 **How it showed.** One store forged a frame of its copy, and the slab's other two stores were away for five minutes. They came back whole. Ten minutes later the frame
-could not be read. The same goes for a stripe with as many stores away as it tolerates. No wrong byte is served.
+could not be read. The same went for a stripe with as many stores away as it tolerates. No wrong byte was served.
 
 **Cause.** Repair knows no MACs, and had nobody to compare its only source with. It replaced both honest copies. The sweep then deleted them, as the listed ones passed by their CRCs.
 
-**Fix.** None yet. Disputes are no longer settled by a majority, which saves the bytes for as long as one honest copy stays listed. These ways were weighed, but not built:
+**Fix.** A fetch says whether every frame was confirmed. If not, the repair goes ahead, and the slab's record notes the new copy's number. Each older copy that is replaced, then
+or later, is *kept* in the record, and no sweep deletes it. That includes later repairs, because a copy of the forgery seems to confirm the forger.
 
-- Waiting for a second source leaves every slab with one copy just when it is in most danger.
-- Having the repacker restore such slabs in place of repair is sound, as it checks the MACs and the honest copies stay listed. But then redundancy does not come back
-  while repacking is paused or no repacker runs.
-- The likeliest: a store keeps a replaced copy that two listed ones do not confirm by their hash, and a read that finds all listed copies forged searches all stores.
-  The repacker must then be asked to move those files. But a store that may ask for such hashes can test guesses of other slabs' bytes.
-- The same without that leak: a fetch says that it was not confirmed, and the slab's record keeps that. While it does, no sweep deletes a replaced copy. Once such a copy's
-  store is back, repair surveys it with the listed ones, and either clears the mark or has the files repacked.
+Every 15 seconds the leader looks for kept copies whose stores are back. Such a store compares its copy with the listed copies of the same fragment, so it sees no other bytes,
+and no possible forger is the judge. If they agree, the copy is released to the sweep. If not, it is listed again in the place of a newer one, which is kept in turn,
+and the slab's files are repacked. A kept copy is also released if its store is removed, or has lost it and is not marked as emptied.
 
-**Tests.** `TestARepairThatNobodyCanConfirmLosesNoHonestCopy`, which is marked.
+A read of a stripe now leaves out several fragments at once until the MAC fits, since those that were rebuilt from a forged one are wrong too. So one honest store's return suffices.
 
-**Cost.** None so far.
+Three other ways were weighed. Waiting for a second source leaves a slab with one copy just when it is in most danger. Having the repacker do such repairs stops them while
+it is paused. Letting a store's sweep ask for hashes would let it test guesses of other slabs' bytes.
+
+**Tests.** `TestARepairThatNobodyCanConfirmLosesNoHonestCopy`, `TestOneHonestCopyThatReturnsUndoesAnUnconfirmedRepair`, `TestAStoreThatKeepsAnHonestFragmentTakesNoOther`,
+`TestWithoutAForgerKeptCopiesGoSoonAfterTheirStoresReturn`.
+
+**Cost.** Data format 7 and protocol 3: two fields in a slab's record, a queue, and two commands. A confirmed repair sends nothing more. A kept copy costs one commit, and a transfer of
+each listed copy of its fragment, and goes that much later. A repair of a stripe onto a store that keeps a copy of it waits for that comparison.
+A comparison that finds a difference is repeated every 15 seconds until the slab is gone, so for as long as repacking is paused.
+
+**What remains.** The forged frames cannot be read until an honest store is back. If its comparison cannot be made just then, and it is given another fragment of the same stripe,
+its kept one stays safe, but is listed again only once that other has moved.

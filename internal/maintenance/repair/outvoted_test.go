@@ -9,8 +9,8 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -36,7 +36,9 @@ func TestAForgeryNeverOutvotesTheLastHonestCopy(t *testing.T) {
 
 // So many stores are away for a while that repair needs the forger, and has nobody to compare it with. They come back whole.
 func TestARepairThatNobodyCanConfirmLosesNoHonestCopy(t *testing.T) {
-	knownbug.Open(t, "unconfirmed-repair-spreads-a-forgery")
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	for tier, stores := range map[entry.Tier]int{entry.Tier_TIER_HOT: 5, entry.Tier_TIER_COLD: 12} {
 		t.Run(tier.String(), func(t *testing.T) {
 			rig.Play(t, rig.Shape{Shards: 1, Stores: stores}, func(c *rig.Cluster) {
@@ -51,6 +53,84 @@ func TestARepairThatNobodyCanConfirmLosesNoHonestCopy(t *testing.T) {
 					c.Start(name)
 				}
 				c.Sleep(10 * time.Minute)
+				wantEveryRange(c, content)
+				for _, name := range away { // The file has its redundancy again.
+					c.CutPower(name)
+				}
+				wantEveryRange(c, content)
+			})
+		})
+	}
+}
+
+// repairUnconfirmed has as many of a slab's stores replaced as it tolerates, and returns those, which are still down.
+func repairUnconfirmed(c *rig.Cluster, record *catalog.Slab) []string {
+	away := record.Stores()[1:][:record.Code.FailuresTolerated()]
+	for _, name := range away {
+		c.CutPower(name)
+	}
+	c.Sleep(2 * time.Minute)
+	now := recordOfLastSlab(c, forgedName)
+	c.Check(now.Id == record.Id && len(now.Kept) == len(away), "after two minutes the slab is %v", now)
+	return away
+}
+
+// The file is first read from the restored copy, and then repacked.
+func TestOneHonestCopyThatReturnsUndoesAnUnconfirmedRepair(t *testing.T) {
+	for tier, stores := range map[entry.Tier]int{entry.Tier_TIER_HOT: 5, entry.Tier_TIER_COLD: 12} {
+		t.Run(tier.String(), func(t *testing.T) {
+			rig.Play(t, rig.Shape{Shards: 1, Stores: stores}, func(c *rig.Cluster) {
+				content, record := forgeable(c, tier)
+				c.Must(c.Repacker.Pause(context.Background()))
+				forge(c, record, 0)
+				away := repairUnconfirmed(c, record)
+				c.Start(away[len(away)-1])
+				c.Sleep(2 * time.Minute)
+				wantEveryRange(c, content)
+				c.Must(c.Repacker.Resume(context.Background()))
+				c.Until("a file in another slab", 10*time.Minute, func() bool {
+					c.Sleep(5 * time.Second)
+					return slabOf(c, forgedName) != record.Id
+				})
+				wantEveryRange(c, content)
+			})
+		})
+	}
+}
+
+// The store that returns is the only one that can take the fragment of another, which stays away.
+func TestAStoreThatKeepsAnHonestFragmentTakesNoOther(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 1, Stores: 7}, func(c *rig.Cluster) {
+		content, record := forgeable(c, entry.Tier_TIER_COLD)
+		c.Must(c.Repacker.Pause(context.Background()))
+		forge(c, record, 0)
+		c.CutPower(record.Copies[1].Store)
+		c.CutPower(record.Copies[2].Store)
+		c.Sleep(2 * time.Minute)
+		kept := recordOfLastSlab(c, forgedName).Kept
+		c.Check(len(kept) == 1, "the slab keeps %v", kept)
+		c.Start(kept[0].Store)
+		c.Sleep(2 * time.Minute)
+		wantEveryRange(c, content)
+	})
+}
+
+func TestWithoutAForgerKeptCopiesGoSoonAfterTheirStoresReturn(t *testing.T) {
+	for tier, stores := range map[entry.Tier]int{entry.Tier_TIER_HOT: 5, entry.Tier_TIER_COLD: 12} {
+		t.Run(tier.String(), func(t *testing.T) {
+			rig.Play(t, rig.Shape{Shards: 1, Stores: stores}, func(c *rig.Cluster) {
+				content, record := forgeable(c, tier)
+				away := repairUnconfirmed(c, record)
+				for _, name := range away {
+					c.Start(name)
+				}
+				c.Sleep(2 * time.Minute)
+				for _, name := range away {
+					found, err := store.Client{Network: c.As(c.Identity("meta-1"))}.Find(context.Background(), c.Meta.Roster().Node(name).Target(), []uint64{record.Id})
+					c.Check(err == nil && len(found) == 0, "%s has %v: %v", name, found, err)
+				}
+				now := recordOfLastSlab(c, forgedName)
+				c.Check(now.Id == record.Id && len(now.Kept) == 0, "the slab is %v", now)
 				wantEveryRange(c, content)
 			})
 		})

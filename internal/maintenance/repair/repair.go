@@ -84,7 +84,8 @@ func (r *Repairer) setHealth(shard uint32, health Health) {
 
 // Run works until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	task.All(r.Runtime, func() { r.keepCordons(ctx) }, func() { r.watchShards(ctx) }, func() { r.scrub(ctx) }, func() { r.watchSilentStores(ctx) })
+	task.All(r.Runtime, func() { r.keepCordons(ctx) }, func() { r.watchShards(ctx) }, func() { r.scrub(ctx) },
+		func() { r.watchSilentStores(ctx) }, func() { r.watchKept(ctx) })
 }
 
 // topology is what a scan was made under. A change of it calls for another.

@@ -77,15 +77,20 @@ func (r *Repairer) repair(ctx context.Context, p checkedSlab) (incomplete error)
 }
 
 // replace makes a new copy under a new id, puts it in the old one's place once it
-// is fsynced and verified, and only then deletes the old one.
+// is fsynced and verified, and only then deletes the old one, unless the record keeps that.
 func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog.Copy, target string) (*catalog.Slab, error) {
+	// Once the target has another fragment, one that it keeps could not be restored.
+	if slab.Code.Striped() && slices.ContainsFunc(slab.Kept, func(kept *catalog.Copy) bool { return kept.Store == target }) {
+		r.settleAll(ctx, []*catalog.Slab{slab})
+	}
 	reserve := &catalog.ReserveCopy{Slab: slab.Id, Store: target, Old: old.Id}
 	slab, err := r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReserveCopy{ReserveCopy: reserve}})
 	if slab == nil {
 		return nil, err
 	}
 	began := r.Runtime.Elapsed()
-	if err = r.fetch(ctx, slab); errors.Is(err, store.ErrDisputed) {
+	confirmed, err := r.fetch(ctx, slab)
+	if errors.Is(err, store.ErrDisputed) {
 		r.salvage(ctx, slab)   // Only those who read by a file's layout can tell which copy is true.
 		r.picker.Avoid(target) // It may be the one that lies.
 		return nil, err
@@ -100,9 +105,9 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 		}
 		return nil, err
 	}
-	swap := &catalog.ReplaceCopy{Slab: slab.Id, Old: old.Id, New: slab.Pending.Id}
+	swap := &catalog.ReplaceCopy{Slab: slab.Id, Old: old.Id, New: slab.Pending.Id, Unconfirmed: !confirmed}
 	slab, err = r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReplaceCopy{ReplaceCopy: swap}})
-	if slab != nil && r.inStanding(old.Store) {
+	if slab != nil && !slab.Keeps(old.Id) && r.inStanding(old.Store) {
 		ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
 		defer cancel()
 		_ = r.Stores.Delete(ctx, r.address(old), []*store.CopyID{inventory.CopyID(slab, old)}) // Or the store's sweep does.

@@ -23,31 +23,34 @@ func lacksFrames(err error) bool {
 
 // fetch has a slab's pending copy made. If the listed copies on the stores in good standing
 // do not suffice, any copy will do: one on a store that was given up, or one that was replaced.
-func (r *Repairer) fetch(ctx context.Context, slab *catalog.Slab) error {
+// Such a copy confirms nothing, as one store may have several.
+func (r *Repairer) fetch(ctx context.Context, slab *catalog.Slab) (confirmed bool, _ error) {
 	usual := slices.DeleteFunc(slices.Clone(slab.Copies), func(held *catalog.Copy) bool { return !r.inStanding(held.Store) })
-	err := r.gather(ctx, slab, usual, slab.Pending, &store.FetchRequest{})
+	confirmed, err := r.gather(ctx, slab, usual, slab.Pending, &store.FetchRequest{})
 	if !lacksFrames(err) {
-		return err
+		return confirmed, err
 	}
 	others := slices.DeleteFunc(r.search(ctx, []*catalog.Slab{slab})[slab.Id], func(found *catalog.Copy) bool {
 		return slices.ContainsFunc(usual, found.EqualVT)
 	})
 	if len(others) == 0 {
-		return err
+		return false, err
 	}
 	all := append(usual, others...)
-	return r.gather(ctx, slab, all[:min(len(all), store.MaxSources)], slab.Pending, &store.FetchRequest{})
+	_, err = r.gather(ctx, slab, all[:min(len(all), store.MaxSources)], slab.Pending, &store.FetchRequest{})
+	return false, err
 }
 
 // survey has one of a slab's own stores find out whether the listed copies together have every frame. It needs no room.
 func (r *Repairer) survey(ctx context.Context, p checkedSlab) error {
 	usual := slices.DeleteFunc(slices.Clone(p.slab.Copies), func(held *catalog.Copy) bool { return !r.inStanding(held.Store) })
 	surveyor := p.bad[r.Runtime.Random()%uint64(len(p.bad))] // It has just answered.
-	return r.gather(ctx, p.slab, usual, surveyor, &store.FetchRequest{SurveyOnly: true})
+	_, err := r.gather(ctx, p.slab, usual, surveyor, &store.FetchRequest{SurveyOnly: true})
+	return err
 }
 
 // gather completes a request that has one copy's store read other copies, and waits for its end.
-func (r *Repairer) gather(ctx context.Context, slab *catalog.Slab, copies []*catalog.Copy, to *catalog.Copy, request *store.FetchRequest) error {
+func (r *Repairer) gather(ctx context.Context, slab *catalog.Slab, copies []*catalog.Copy, to *catalog.Copy, request *store.FetchRequest) (confirmed bool, _ error) {
 	usable := make([]bool, len(copies))
 	task.Each(r.Runtime, len(copies), len(copies), func(i int) {
 		// Even a damaged or a short copy may have the frames that the others lack, and a disk on which
@@ -64,16 +67,20 @@ func (r *Repairer) gather(ctx context.Context, slab *catalog.Slab, copies []*cat
 		}
 	}
 	if len(request.Sources) == 0 {
-		return store.ErrMissing
+		return false, store.ErrMissing
 	}
-	fetch := func(ctx context.Context) error { return r.Stores.Fetch(ctx, target, request) }
-	return r.whileProgressing(ctx, to, shape.Id, fetch, func(ctx context.Context) {
+	fetch := func(ctx context.Context) (err error) {
+		confirmed, err = r.Stores.FetchConfirmed(ctx, target, request)
+		return err
+	}
+	err := r.whileProgressing(ctx, to, shape.Id, fetch, func(ctx context.Context) {
 		task.Each(r.Runtime, len(copies), len(copies), func(i int) {
 			if usable[i] {
 				_ = r.grant(ctx, slab, copies[i], to.Store) // Or the next renewal does.
 			}
 		})
 	})
+	return confirmed, err
 }
 
 // grant lets a store read one of a slab's copies.

@@ -338,6 +338,8 @@ type Command struct {
 	//	*Command_ReserveCopy
 	//	*Command_ReplaceCopy
 	//	*Command_AbandonCopy
+	//	*Command_ReleaseCopy
+	//	*Command_RestoreCopy
 	//	*Command_CordonStores
 	//	*Command_Sweep
 	//	*Command_ForgetOutboxMessage
@@ -693,6 +695,24 @@ func (x *Command) GetAbandonCopy() *AbandonCopy {
 	return nil
 }
 
+func (x *Command) GetReleaseCopy() *KeptCopy {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReleaseCopy); ok {
+			return x.ReleaseCopy
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRestoreCopy() *KeptCopy {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RestoreCopy); ok {
+			return x.RestoreCopy
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCordonStores() *CordonedStores {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_CordonStores); ok {
@@ -904,6 +924,14 @@ type Command_AbandonCopy struct {
 	AbandonCopy *AbandonCopy `protobuf:"bytes,31,opt,name=abandon_copy,json=abandonCopy,proto3,oneof"`
 }
 
+type Command_ReleaseCopy struct {
+	ReleaseCopy *KeptCopy `protobuf:"bytes,100,opt,name=release_copy,json=releaseCopy,proto3,oneof"`
+}
+
+type Command_RestoreCopy struct {
+	RestoreCopy *KeptCopy `protobuf:"bytes,101,opt,name=restore_copy,json=restoreCopy,proto3,oneof"`
+}
+
 type Command_CordonStores struct {
 	CordonStores *CordonedStores `protobuf:"bytes,32,opt,name=cordon_stores,json=cordonStores,proto3,oneof"`
 }
@@ -1002,6 +1030,10 @@ func (*Command_ReserveCopy) isCommand_Kind() {}
 func (*Command_ReplaceCopy) isCommand_Kind() {}
 
 func (*Command_AbandonCopy) isCommand_Kind() {}
+
+func (*Command_ReleaseCopy) isCommand_Kind() {}
+
+func (*Command_RestoreCopy) isCommand_Kind() {}
 
 func (*Command_CordonStores) isCommand_Kind() {}
 
@@ -3082,10 +3114,12 @@ func (x *ReserveCopy) GetOld() uint32 {
 }
 
 type ReplaceCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slab          uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
-	Old           uint32                 `protobuf:"varint,2,opt,name=old,proto3" json:"old,omitempty"`
-	New           uint32                 `protobuf:"varint,3,opt,name=new,proto3" json:"new,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slab  uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
+	Old   uint32                 `protobuf:"varint,2,opt,name=old,proto3" json:"old,omitempty"`
+	New   uint32                 `protobuf:"varint,3,opt,name=new,proto3" json:"new,omitempty"`
+	// Some frame of the new copy rests on no more sources than it takes.
+	Unconfirmed   bool `protobuf:"varint,100,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3141,6 +3175,66 @@ func (x *ReplaceCopy) GetNew() uint32 {
 	return 0
 }
 
+func (x *ReplaceCopy) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+// KeptCopy names one of a slab's kept copies, to release it to the sweep or to restore it to the list.
+type KeptCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slab          uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
+	Copy          uint32                 `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptCopy) Reset() {
+	*x = KeptCopy{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptCopy) ProtoMessage() {}
+
+func (x *KeptCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
+func (*KeptCopy) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *KeptCopy) GetSlab() uint64 {
+	if x != nil {
+		return x.Slab
+	}
+	return 0
+}
+
+func (x *KeptCopy) GetCopy() uint32 {
+	if x != nil {
+		return x.Copy
+	}
+	return 0
+}
+
 // AbandonCopy ends a reservation, so that whatever was made of it is swept.
 type AbandonCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3152,7 +3246,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3258,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3271,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -3203,7 +3297,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3309,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3322,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 // RecheckRules has a file checked against the rules, once they have reached this revision.
@@ -3242,7 +3336,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3348,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3361,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -3296,7 +3390,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3402,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3415,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -3357,7 +3451,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3463,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3476,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -3446,7 +3540,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3552,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3565,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -3613,7 +3707,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xdc\x10\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xda\x11\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
@@ -3655,7 +3749,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rclear_suspect\x18\x1c \x01(\x04H\x00R\fclearSuspect\x12@\n" +
 	"\freserve_copy\x18\x1d \x01(\v2\x1b.quarry.catalog.ReserveCopyH\x00R\vreserveCopy\x12@\n" +
 	"\freplace_copy\x18\x1e \x01(\v2\x1b.quarry.catalog.ReplaceCopyH\x00R\vreplaceCopy\x12@\n" +
-	"\fabandon_copy\x18\x1f \x01(\v2\x1b.quarry.catalog.AbandonCopyH\x00R\vabandonCopy\x12E\n" +
+	"\fabandon_copy\x18\x1f \x01(\v2\x1b.quarry.catalog.AbandonCopyH\x00R\vabandonCopy\x12=\n" +
+	"\frelease_copy\x18d \x01(\v2\x18.quarry.catalog.KeptCopyH\x00R\vreleaseCopy\x12=\n" +
+	"\frestore_copy\x18e \x01(\v2\x18.quarry.catalog.KeptCopyH\x00R\vrestoreCopy\x12E\n" +
 	"\rcordon_stores\x18  \x01(\v2\x1e.quarry.catalog.CordonedStoresH\x00R\fcordonStores\x12-\n" +
 	"\x05sweep\x18! \x01(\v2\x15.quarry.catalog.SweepH\x00R\x05sweep\x124\n" +
 	"\x15forget_outbox_message\x18\" \x01(\x04H\x00R\x13forgetOutboxMessage\x12!\n" +
@@ -3847,11 +3943,15 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vReserveCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12\x10\n" +
-	"\x03old\x18\x03 \x01(\rR\x03old\"E\n" +
+	"\x03old\x18\x03 \x01(\rR\x03old\"g\n" +
 	"\vReplaceCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\rR\x03old\x12\x10\n" +
-	"\x03new\x18\x03 \x01(\rR\x03new\"5\n" +
+	"\x03new\x18\x03 \x01(\rR\x03new\x12 \n" +
+	"\vunconfirmed\x18d \x01(\bR\vunconfirmed\"2\n" +
+	"\bKeptCopy\x12\x12\n" +
+	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x12\n" +
+	"\x04copy\x18\x02 \x01(\rR\x04copy\"5\n" +
 	"\vAbandonCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\rR\x04copy\"\a\n" +
@@ -3953,7 +4053,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                // 0: quarry.catalog.Verb
 	(Outcome)(0),             // 1: quarry.catalog.Outcome
@@ -3986,30 +4086,31 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Released)(nil),         // 28: quarry.catalog.Released
 	(*ReserveCopy)(nil),      // 29: quarry.catalog.ReserveCopy
 	(*ReplaceCopy)(nil),      // 30: quarry.catalog.ReplaceCopy
-	(*AbandonCopy)(nil),      // 31: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),            // 32: quarry.catalog.Sweep
-	(*RecheckRules)(nil),     // 33: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),    // 34: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),          // 35: quarry.catalog.Blocker
-	(*Result)(nil),           // 36: quarry.catalog.Result
-	(entry.Code)(0),          // 37: quarry.entry.Code
-	(*Slab)(nil),             // 38: quarry.catalog.Slab
-	(*CordonedStores)(nil),   // 39: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),    // 40: quarry.entry.RuleSet
-	(*Pointer)(nil),          // 41: quarry.catalog.Pointer
-	(*Conditions)(nil),       // 42: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 43: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 44: quarry.entry.Expiry
-	(entry.Tier)(0),          // 45: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 46: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 47: quarry.entry.Field
-	(*Info)(nil),             // 48: quarry.catalog.Info
-	(*Relabel)(nil),          // 49: quarry.catalog.Relabel
-	(*Lease)(nil),            // 50: quarry.catalog.Lease
-	(*Binding)(nil),          // 51: quarry.catalog.Binding
-	(*Transaction)(nil),      // 52: quarry.catalog.Transaction
-	(*Hold)(nil),             // 53: quarry.catalog.Hold
-	(*Receipt)(nil),          // 54: quarry.catalog.Receipt
+	(*KeptCopy)(nil),         // 31: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),      // 32: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),            // 33: quarry.catalog.Sweep
+	(*RecheckRules)(nil),     // 34: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),    // 35: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),          // 36: quarry.catalog.Blocker
+	(*Result)(nil),           // 37: quarry.catalog.Result
+	(entry.Code)(0),          // 38: quarry.entry.Code
+	(*Slab)(nil),             // 39: quarry.catalog.Slab
+	(*CordonedStores)(nil),   // 40: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),    // 41: quarry.entry.RuleSet
+	(*Pointer)(nil),          // 42: quarry.catalog.Pointer
+	(*Conditions)(nil),       // 43: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 44: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 45: quarry.entry.Expiry
+	(entry.Tier)(0),          // 46: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 47: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 48: quarry.entry.Field
+	(*Info)(nil),             // 49: quarry.catalog.Info
+	(*Relabel)(nil),          // 50: quarry.catalog.Relabel
+	(*Lease)(nil),            // 51: quarry.catalog.Lease
+	(*Binding)(nil),          // 52: quarry.catalog.Binding
+	(*Transaction)(nil),      // 53: quarry.catalog.Transaction
+	(*Hold)(nil),             // 54: quarry.catalog.Hold
+	(*Receipt)(nil),          // 55: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -4026,62 +4127,64 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	19, // 11: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
 	20, // 12: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
 	21, // 13: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	37, // 14: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	38, // 14: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
 	9,  // 15: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
 	22, // 16: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
 	23, // 17: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
 	24, // 18: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	38, // 19: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	39, // 19: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
 	25, // 20: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
 	26, // 21: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
 	27, // 22: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
 	28, // 23: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
 	29, // 24: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
 	30, // 25: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	31, // 26: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	39, // 27: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	32, // 28: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	40, // 29: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	33, // 30: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	41, // 31: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 32: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 33: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	42, // 34: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	43, // 35: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	44, // 36: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	45, // 37: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	46, // 38: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	47, // 39: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	41, // 40: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	41, // 41: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	13, // 42: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	15, // 43: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	46, // 44: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	14, // 45: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	48, // 46: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	44, // 47: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	41, // 48: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	49, // 49: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	43, // 50: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	37, // 51: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	50, // 52: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 53: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	41, // 54: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 55: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	48, // 56: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	41, // 57: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	35, // 58: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	51, // 59: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	52, // 60: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	38, // 61: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	53, // 62: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	14, // 63: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	54, // 64: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	32, // 26: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	31, // 27: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	31, // 28: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	40, // 29: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	33, // 30: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	41, // 31: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	34, // 32: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	42, // 33: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	0,  // 34: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 35: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	43, // 36: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	44, // 37: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	45, // 38: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	46, // 39: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	47, // 40: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	48, // 41: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	42, // 42: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	42, // 43: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	13, // 44: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	15, // 45: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	47, // 46: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	14, // 47: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	49, // 48: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	45, // 49: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	42, // 50: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	50, // 51: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	44, // 52: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	38, // 53: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	51, // 54: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	3,  // 55: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	42, // 56: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 57: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	49, // 58: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	42, // 59: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	36, // 60: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	52, // 61: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	53, // 62: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	39, // 63: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	54, // 64: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	14, // 65: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	55, // 66: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -4125,6 +4228,8 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_ReserveCopy)(nil),
 		(*Command_ReplaceCopy)(nil),
 		(*Command_AbandonCopy)(nil),
+		(*Command_ReleaseCopy)(nil),
+		(*Command_RestoreCopy)(nil),
 		(*Command_CordonStores)(nil),
 		(*Command_Sweep)(nil),
 		(*Command_ForgetOutboxMessage)(nil),
@@ -4141,7 +4246,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

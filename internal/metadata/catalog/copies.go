@@ -37,7 +37,7 @@ func (t *slabTable) replaceCopy(c *ReplaceCopy) *Result {
 	if !slab.Final() {
 		return ended(Outcome_OUTCOME_NOT_FOUND)
 	}
-	old := slices.IndexFunc(slab.Copies, func(held *Copy) bool { return held.Id == c.Old })
+	old := indexOfCopy(slab.Copies, c.Old)
 	if old < 0 || slab.Pending == nil || slab.Pending.Id != c.New || entry.FragmentOf(c.New) != entry.FragmentOf(c.Old) {
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	}
@@ -45,7 +45,60 @@ func (t *slabTable) replaceCopy(c *ReplaceCopy) *Result {
 	if slices.ContainsFunc(slab.Copies, doubled) {
 		return ended(Outcome_OUTCOME_EXISTS)
 	}
+	if c.Unconfirmed {
+		slab.LastUnconfirmed = entry.CopyCount(c.New)
+	}
+	if entry.CopyCount(c.Old) < slab.LastUnconfirmed {
+		slab.Kept = append(slab.Kept, slab.Copies[old])
+		t.w.Set(keepingQueue.key(slab.Id), nil)
+	}
 	slab.Copies[old], slab.Pending = slab.Pending, nil
 	t.save(slab)
 	return &Result{Slab: slab}
+}
+
+// Keeps reports whether a replaced copy must stay, because the listed ones may all repeat a forgery.
+func (slab *Slab) Keeps(copyID uint32) bool { return indexOfCopy(slab.GetKept(), copyID) >= 0 }
+
+func indexOfCopy(copies []*Copy, id uint32) int {
+	return slices.IndexFunc(copies, func(held *Copy) bool { return held.Id == id })
+}
+
+func (t *slabTable) releaseCopy(c *KeptCopy) {
+	slab := t.get(c.Slab)
+	if !slab.Keeps(c.Copy) {
+		return
+	}
+	if slab.Kept = slices.DeleteFunc(slab.Kept, func(held *Copy) bool { return held.Id == c.Copy }); len(slab.Kept) == 0 {
+		t.w.Delete(keepingQueue.key(slab.Id))
+	}
+	t.save(slab)
+}
+
+// restoreCopy lists a kept copy again, so that reads find it. The one that makes way is kept
+// in turn, so a store that disputes in bad faith has nothing deleted.
+func (t *slabTable) restoreCopy(c *KeptCopy) {
+	slab := t.get(c.Slab)
+	if !slab.Final() || !slab.Keeps(c.Copy) {
+		return
+	}
+	kept := indexOfCopy(slab.Kept, c.Copy)
+	if place := slab.placeFor(slab.Kept[kept]); place >= 0 {
+		slab.Copies[place], slab.Kept[kept] = slab.Kept[kept], slab.Copies[place]
+		t.save(slab)
+	}
+}
+
+// placeFor returns the position of the newest listed copy that can make way for a kept one, or -1.
+// Only a newer one does, or two that differ would take turns. No store is listed twice.
+func (slab *Slab) placeFor(kept *Copy) int {
+	place, newest := -1, entry.CopyCount(kept.Id)
+	onItsStore := slices.Index(slab.Stores(), kept.Store)
+	for i, held := range slab.Copies {
+		fits := entry.FragmentOf(held.Id) == entry.FragmentOf(kept.Id) && (onItsStore < 0 || onItsStore == i)
+		if fits && entry.CopyCount(held.Id) > newest {
+			place, newest = i, entry.CopyCount(held.Id)
+		}
+	}
+	return place
 }

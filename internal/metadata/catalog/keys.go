@@ -51,6 +51,7 @@ const (
 	skippedSpace  space = 'j' // last id, first id        ids that a new timeline has skipped
 	slabQueue     space = 'S' // slab                     slabs that are not simply sealed
 	suspectQueue  space = 'U' // slab
+	keepingQueue  space = 'K' // slab                     slabs with kept copies
 	// inventoryIndex.
 	placeSpace           space = 'c' // store, bin, slab
 	inventoryDigestSpace space = 'T' // store                  → InventoryDigest

@@ -34,6 +34,7 @@ type Query struct {
 	//	*Query_Holds
 	//	*Query_AllSlabs
 	//	*Query_Suspects
+	//	*Query_Keeping
 	//	*Query_PendingGc
 	//	*Query_Audit
 	//	*Query_Summary
@@ -143,6 +144,15 @@ func (x *Query) GetSuspects() *Page {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_Suspects); ok {
 			return x.Suspects
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetKeeping() *Page {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Keeping); ok {
+			return x.Keeping
 		}
 	}
 	return nil
@@ -266,6 +276,11 @@ type Query_Suspects struct {
 	Suspects *Page `protobuf:"bytes,7,opt,name=suspects,proto3,oneof"`
 }
 
+type Query_Keeping struct {
+	// The slabs that have kept copies.
+	Keeping *Page `protobuf:"bytes,100,opt,name=keeping,proto3,oneof"`
+}
+
 type Query_PendingGc struct {
 	// What reclamation has to do. Slabs are paged.
 	PendingGc *Page `protobuf:"bytes,8,opt,name=pending_gc,json=pendingGc,proto3,oneof"`
@@ -319,6 +334,8 @@ func (*Query_Holds) isQuery_Kind() {}
 func (*Query_AllSlabs) isQuery_Kind() {}
 
 func (*Query_Suspects) isQuery_Kind() {}
+
+func (*Query_Keeping) isQuery_Kind() {}
 
 func (*Query_PendingGc) isQuery_Kind() {}
 
@@ -1399,7 +1416,7 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xc5\x06\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xf7\x06\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
 	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryH\x00R\tfileQuery\x12*\n" +
@@ -1408,7 +1425,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x05slabs\x18\x04 \x01(\v2\x17.quarry.catalog.SlabIDsH\x00R\x05slabs\x12/\n" +
 	"\x05holds\x18\x05 \x01(\v2\x17.quarry.catalog.SlabIDsH\x00R\x05holds\x123\n" +
 	"\tall_slabs\x18\x06 \x01(\v2\x14.quarry.catalog.PageH\x00R\ballSlabs\x122\n" +
-	"\bsuspects\x18\a \x01(\v2\x14.quarry.catalog.PageH\x00R\bsuspects\x125\n" +
+	"\bsuspects\x18\a \x01(\v2\x14.quarry.catalog.PageH\x00R\bsuspects\x120\n" +
+	"\akeeping\x18d \x01(\v2\x14.quarry.catalog.PageH\x00R\akeeping\x125\n" +
 	"\n" +
 	"pending_gc\x18\b \x01(\v2\x14.quarry.catalog.PageH\x00R\tpendingGc\x12-\n" +
 	"\x05audit\x18\t \x01(\v2\x15.quarry.catalog.AuditH\x00R\x05audit\x120\n" +
@@ -1569,38 +1587,39 @@ var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	4,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
 	6,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
 	6,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
-	6,  // 7: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
-	8,  // 8: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
-	6,  // 9: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
-	6,  // 10: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
-	3,  // 11: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
-	5,  // 12: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
-	6,  // 13: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
-	7,  // 14: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
-	14, // 15: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	15, // 16: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	16, // 17: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	17, // 18: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	18, // 19: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	19, // 20: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	20, // 21: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	21, // 22: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	8,  // 23: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	10, // 24: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	11, // 25: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	12, // 26: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	22, // 27: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	23, // 28: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	24, // 29: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	25, // 30: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	26, // 31: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	27, // 32: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	28, // 33: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	6,  // 7: quarry.catalog.Query.keeping:type_name -> quarry.catalog.Page
+	6,  // 8: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
+	8,  // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
+	6,  // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
+	6,  // 11: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
+	3,  // 12: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
+	5,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
+	6,  // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
+	7,  // 15: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
+	14, // 16: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	15, // 17: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	16, // 18: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	17, // 19: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	18, // 20: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	19, // 21: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	20, // 22: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	21, // 23: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	8,  // 24: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	10, // 25: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	11, // 26: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	12, // 27: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	22, // 28: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	23, // 29: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	24, // 30: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	25, // 31: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	26, // 32: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	27, // 33: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	28, // 34: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -1618,6 +1637,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_Holds)(nil),
 		(*Query_AllSlabs)(nil),
 		(*Query_Suspects)(nil),
+		(*Query_Keeping)(nil),
 		(*Query_PendingGc)(nil),
 		(*Query_Audit)(nil),
 		(*Query_Summary)(nil),

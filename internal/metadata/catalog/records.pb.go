@@ -1940,8 +1940,12 @@ type Slab struct {
 	WrittenLength *int64 `protobuf:"varint,31,opt,name=written_length,json=writtenLength,proto3,oneof" json:"written_length,omitempty"`
 	// The shards that were silent when it closed, and have yet to fence it. They may hold it too.
 	UnfencedShards []uint32 `protobuf:"varint,32,rep,packed,name=unfenced_shards,json=unfencedShards,proto3" json:"unfenced_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The count of the last copy that was made from sources which nobody confirmed. It, and all later ones, may repeat a forgery.
+	LastUnconfirmed uint32 `protobuf:"varint,100,opt,name=last_unconfirmed,json=lastUnconfirmed,proto3" json:"last_unconfirmed,omitempty"`
+	// Older copies than that, which have been replaced. They stay until they are found to agree with the listed ones.
+	Kept          []*Copy `protobuf:"bytes,101,rep,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Slab) Reset() {
@@ -2082,6 +2086,20 @@ func (x *Slab) GetWrittenLength() int64 {
 func (x *Slab) GetUnfencedShards() []uint32 {
 	if x != nil {
 		return x.UnfencedShards
+	}
+	return nil
+}
+
+func (x *Slab) GetLastUnconfirmed() uint32 {
+	if x != nil {
+		return x.LastUnconfirmed
+	}
+	return 0
+}
+
+func (x *Slab) GetKept() []*Copy {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -2441,7 +2459,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"5\n" +
 	"\x03Gap\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"\xd0\x04\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\xa5\x05\n" +
 	"\x04Slab\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.quarry.catalog.SlabKindR\x04kind\x12/\n" +
@@ -2459,7 +2477,9 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04code\x18\r \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12'\n" +
 	"\x0fexcluded_shards\x18\x1e \x03(\rR\x0eexcludedShards\x12*\n" +
 	"\x0ewritten_length\x18\x1f \x01(\x03H\x00R\rwrittenLength\x88\x01\x01\x12'\n" +
-	"\x0funfenced_shards\x18  \x03(\rR\x0eunfencedShardsB\x11\n" +
+	"\x0funfenced_shards\x18  \x03(\rR\x0eunfencedShards\x12)\n" +
+	"\x10last_unconfirmed\x18d \x01(\rR\x0flastUnconfirmed\x12(\n" +
+	"\x04kept\x18e \x03(\v2\x14.quarry.catalog.CopyR\x04keptB\x11\n" +
 	"\x0f_written_length\"%\n" +
 	"\x0fInventoryDigest\x12\x12\n" +
 	"\x04sums\x18\x01 \x03(\x06R\x04sums\"\x88\x01\n" +
@@ -2552,12 +2572,13 @@ var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	20, // 19: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
 	21, // 20: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
 	29, // 21: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	30, // 22: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 22: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	30, // 23: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }

@@ -182,6 +182,10 @@ func (s *Shard) apply(command *Command) *Result {
 		return s.slabs.reserveCopy(c.ReserveCopy)
 	case *Command_ReplaceCopy:
 		return s.slabs.replaceCopy(c.ReplaceCopy)
+	case *Command_ReleaseCopy:
+		s.slabs.releaseCopy(c.ReleaseCopy)
+	case *Command_RestoreCopy:
+		s.slabs.restoreCopy(c.RestoreCopy)
 	case *Command_AbandonCopy:
 		s.slabs.abandonCopy(c.AbandonCopy)
 	case *Command_CordonStores:

@@ -38,7 +38,7 @@ func (slab *Slab) Final() bool {
 func (slab *Slab) Wants(copyID uint32) bool {
 	listed := slices.ContainsFunc(slab.Copies, func(c *Copy) bool { return c.Id == copyID })
 	making := slab.Pending != nil && slab.Pending.Id == copyID
-	return slab.State != SlabState_SLAB_STATE_CONDEMNED && (listed || making || entry.CopyCount(copyID) >= slab.NextCopy)
+	return slab.State != SlabState_SLAB_STATE_CONDEMNED && (listed || making || slab.Keeps(copyID) || entry.CopyCount(copyID) >= slab.NextCopy)
 }
 
 // slabTable keeps the records of the slabs whose home is this shard: their state, and where their copies are.
@@ -175,6 +175,7 @@ func (t *slabTable) forget(id uint64) {
 		t.w.Delete(slabSpace.key(id))
 		t.w.Delete(slabQueue.key(id))
 		t.w.Delete(suspectQueue.key(id))
+		t.w.Delete(keepingQueue.key(id))
 	}
 }
 

@@ -61,6 +61,8 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.slabs.unscrubbed()
 	case *Query_Suspects:
 		return v.slabs.page(suspectQueue, q.Suspects)
+	case *Query_Keeping:
+		return v.slabs.page(keepingQueue, q.Keeping)
 	case *Query_Wasteful:
 		return v.wasteful(q.Wasteful)
 	case *Query_Residents:

@@ -61,7 +61,7 @@ func (s Stripe) Fill(dst []byte, cut Cut, blocks [][]byte) bool {
 		for i, block := range blocks {
 			rest[i] = block[min(at, int64(len(block))):]
 		}
-		payload := s.recoverAuthentic(cut, at, rest)
+		payload := s.recoverAuthentic(cut, at, rest, 0)
 		if int64(len(payload)) <= skip {
 			return false
 		}
@@ -70,20 +70,22 @@ func (s Stripe) Fill(dst []byte, cut Cut, blocks [][]byte) bool {
 	return true
 }
 
-// recoverAuthentic is Recover for a frame of a cut. Any one copy may be forged, so it also tries without each in turn.
-func (s Stripe) recoverAuthentic(cut Cut, at int64, blocks [][]byte) []byte {
-	attempt := func() []byte {
-		payload := s.Recover(cut.Fragment, cut.Offset+at, blocks)
-		if payload != nil && cut.Authentic != nil && !cut.Authentic(at/fullFrameBytes, payload) {
-			return nil
-		}
+// recoverAuthentic is Recover for a frame of a cut. One copy may be forged, and repairs may have made others
+// from it. So it also tries without each choice of the copies from one position on.
+func (s Stripe) recoverAuthentic(cut Cut, at int64, blocks [][]byte, from int) []byte {
+	payload := s.Recover(cut.Fragment, cut.Offset+at, blocks)
+	if payload != nil && (cut.Authentic == nil || cut.Authentic(at/fullFrameBytes, payload)) {
 		return payload
 	}
-	payload := attempt()
-	for i := 0; i < len(blocks) && payload == nil; i++ {
+	spare := -s.code.Needed()
+	for _, block := range blocks {
+		spare += min(len(block), 1)
+	}
+	payload = nil
+	for i := from; i < len(blocks) && spare > 0 && payload == nil; i++ {
 		if block := blocks[i]; len(block) > 0 {
 			blocks[i] = nil
-			payload, blocks[i] = attempt(), block
+			payload, blocks[i] = s.recoverAuthentic(cut, at, blocks, i+1), block
 		}
 	}
 	return payload

@@ -102,8 +102,16 @@ func (c Client) Verify(ctx context.Context, address string, request *ShapeReques
 // Fetch has the store make a durable, verified copy out of other stores'.
 // ErrMissing and ErrDamaged mean that every source answered, and none had some frame.
 func (c Client) Fetch(ctx context.Context, address string, request *FetchRequest) error {
+	_, err := c.FetchConfirmed(ctx, address, request)
+	return err
+}
+
+// FetchConfirmed is Fetch, and also reports whether a forgery by one source would have shown.
+func (c Client) FetchConfirmed(ctx context.Context, address string, request *FetchRequest) (bool, error) {
 	request.Timeline = c.timelineOf(request.Id)
-	return c.call(ctx, address, fetchRoute, request, &Ack{})
+	var response Ack
+	err := c.call(ctx, address, fetchRoute, request, &response)
+	return response.Confirmed, err
 }
 
 // Delete durably removes up to MaxCopies copies of one home shard, whether or not they are there.

@@ -12,41 +12,57 @@ import (
 	"fernhill.example/quarry/internal/storage/slab"
 )
 
-func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) error {
+func (s *Server) answerFetch(ctx context.Context, request *FetchRequest) (*Ack, error) {
+	var confirmed bool
+	ack, err := inBackground(s, s.fetches, func(ctx context.Context, request *FetchRequest, pace pacing) (err error) {
+		confirmed, err = s.fetch(ctx, request, pace)
+		return err
+	})(ctx, request)
+	if confirmed {
+		ack.Confirmed = true
+	}
+	return ack, err
+}
+
+func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) (confirmed bool, _ error) {
 	id, shape, err := parseShaped(request.Id, request.Shape)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if len(request.Sources) == 0 || len(request.Sources) > MaxSources {
-		return fmt.Errorf("a fetch has %d sources and needs 1 to %d", len(request.Sources), MaxSources)
+		return false, fmt.Errorf("a fetch has %d sources and needs 1 to %d", len(request.Sources), MaxSources)
 	}
 	if err := s.witness.admit(request.Timeline, id); err != nil {
-		return err
+		return false, err
 	}
 	if request.SurveyOnly {
-		return frameReader{s.rt, s.peers}.walkData(ctx, s.coder, id, shape, request, pace)
+		return false, frameReader{s.rt, s.peers}.walkData(ctx, s.coder, id, shape, request, pace)
+	}
+	if request.CompareOnly {
+		return false, s.compare(ctx, id, shape, request.Sources[0], pace)
 	}
 	// A fetch whose answer was lost may be repeated when its sources are gone.
 	if info, err := s.engine.Stat(id); err == nil && info.Present && s.engine.Verify(ctx, id, shape, pace) == nil {
-		return s.engine.Seal(ctx, id, shape)
+		return false, s.engine.Seal(ctx, id, shape)
 	}
 	// Starting at any source spreads a lost store's repairs over all the survivors.
 	from := sources{reader: frameReader{s.rt, s.peers}, slabID: id.Slab, all: request.Sources, current: int(s.rt.Random() % uint64(len(request.Sources)))}
-	gather := from.gather
+	gather, unconfirmed := from.gather, &from.unconfirmed
 	if request.Code.Striped() {
 		rebuilder, err := newRebuilder(s.rt, s.coder, id, request)
 		if err != nil {
-			return err
+			return false, err
 		}
-		gather = rebuilder.gather
+		gather, unconfirmed = rebuilder.gather, &rebuilder.unconfirmed
 	}
-	return s.engine.Assemble(ctx, id, shape, func(block slab.Span) ([]byte, error) {
+	err = s.engine.Assemble(ctx, id, shape, func(block slab.Span) ([]byte, error) {
 		frames, err := frameReader{s.rt, s.peers}.supply(ctx, id.Slab, block, gather)
 		if err != nil {
 			return nil, err
 		}
 		return frames, pace(int64(len(frames)))
 	})
+	return err == nil && !*unconfirmed, err
 }
 
 // sources are the other copies of a slab. A fetch stays with one until it fails.
@@ -57,6 +73,8 @@ type sources struct {
 	current int
 	// silent are those that have failed to answer, and are not waited for again just to confirm frames.
 	silent []*Source
+	// unconfirmed says that some frames were taken which no second source had.
+	unconfirmed bool
 }
 
 // gather tries each source in turn. It calls the frames missing or damaged
@@ -85,6 +103,7 @@ func (s *sources) gather(ctx context.Context, block slab.Span, read readFrom) ([
 // confirm returns the current source's frames up to the first that another store contradicts. A store could forge a
 // frame and its checksum. No majority settles that, or a forgery that was once copied would outvote the last honest copy.
 func (s *sources) confirm(ctx context.Context, offset int64, frames []byte, read readFrom) []byte {
+	confirmed := false
 	for i := 1; i < len(s.all) && len(frames) > 0; i++ {
 		source := s.all[(s.current+i)%len(s.all)]
 		if slices.Contains(s.silent, source) {
@@ -102,7 +121,9 @@ func (s *sources) confirm(ctx context.Context, offset int64, frames []byte, read
 				break
 			}
 		}
+		confirmed = confirmed || bytes.HasPrefix(other, frames)
 	}
+	s.unconfirmed = s.unconfirmed || !confirmed
 	return frames
 }
 

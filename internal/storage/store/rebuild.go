@@ -23,6 +23,8 @@ type rebuilder struct {
 	sources []*Source
 	// silent are those that have failed to answer, and are not waited for again just to confirm frames.
 	silent []*Source
+	// unconfirmed says that some frame was made from no more sources than it takes.
+	unconfirmed bool
 }
 
 func newRebuilder(rt task.Runtime, coder *slab.ErasureCoder, id slab.ID, request *FetchRequest) (*rebuilder, error) {
@@ -103,6 +105,7 @@ func (r *rebuilder) recover(stripe slab.Stripe, offset int64, blocks [][]byte, w
 		if payload == nil || sound < witnesses {
 			return frames, nil
 		}
+		r.unconfirmed = r.unconfirmed || sound <= r.code.Needed()
 		frames = slab.AppendChunk(frames, r.id.Salt(), at, payload)
 	}
 }

@@ -79,7 +79,7 @@ func (s *Server) Register(mux rpc.Mux) {
 	rpc.Handle(mux, appendRoute, keepingNothing(acknowledged(s.appends, s.append)))
 	rpc.Handle(mux, sealRoute, acknowledged(s.seals, s.seal))
 	rpc.Handle(mux, deleteRoute, acknowledged(s.deletes, s.delete))
-	rpc.Handle(mux, fetchRoute, inBackground(s, s.fetches, s.fetch))
+	rpc.Handle(mux, fetchRoute, s.answerFetch)
 	verify, verifyForStore := inBackground(s, s.verifies, s.verify), inBackground(s, s.storesVerifies, s.verify)
 	rpc.Handle(mux, verifyRoute, func(ctx context.Context, request *ShapeRequest) (*Ack, error) {
 		if rpc.CallerOf(ctx).Role == string(config.Store) {

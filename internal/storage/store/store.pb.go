@@ -355,8 +355,10 @@ func (x *Shape) GetGaps() []*Span {
 }
 
 type Ack struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refusal       Refusal                `protobuf:"varint,1,opt,name=refusal,proto3,enum=quarry.store.Refusal" json:"refusal,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Refusal Refusal                `protobuf:"varint,1,opt,name=refusal,proto3,enum=quarry.store.Refusal" json:"refusal,omitempty"`
+	// To a fetch: every frame was checked against one more source than it takes.
+	Confirmed     bool `protobuf:"varint,100,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *Ack) GetRefusal() Refusal {
 		return x.Refusal
 	}
 	return Refusal_REFUSAL_NONE
+}
+
+func (x *Ack) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 // AppendRequest adds whole frames at the end of a copy. Offset zero creates it.
@@ -750,6 +759,8 @@ type FetchRequest struct {
 	Code    entry.Code             `protobuf:"varint,4,opt,name=code,proto3,enum=quarry.entry.Code" json:"code,omitempty"`
 	// Nothing is written. The store only finds out whether the sources together have all of the slab.
 	SurveyOnly bool `protobuf:"varint,70,opt,name=survey_only,json=surveyOnly,proto3" json:"survey_only,omitempty"`
+	// Nothing is written. The store compares the copy that it has with the first source, which is of the same fragment.
+	CompareOnly bool `protobuf:"varint,100,opt,name=compare_only,json=compareOnly,proto3" json:"compare_only,omitempty"`
 	// The timeline of the slab's home shard.
 	Timeline      uint64 `protobuf:"fixed64,15,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -817,6 +828,13 @@ func (x *FetchRequest) GetCode() entry.Code {
 func (x *FetchRequest) GetSurveyOnly() bool {
 	if x != nil {
 		return x.SurveyOnly
+	}
+	return false
+}
+
+func (x *FetchRequest) GetCompareOnly() bool {
+	if x != nil {
+		return x.CompareOnly
 	}
 	return false
 }
@@ -1526,9 +1544,10 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\"G\n" +
 	"\x05Shape\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\x03R\x06length\x12&\n" +
-	"\x04gaps\x18\x02 \x03(\v2\x12.quarry.store.SpanR\x04gaps\"6\n" +
+	"\x04gaps\x18\x02 \x03(\v2\x12.quarry.store.SpanR\x04gaps\"T\n" +
 	"\x03Ack\x12/\n" +
-	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\"\xca\x02\n" +
+	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12\x1c\n" +
+	"\tconfirmed\x18d \x01(\bR\tconfirmed\"\xca\x02\n" +
 	"\rAppendRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x128\n" +
@@ -1556,14 +1575,15 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\btimeline\x18\x0f \x01(\x06R\btimeline\"6\n" +
 	"\x06Source\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04copy\x18\x02 \x01(\rR\x04copy\"\xf4\x01\n" +
+	"\x04copy\x18\x02 \x01(\rR\x04copy\"\x97\x02\n" +
 	"\fFetchRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12)\n" +
 	"\x05shape\x18\x02 \x01(\v2\x13.quarry.store.ShapeR\x05shape\x12.\n" +
 	"\asources\x18\x03 \x03(\v2\x14.quarry.store.SourceR\asources\x12&\n" +
 	"\x04code\x18\x04 \x01(\x0e2\x12.quarry.entry.CodeR\x04code\x12\x1f\n" +
 	"\vsurvey_only\x18F \x01(\bR\n" +
-	"surveyOnly\x12\x1a\n" +
+	"surveyOnly\x12!\n" +
+	"\fcompare_only\x18d \x01(\bR\vcompareOnly\x12\x1a\n" +
 	"\btimeline\x18\x0f \x01(\x06R\btimeline\"N\n" +
 	"\bCopyList\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.quarry.store.CopyIDR\x03ids\x12\x1a\n" +
