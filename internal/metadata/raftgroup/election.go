@@ -74,8 +74,9 @@ func (g *group) tickElection() {
 
 // yieldToRival follows a pre-vote for another replica: this one gives up its own, if that has been waiting.
 // A slow voter answers all who wait at the same moment, and they would then split the vote every time.
-func (g *group) yieldToRival() {
-	if g.known.role == raft.StatePreCandidate && g.ticks > g.election.campaignTick {
+// Two that have split it once may also try again in the same tick, and then the higher id gives way.
+func (g *group) yieldToRival(rival uint64) {
+	if g.known.role == raft.StatePreCandidate && (g.ticks > g.election.campaignTick || g.known.vote == g.self && rival < g.self) {
 		g.election.grants = nil // Without its own among them, later ones count for nothing.
 	}
 }

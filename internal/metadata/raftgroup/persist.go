@@ -33,7 +33,7 @@ func (g *group) persist(m *raftpb.Message, ready *raft.Ready) {
 				g.known.acknowledged = max(g.known.acknowledged, response.GetIndex())
 			}
 			if response.GetType() == raftpb.MsgPreVoteResp && !response.GetReject() {
-				g.yieldToRival()
+				g.yieldToRival(to)
 			}
 			job.replies = append(job.replies, reply{to: to, remote: g.toWire(response)})
 		case job.record != nil || response.GetType() != raftpb.MsgStorageAppendResp:
