@@ -23,7 +23,7 @@ Writing the mark beside the log, and not after it, would hide the second fsync. 
 Restarted replicas ask a majority too, so one of those knows. The window of up to two seconds is gone, and so is the simulation's wait for it.
 
 - Each store has one call from a meta node at a time, for all the changes that wait. It saves points that only move forward with one fsync (`store/recent.go`).
-- After 5 ms two spare stores are told, and one that was late goes to the end of the line. Telling the spares at once took a busy seed of the simulation past its limit on messages. In a cluster of over nine stores five are enough, in different racks.
+- After 10 ms two spare stores are told, and one that was late goes to the end of the line. Telling the spares at once took a busy seed of the simulation past its limit on messages. In a cluster of over nine stores five are enough, in different racks.
 - A change goes on without a majority once all other stores have answered, failed or been silent for a second. A store that was silent is still told, but not waited for.
 - The gateway's disk was the other candidate. But a start would then have to wait for every gateway, as any one may be the only one to know.
 

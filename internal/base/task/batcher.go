@@ -1,7 +1,6 @@
 package task
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -45,35 +44,56 @@ func NewBatcher[T any](rt Runtime, limits BatchLimits, run func(worker int, batc
 func (b *Batcher[T]) Add(item T, weight int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	defer b.recruit()
+	return b.queue(item, weight)
+}
+
+// AddOrRun is Add for a caller that can afford to run one batch. If one may start at once, no goroutine is woken for it.
+func (b *Batcher[T]) AddOrRun(item T, weight int) bool {
+	b.mu.Lock()
+	added := b.queue(item, weight)
+	worker, pause := b.reserve()
+	if b.mu.Unlock(); pause > 0 {
+		b.rt.AfterFunc(pause, func() { b.work(worker) })
+	} else if worker >= 0 {
+		b.work(worker)
+	}
+	return added
+}
+
+func (b *Batcher[T]) queue(item T, weight int) bool {
 	if b.queued >= b.limits.QueueWeight {
 		return false
 	}
 	b.items, b.weights, b.queued = append(b.items, item), append(b.weights, weight), b.queued+weight
-	b.recruit()
 	return true
 }
 
-// recruit starts the lowest idle worker, if items wait and nobody is coming for them.
-func (b *Batcher[T]) recruit() {
-	if b.gathering || len(b.items) == 0 {
-		return
-	}
-	worker := slices.Index(b.busy, false)
-	if worker < 0 {
-		return
+// reserve returns the lowest idle worker and how long it must wait, if items wait and nobody is coming for them. Otherwise it returns -1.
+func (b *Batcher[T]) reserve() (worker int, pause time.Duration) {
+	worker = slices.Index(b.busy, false)
+	if worker < 0 || b.gathering || len(b.items) == 0 {
+		return -1, 0
 	}
 	b.busy[worker], b.gathering = true, true
-	notBefore := b.notBefore
-	b.rt.Go(func() {
-		if pause := notBefore - b.rt.Elapsed(); pause > 0 {
-			Sleep(context.Background(), b.rt, pause)
-		}
-		b.run(worker, b.take())
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.busy[worker] = false
-		b.recruit()
-	})
+	return worker, b.notBefore - b.rt.Elapsed()
+}
+
+// recruit starts a worker, if one is needed.
+func (b *Batcher[T]) recruit() {
+	if worker, pause := b.reserve(); pause > 0 {
+		b.rt.AfterFunc(pause, func() { b.work(worker) })
+	} else if worker >= 0 {
+		b.rt.Go(func() { b.work(worker) })
+	}
+}
+
+func (b *Batcher[T]) work(worker int) {
+	b.run(worker, b.take())
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.busy[worker] = false
+	b.recruit()
 }
 
 func (b *Batcher[T]) take() []T {

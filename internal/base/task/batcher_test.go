@@ -50,3 +50,24 @@ func TestABatcherKeepsItsLimitsAndRunsEachItemOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAddOrRunRunsABatchItselfOnlyIfThePaceAllows(t *testing.T) {
+	const pace = 5 * time.Millisecond
+	limits := task.BatchLimits{Workers: 1, BatchWeight: 10, QueueWeight: 10, Pace: func(int) time.Duration { return pace }}
+	if err := sim.NewWorld(1).Run(func(p *sim.Process) {
+		var sizes []int
+		var lastAt time.Duration
+		batcher := task.NewBatcher(p, limits, func(_ int, batch []int) { sizes, lastAt = append(sizes, len(batch)), p.Elapsed() })
+		for item := range 3 {
+			batcher.AddOrRun(item, 1)
+		}
+		if !slices.Equal(sizes, []int{1}) {
+			t.Errorf("the caller ran batches of %v", sizes)
+		}
+		if task.Sleep(context.Background(), p, time.Second); !slices.Equal(sizes, []int{1, 2}) || lastAt != pace {
+			t.Errorf("batches of %v, the last at %v", sizes, lastAt)
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -136,17 +136,25 @@ func (s *shardGC) pass(ctx context.Context, work *workList) (again bool) {
 			unfenced = append(unfenced, slab)
 		}
 	}
-	var errs [7]error
-	task.All(s.Runtime,
-		func() { _, errs[0] = s.Meta.DoAll(ctx, s.shard, work.localWork) },
-		func() { errs[1] = s.sweep(ctx, pendingGC) },
-		func() { errs[2] = s.deliver(ctx, pendingGC.OutboxMessages) },
-		func() { errs[3] = s.finish(ctx, pendingGC.StalledTransactions) },
-		func() { errs[4] = s.close(ctx, unfenced) },
-		func() { errs[5] = s.seal(ctx, byState[catalog.SlabState_SLAB_STATE_CLOSED]) },
-		func() { errs[6] = s.delete(ctx, byState[catalog.SlabState_SLAB_STATE_CONDEMNED]) },
-	)
-	err := errors.Join(errs[:]...)
+	closed, condemned := byState[catalog.SlabState_SLAB_STATE_CLOSED], byState[catalog.SlabState_SLAB_STATE_CONDEMNED]
+	jobs := []func() error{func() error { return s.sweep(ctx, pendingGC) }}
+	add := func(items int, job func() error) { // Each job costs a goroutine, and most have nothing to do.
+		if items > 0 {
+			jobs = append(jobs, job)
+		}
+	}
+	add(len(work.localWork), func() error {
+		_, err := s.Meta.DoAll(ctx, s.shard, work.localWork)
+		return err
+	})
+	add(len(pendingGC.OutboxMessages), func() error { return s.deliver(ctx, pendingGC.OutboxMessages) })
+	add(len(pendingGC.StalledTransactions), func() error { return s.finish(ctx, pendingGC.StalledTransactions) })
+	add(len(unfenced), func() error { return s.close(ctx, unfenced) })
+	add(len(closed), func() error { return s.seal(ctx, closed) })
+	add(len(condemned), func() error { return s.delete(ctx, condemned) })
+	errs := make([]error, len(jobs))
+	task.Each(s.Runtime, len(jobs), len(jobs), func(i int) { errs[i] = jobs[i]() })
+	err := errors.Join(errs...)
 	if err != nil {
 		s.Logger.Debug("some garbage collection must wait", "shard", s.shard, "cause", err)
 	}

@@ -205,7 +205,7 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		if ctx.Err() == nil || group == roster.RootGroup {
 			c.groups[group].noteMiss(c.rt.Elapsed())
 		}
-		if c.IsDown(group) {
+		if c.IsDown(group) || c.isRoutineHeartbeat(request) {
 			backoff.Longest = outagePause
 		}
 		if ctx.Err() == nil {

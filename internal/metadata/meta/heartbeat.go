@@ -59,6 +59,13 @@ func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
 	return err
 }
 
+// isRoutineHeartbeat reports whether a request only says that a node is as it was. Nobody waits for
+// its answer, and during an election in the root group every node of the cluster repeats one.
+func (c *Client) isRoutineHeartbeat(request rpc.Message) bool {
+	heartbeat, _ := request.(*RosterRequest)
+	return heartbeat.GetNode() != nil && c.Roster().Reflects(heartbeat.Node)
+}
+
 // ChangeRoster commits a command to the root group, and returns the roster after it.
 func (c *Client) ChangeRoster(ctx context.Context, command *roster.Command) (*roster.Roster, error) {
 	_, _, err := c.proposeToRoot(ctx, command)

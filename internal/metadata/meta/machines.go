@@ -41,8 +41,7 @@ func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command [
 	mustDecode(err)
 	m.unnoted = true
 	response := &Response{}
-	// Leases are renewed even in an idle cluster, and nothing is lost with a renewal.
-	if len(batch.Commands) == 0 || slices.ContainsFunc(batch.Commands, func(c *catalog.Command) bool { return c.GetRenew() == nil }) {
+	if len(batch.Commands) == 0 || slices.ContainsFunc(batch.Commands, needsWitnesses) {
 		m.changedAt.Store(index)
 		response.Committed = &timeline.Point{}
 	}

@@ -13,8 +13,9 @@ import (
 
 const (
 	// spareStores are asked too once a request has waited for hedgeAfter, so a slow or lost store delays it no longer.
+	// That is time for two calls with an fsync each, as a request may find one under way.
 	spareStores = 2
-	hedgeAfter  = 5 * time.Millisecond
+	hedgeAfter  = 10 * time.Millisecond
 	// mostSpares are asked after widenAfter, as a rack that falls silent can have more stores in the line than two.
 	mostSpares = 5
 	widenAfter = 50 * time.Millisecond

@@ -77,7 +77,7 @@ func (s *Server) start(proposals []proposal) {
 	}
 	if len(admitted) == 0 || admitted[0].Group == roster.RootGroup || s.gateways.Load() <= 1 {
 		s.proposeWitnessed(mergeByShard(admitted))
-	} else if !s.merger.Add(admitted, bytes) {
+	} else if !s.merger.AddOrRun(admitted, bytes) {
 		for _, p := range admitted {
 			p.done(respond(nil, raftgroup.ErrOverloaded))
 		}

@@ -17,8 +17,6 @@ const (
 	probeGrace = 50 * time.Millisecond
 	// unheardFor is how long the node must have answered nothing at all.
 	unheardFor = attemptTimeout - probeTime - 2*probeGrace
-	// successorPause lies between the replica's checks for a new leader. Few clients wait, and only while a node is silent.
-	successorPause = 20 * time.Millisecond
 )
 
 // awaitSuccessor ends all attempts at a node if it stays silent until another leads one of its groups.
@@ -58,9 +56,5 @@ func (c *Client) anyGroupOf(node uint64) (group uint32, found bool) {
 func (s *Server) successor(ctx context.Context, request *SuccessorRequest) (*Response, error) {
 	ctx, cancel := s.rt.WithTimeout(ctx, probeTime)
 	defer cancel()
-	for {
-		if leader := s.host.Successor(request.Group, request.Leader); leader != 0 || !task.Sleep(ctx, s.rt, successorPause) {
-			return &Response{Leader: leader}, nil
-		}
-	}
+	return &Response{Leader: s.host.AwaitSuccessor(ctx, request.Group, request.Leader)}, nil
 }

@@ -25,6 +25,8 @@ const (
 	pollLife = pollPause + 3*seekTimeout
 	// pollGrace is how long a poll waits for the rest, once enough meta nodes have answered with no news.
 	pollGrace = 100 * time.Millisecond
+	// failedPollPause is the least time from a poll that fails to the next. Otherwise each answer that it held back would begin one.
+	failedPollPause = 200 * time.Millisecond
 	// pollRounds reach from the root group to all known meta nodes, and from those to the ones that they name.
 	pollRounds = 3
 	// maxLeads bounds how many calls one answer can cause.
@@ -45,6 +47,8 @@ type vetting struct {
 
 	mu      sync.Mutex
 	running *poll
+	// notBefore is when the next poll may begin. It belongs to the one that is running.
+	notBefore time.Duration
 }
 
 type poll struct {
@@ -141,8 +145,15 @@ func (v *vetting) poll(ctx context.Context, lead string) bool {
 		p = &poll{done: make(chan struct{})}
 		v.running = p
 		v.client.rt.Go(func() {
+			rt := v.client.rt
+			if pause := v.notBefore - rt.Elapsed(); pause > 0 {
+				task.Sleep(context.Background(), rt, pause)
+			}
+			began := rt.Elapsed()
 			if p.passed = v.survey(context.Background(), lead); p.passed {
 				v.passed.Store(true)
+			} else {
+				v.notBefore = began + failedPollPause
 			}
 			v.mu.Lock()
 			defer v.mu.Unlock()

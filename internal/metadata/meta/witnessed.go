@@ -58,6 +58,18 @@ func (s *Server) tellChanges(ctx context.Context, w *witness, points []*timeline
 	return verdicts
 }
 
+// needsWitnesses is false of commands whose loss harms nobody, as no client hears of them and no store is changed because of them.
+// A renewal, a report and a writer's last length are hints. The others note that some work is done, which is safe to do again.
+func needsWitnesses(c *catalog.Command) bool {
+	switch c.GetKind().(type) {
+	case *catalog.Command_Renew, *catalog.Command_RepackReport, *catalog.Command_LeaveSlab,
+		*catalog.Command_ForgetSlab, *catalog.Command_ForgetTransaction, *catalog.Command_ForgetOutboxMessage, *catalog.Command_ScrubbedTo:
+		return false
+	default:
+		return true
+	}
+}
+
 // isForClients reports whether a query tells what is in a file or a bucket. The others are about slabs.
 func isForClients(q *catalog.Query) bool {
 	return q.GetFileQuery() != nil || q.GetList() != nil || q.GetParts() != nil

@@ -43,6 +43,10 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 		k.term, k.vote, k.commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 	}
 	if soft != nil {
+		if soft.Lead != k.leader {
+			close(g.leaderChanged)
+			g.leaderChanged = make(chan struct{})
+		}
 		k.role, k.leader = soft.RaftState, soft.Lead
 	}
 	if k.leader != raft.None {

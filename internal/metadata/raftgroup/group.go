@@ -53,6 +53,8 @@ type group struct {
 	contacts  map[uint64]contact
 	sendingTo map[uint64]bool // the followers that are to get a snapshot; true once that has its turn
 	incoming  incomingSnapshot
+	// leaderChanged is closed and replaced whenever known.leader changes.
+	leaderChanged chan struct{}
 }
 
 // known is the library's state, as of the last drain.
@@ -84,6 +86,7 @@ func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
 	if log.onceConfirmed {
 		g.recoveryState = Unconfirmed
 	}
+	g.leaderChanged = make(chan struct{})
 	g.applier = newApplier(g, state)
 	g.timer = newElectionTimer(h.rt)
 	g.writes = pendingWrites{wal: h.wal, applier: g.applier}

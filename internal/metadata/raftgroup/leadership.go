@@ -55,8 +55,8 @@ type follower struct {
 	// The latest entry proposed to confirm it.
 	confirmationIndex uint64
 	confirmationTick  int
-	// emptyAppendTick is when it was last sent an append without entries.
-	emptyAppendTick int
+	// entriesTick and emptyAppendTick are when it was last sent an append with entries, and one without.
+	entriesTick, emptyAppendTick int
 	// heartbeatSinceAppend says that it has answered a heartbeat since it was last sent entries.
 	heartbeatSinceAppend bool
 }

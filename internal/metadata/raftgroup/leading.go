@@ -1,5 +1,13 @@
 package raftgroup
 
+import (
+	"context"
+
+	"go.etcd.io/raft/v3"
+
+	"fernhill.example/quarry/internal/base/task"
+)
+
 func (g *group) beginLeadership() {
 	g.lead = &leadership{
 		self: g.self, node: g.node, known: &g.known, hostTicks: &g.host.ticks,
@@ -53,14 +61,24 @@ func (h *Host) Leading(group uint32) (term uint64, ok bool) {
 	return term, ok
 }
 
-// Successor returns a group's leader if this host suspects a node and follows another, or else zero.
-func (h *Host) Successor(group uint32, suspect uint64) (leader uint64) {
-	g := h.group(group)
-	g.do(func() {
-		if g.known.leader != suspect && h.liveness.suspects(suspect, h.ticks.Load()+1) {
-			leader = g.known.leader
+// AwaitSuccessor returns a group's leader once this host suspects a node and follows another, or zero when ctx ends.
+func (h *Host) AwaitSuccessor(ctx context.Context, group uint32, suspect uint64) (leader uint64) {
+	for ctx.Err() == nil {
+		var changed chan struct{}
+		pause, g := task.Forever, h.group(group)
+		g.do(func() {
+			if changed = g.leaderChanged; g.known.leader == suspect || g.known.leader == raft.None {
+				return
+			}
+			if pause = tickInterval; h.liveness.suspects(suspect, h.ticks.Load()+1) { // Suspicion grows with the ticks.
+				leader = g.known.leader
+			}
+		})
+		if leader != raft.None {
+			break
 		}
-	})
+		h.rt.Wait(ctx, changed, pause)
+	}
 	return leader
 }
 

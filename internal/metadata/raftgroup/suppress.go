@@ -32,14 +32,15 @@ func (l *leadership) worthSending(to uint64, m *Message) (worth bool) {
 // needsAppend is false of most appends without entries. The library sends one to
 // announce each commit, which would double the messages, though the next append
 // or heartbeat says the same. One a tick is enough to find a lost append, and
-// only the answer to a heartbeat can show that one may be lost. A follower that
+// only the answer to a heartbeat can show that one may be lost. Within the tick of the
+// append it shows nothing, as that answer does not wait for the disk. A follower that
 // waits to be confirmed is told of commits all the same.
 func (f *follower) needsAppend(m *Message, tick int) bool {
 	if len(m.Entries) > 0 {
-		f.heartbeatSinceAppend = false
+		f.heartbeatSinceAppend, f.entriesTick = false, tick
 		return true
 	}
-	if f.recoveryState == Confirmed && !f.heartbeatSinceAppend {
+	if f.recoveryState == Confirmed && (!f.heartbeatSinceAppend || f.entriesTick == tick) {
 		return false
 	}
 	last := f.emptyAppendTick
