@@ -609,3 +609,8 @@ Someone who made neither change read these two, and accepts them.
 
 - `TestALateCommandUndoesNoLaterOne/finish_a_rotation`: the abandoned attempt now names a version that could be kept, so only its lateness refuses it. The repeat is still the first request.
 - `TestAStoreTellsAMissingMountFromANewDisk`: it demanded that a mount in the old one's place ends the mark, which lost files on a container's volume. It now demands the operator's word for each, and still that all ends healthy.
+
+## The simulation's check that no honest node is refused
+
+Seed 881002 of `TestReshaping` failed because a leader refused a removed store's request, which a follower had forwarded. That is what it must do. The check took the follower for the one
+who was refused. It now passes over a forwarded request only if the refusal names a node that the operator has removed.

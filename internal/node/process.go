@@ -60,6 +60,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		return rpc.ServeRestricting(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Handlers()), n.guard.Restricts)
 	})
 	admission := httpserver.NewAdmission(n.Runtime, httpConnections(c.Role))
+	admission.AwaitRequests = c.Role != config.Gateway
 	if c.Role == config.Gateway {
 		admission.Scratch = path
 		n.limits = append(n.limits, func(visit func(string, *flow.Limit)) { visit("requests", admission.Requests()) })

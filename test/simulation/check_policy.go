@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
@@ -19,6 +21,10 @@ func (c *cluster) checkRefusal(route rpc.Route, caller rpc.Caller, refusal *rpc.
 		c.record.exercised["check: a removed node refused"]++
 	case route.Name == "store.Read" && caller.Role == string(config.Store):
 		// A store forgets its grants when it restarts.
+	case route.Name == "meta.forwarded" && slices.ContainsFunc(c.machines, func(m *machine) bool {
+		return m.excluded && strings.HasSuffix(refusal.Message, ": "+m.Name+" is no longer a member")
+	}):
+		// The one who is refused is the request's sender, and not the meta node that forwards it.
 	default:
 		c.world.Fail(fmt.Errorf("an honest node was refused: %w", refusal))
 	}

@@ -36,6 +36,9 @@ const (
 type Admission struct {
 	// Scratch is the folder for temporary files, or empty for the system's. It is set before Listen.
 	Scratch string
+	// AwaitRequests lets a connection in only once it has sent something. Where there is room for
+	// few, a flood would otherwise push it out before that. It too is set before Listen.
+	AwaitRequests bool
 
 	connLimit *flow.ConnLimit
 	requests  *flow.Limit

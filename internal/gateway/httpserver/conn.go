@@ -33,7 +33,11 @@ const (
 
 // Listen returns a listener whose connections are under admission control, and time out when they stall.
 func (a *Admission) Listen(address string) (net.Listener, error) {
-	inner, err := net.Listen("tcp", address)
+	var config net.ListenConfig
+	if a.AwaitRequests {
+		config.Control = tcp.DeferAccept
+	}
+	inner, err := config.Listen(context.Background(), "tcp", address)
 	return listener{inner, a, check, writerStall}, err
 }
 
