@@ -24,8 +24,8 @@ The new histories showed an old weakness: two candidates split the vote four tim
 **Cost.** A slow store can hold up a change or a read for 10 ms, not 5. A node may start 200 ms later, and hear of a new root leader 250 ms later.
 No format or protocol has changed.
 
-**What remains.** The margin is thin. Of 1,000 new seeds none passed the limit, but the busiest three came to 97, 95 and 94 % of it, each with about 1,000 requests.
-The busiest tenth averaged 71 %, against 75 % of 500 other seeds before. So expect one seed in some thousands to fail still.
+**What remains.** The storms are rarer, but not gone. Of 1,000 new seeds none passed the limit, but the busiest three came to 97, 95 and 94 % of it, each with about 1,000 requests.
+The busiest tenth averaged 71 %, against 75 % of 500 other seeds before. Of 200 more on 5156036, seed 9720084 passed the limit. So expect about one seed in 1,000 to fail still.
 
 Most of what is left is what the fixes need: a call and an fsync on a majority of the stores, and a second fsync for each write of the log. Three savings were rejected.
 Saving `WITNESS` less often would leave the latest point in one file only. Asking silent stores less often would sometimes leave one out of a majority.
