@@ -614,3 +614,5 @@ Someone who made neither change read these two, and accepts them.
 
 Seed 881002 of `TestReshaping` failed because a leader refused a removed store's request, which a follower had forwarded. That is what it must do. The check took the follower for the one
 who was refused. It now passes over a forwarded request only if the refusal names a node that the operator has removed.
+
+An independent review accepts this change to the check of refusals. It passes over one route, and only where the node that is named has been removed.

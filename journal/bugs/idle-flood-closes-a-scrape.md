@@ -11,3 +11,6 @@ With both, 15 of 15 runs on two busy cores passed. Keeping served connections in
 **Tests.** The one above, and `TestAFloodOfIdleConnectionsDoesNotCloseARequestThatIsSetApart`.
 
 **Cost.** None.
+
+**Review.** The scrapes of all addresses shared that group, so a stranger who asked for `/metrics` on many connections closed another address's scrape,
+which it could not do before. Each address now has its own (`TestRequestsThatAreSetApartDoNotCloseThoseOfAnotherAddress`).

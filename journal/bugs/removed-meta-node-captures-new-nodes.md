@@ -29,3 +29,7 @@ believes none of its answers after a start, or after eight seconds, and such a s
   The first poll after a start or an absence now asks all, as does each where there is one replica. `TestWhichRosterAPollLeaves` has these two.
 
 Any shard that works has two live meta nodes, so the root group is still not needed (`TestNodesThatRestartWithoutTheRootGroupServeTheOtherShards`).
+
+A second review cut off each pair of five meta nodes, and a gateway from all but one, and commits went on or resumed. By reading, it found one more cost. A meta node that has missed a
+recovery, and remembers a removal which that gave up, makes every poll fail until it has the new roster. That now stops running nodes too. If it cannot reach the other meta nodes, stop it.
+Outvoting it would also outvote the one node that knows of a forged roster.

@@ -30,3 +30,6 @@ The busiest tenth averaged 71 %, against 75 % of 500 other seeds before. Of 200 
 Most of what is left is what the fixes need: a call and an fsync on a majority of the stores, and a second fsync for each write of the log. Three savings were rejected.
 Saving `WITNESS` less often would leave the latest point in one file only. Asking silent stores less often would sometimes leave one out of a majority.
 Appending late to the followers beyond a quorum would make each commit wait for the slowest of a chosen few.
+
+**Review.** An independent review read each omission, and followed each command that no longer waits for the stores to what its loss would cause. It found no lost
+data, wrong answer or missed waking. No test is aimed at the tie-break itself.

@@ -90,9 +90,9 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 }
 
 // SetApart has a request that needs no key count apart from its address's other connections,
-// so that a flood of those does not close it while it is served.
+// so that a flood of those does not close it while it is served. Addresses stay apart too.
 func SetApart(r *http.Request, kind flow.Key) {
-	if s := sessionOf(r); s != nil && s.conn.slot.Pin(kind) {
+	if s := sessionOf(r); s != nil && s.conn.slot.Pin(kind+" "+flow.AddressKey(r.RemoteAddr)) {
 		s.conn.slot.Unpin()
 	}
 }

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"net"
 	"net/http"
 	"testing"
 
@@ -44,6 +45,36 @@ func TestAFloodOfIdleConnectionsDoesNotCloseARequestThatIsSetApart(t *testing.T)
 	<-begun
 	for range 4 * connections {
 		s.dial().ask("healthz", "")
+	}
+	close(flooded)
+	if got := <-status; got != http.StatusOK {
+		t.Fatalf("the answer is %d", got)
+	}
+}
+
+func TestRequestsThatAreSetApartDoNotCloseThoseOfAnotherAddress(t *testing.T) {
+	const connections = 16
+	listener, err := NewAdmission(task.System(), connections).Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	begun, flooded, status := make(chan struct{}), make(chan struct{}), make(chan int, 1)
+	serve(t, listener, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if SetApart(r, "metrics"); r.URL.Path == "/slow" {
+			close(begun)
+			<-flooded
+		}
+	}))
+	s := &site{t: t, address: listener.Addr().String()}
+	conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", s.address)
+	if err != nil {
+		t.Skip("there is no second loopback address: ", err)
+	}
+	defer func() { _ = conn.Close() }()
+	go func() { status <- s.visit(conn).ask("slow", "") }()
+	<-begun
+	for range 4 * connections {
+		s.dial().ask("metrics", "")
 	}
 	close(flooded)
 	if got := <-status; got != http.StatusOK {
