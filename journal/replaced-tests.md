@@ -616,3 +616,15 @@ Seed 881002 of `TestReshaping` failed because a leader refused a removed store's
 who was refused. It now passes over a forwarded request only if the refusal names a node that the operator has removed.
 
 An independent review accepts this change to the check of refusals. It passes over one route, and only where the node that is named has been removed.
+
+## `TestALongPipelinedUploadKeepsItsTail`
+
+Its 6,000 uploads commit one after another, and the harness gave the sending of all of them three minutes. This round's fixes took the test from about 40 s to 55-85 s on a busy
+machine, probably because [the stores are told of each change](bugs/recent-meta-backup-loses-writes.md). It then ran out of time twice, beside the other tests at a load of over 200.
+
+An independent review agrees that this limit was wrong. The harness's timeout is meant to catch a hang and is no measure of speed, but here it demanded a rate that no document promises.
+The review refused a first replacement, three minutes for each 16 MiB of any raw request, because that also loosened the control and other tests that send over 16 MiB.
+
+Now only this test changes. It has three minutes for each thousand files, so the control's limit is the same, and that of the 6,000 is six times as long. In return each MiB must be taken
+within a minute, where a standstill could last for three. At a load of about 200 the slowest took 1.6 s. The bytes, the close without reading, the wait after it and the demand for
+every file are the same. On 0742b95 the test still fails, with 5,743 of 6,000 files stored, and its control passes.
