@@ -26,3 +26,9 @@ A comparison that finds a difference is repeated every 15 seconds until the slab
 
 **What remains.** The forged frames cannot be read until an honest store is back. If its comparison cannot be made just then, and it is given another fragment of the same stripe,
 its kept one stays safe, but is listed again only once that other has moved.
+A store that is drained while it is away counts as drained, whatever it keeps. Removing it before its copies are compared gives those up.
+
+**Review.** An independent review tried kept copies that were rotten, short or forged, or whose store was removed, as replicas and as fragments. Every file stayed readable,
+and four minutes later no store had a copy too many. Full stores were not tried. It found one bug. A copy could be restored on a store that had been drained while it was away.
+That store counted as drained until the next scan, so it could be removed with the last honest copy listed on it. A restore on a draining store now voids the counts
+and starts a scan (`TestADrainedStoreIsNotRemovedWithARestoredCopy`).

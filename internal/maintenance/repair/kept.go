@@ -62,11 +62,21 @@ func (r *Repairer) settle(ctx context.Context, slab *catalog.Slab, kept *catalog
 	}
 	if errors.Is(err, store.ErrDisputed) {
 		r.logger.Warn("a replaced copy contradicts its successor, so the slab's files are repacked", "slab", slab.Id, "store", kept.Store)
-		_, _ = r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_RestoreCopy{RestoreCopy: named}})
+		after, _ := r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_RestoreCopy{RestoreCopy: named}})
+		if !after.Keeps(kept.Id) && r.Meta.Roster().Node(kept.Store).Draining() {
+			r.recount()
+		}
 		r.salvage(ctx, slab)
 	} else if err == nil {
 		_, _ = r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReleaseCopy{ReleaseCopy: named}})
 	}
+}
+
+// recount voids what the scans have counted on draining stores. A restored copy passes the cordon, as it may be the last honest one.
+func (r *Repairer) recount() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.recounts++
 }
 
 var errNotCompared = errors.New("too few listed copies could be compared")

@@ -39,6 +39,8 @@ type Health struct {
 	Remainders []Remainder
 	// RebalancedRound is the last round of rebalancing of which the shard has done its part.
 	RebalancedRound uint64
+
+	recounts uint64
 }
 
 // Repairer looks after the slabs of the shards that a meta node leads.
@@ -54,6 +56,7 @@ type Repairer struct {
 	health   map[uint32]Health
 	seen     *roster.Roster
 	epoch    uint64
+	recounts uint64
 	outSince map[string]time.Duration
 	silent   map[string]silence
 }
@@ -70,7 +73,11 @@ func New(checker inventory.Checker, local meta.Local, logger *slog.Logger) *Repa
 func (r *Repairer) Health(shard uint32) Health {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.health[shard]
+	health := r.health[shard]
+	if health.recounts != r.recounts {
+		health.Remainders = nil
+	}
+	return health
 }
 
 // Repaired returns how many slabs this node has repaired since it started.
@@ -90,8 +97,8 @@ func (r *Repairer) Run(ctx context.Context) {
 
 // topology is what a scan was made under. A change of it calls for another.
 type topology struct {
-	epoch, round uint64
-	lostStores   int
+	epoch, round, recounts uint64
+	lostStores             int
 }
 
 // observeStores notes since when each store has been out of service.
@@ -109,7 +116,7 @@ func (r *Repairer) observeStores() topology {
 		}
 		r.seen, r.epoch, r.outSince = current, current.StoresEpoch(), outSince
 	}
-	now := topology{epoch: r.epoch, round: r.seen.Rebalance.GetRound()}
+	now := topology{epoch: r.epoch, round: r.seen.Rebalance.GetRound(), recounts: r.recounts}
 	for store := range r.outSince {
 		if r.outFor(store, Grace) {
 			now.lostStores++

@@ -100,7 +100,7 @@ func (w *watch) scanAnew(ctx context.Context, now topology) error {
 	w.setHealth(w.shard, Health{
 		Epoch: now.epoch, UnderReplicated: max(found.underReplicated, w.suspects.unrepaired()), Unreadable: max(found.unreadable, w.suspects.unreadable()),
 		RackBound:  w.rackCounts.record(w.moves.rackScannedTo, found.plan.rackScannedTo, found.rackBound),
-		Remainders: found.plan.remainders, RebalancedRound: w.Health(w.shard).RebalancedRound,
+		Remainders: found.plan.remainders, RebalancedRound: w.Health(w.shard).RebalancedRound, recounts: now.recounts,
 	})
 	now.round = found.plan.roster.Rebalance.GetRound()
 	if now != w.scannedAt {

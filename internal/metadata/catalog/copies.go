@@ -77,16 +77,17 @@ func (t *slabTable) releaseCopy(c *KeptCopy) {
 
 // restoreCopy lists a kept copy again, so that reads find it. The one that makes way is kept
 // in turn, so a store that disputes in bad faith has nothing deleted.
-func (t *slabTable) restoreCopy(c *KeptCopy) {
+func (t *slabTable) restoreCopy(c *KeptCopy) *Result {
 	slab := t.get(c.Slab)
 	if !slab.Final() || !slab.Keeps(c.Copy) {
-		return
+		return ended(Outcome_OUTCOME_NOT_FOUND)
 	}
 	kept := indexOfCopy(slab.Kept, c.Copy)
 	if place := slab.placeFor(slab.Kept[kept]); place >= 0 {
 		slab.Copies[place], slab.Kept[kept] = slab.Kept[kept], slab.Copies[place]
 		t.save(slab)
 	}
+	return &Result{Slab: slab}
 }
 
 // placeFor returns the position of the newest listed copy that can make way for a kept one, or -1.

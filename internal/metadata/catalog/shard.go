@@ -185,7 +185,7 @@ func (s *Shard) apply(command *Command) *Result {
 	case *Command_ReleaseCopy:
 		s.slabs.releaseCopy(c.ReleaseCopy)
 	case *Command_RestoreCopy:
-		s.slabs.restoreCopy(c.RestoreCopy)
+		return s.slabs.restoreCopy(c.RestoreCopy)
 	case *Command_AbandonCopy:
 		s.slabs.abandonCopy(c.AbandonCopy)
 	case *Command_CordonStores:
