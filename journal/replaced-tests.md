@@ -615,6 +615,19 @@ Someone who made neither change read these two, and accepts them.
 Seed 881002 of `TestReshaping` failed because a leader refused a removed store's request, which a follower had forwarded. That is what it must do. The check took the follower for the one
 who was refused. It now passes over a forwarded request only if the refusal names a node that the operator has removed.
 
+An independent review accepts this. A removed node that calls directly was always passed over, and this is the same refusal. One of the forwarder itself, of a member,
+or for any other cause still fails. On the commits that showed them, seeds 881002 and 5510273 fail the old check and not the new. The first then passes. The second goes on,
+and meets the limit on steps, before those were cut. Neither fails today with either check, as their histories have changed.
+
+## The count of batches, and a skip in the short run
+
+Someone who made neither change accepts both.
+
+- `TestBatchesArePacedUnderLoadButNotForALoneWriter` only gained a check; its load and its limits are the same. Without pacing that check fails, at 0.36 ms.
+  With a fixed pace of 3 ms the older one fails, as a lone append takes 2.5 ms.
+- `TestAFollowerWithASlowDiskDelaysNoWrite` is unchanged but for its skip under `-short`, and passes. CI still runs it, in `make test-long`. It is no longer run under the race detector,
+  which has little to find where one task runs at a time.
+
 An independent review accepts this change to the check of refusals. It passes over one route, and only where the node that is named has been removed.
 
 ## `TestALongPipelinedUploadKeepsItsTail`
