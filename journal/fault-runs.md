@@ -682,3 +682,55 @@ Each ran once, at a load average of 150 to 250. None takes the place of the whol
 | e7a6dfe | the check with three replicas, three minutes, seed 71903 | held: 69 faults, 1,042,861 appends saved |
 | ab74598 | the same for two minutes, seed 58214 | held: 9 faults, 504,223 appends saved. The faults were few, since repair took a minute after all nodes were killed |
 | ab74598 | five meta nodes, with drains, changes of replicas and rot, seed 58214 | held: 47 faults, 515,176 appends saved |
+
+## `make test-long` on e0bb6b7
+
+The code's author ran it, at a load average of up to 250. **Four tests failed.**
+
+| test | why |
+|---|---|
+| `TestUnreadAnswersWithRulesAreCharged` | a regression of the fix for [one-key-takes-all-rules](bugs/one-key-takes-all-rules.md), mended in edf7d7a |
+| `TestStrangersCannotUseUpANodesFileDescriptors` | [idle-flood-closes-a-scrape](bugs/idle-flood-closes-a-scrape.md), mended in 177db96 |
+| `TestALongPipelinedUploadKeepsItsTail/6000` | its sending outlasted the three minutes. Alone, at a load of 200, it took 72 s. Starvation is likely, and not shown |
+| `TestReshaping`, seed 11 | [simulation-storms](bugs/simulation-storms.md) |
+
+The fixes have also made that upload slower. Someone else ran it twice on two commits side by side, at a load of about 100: it took 40 and 37 s on 389eabe, and 85 and 55 s on 177db96.
+That fits [what each write now costs](cost-of-the-fixes.md#telling-the-stores-and-macs).
+
+## The check of the promises on 177db96
+
+Someone who had not written the code ran it with the new seed 47364 and 24 GB for the disks, at a load average of 50 to 220. **The run failed:** the checker called promises 74 and 103 broken
+in the part with long faults. The cause is [in the checker](#eleven-minutes-without-a-meta-node), and neither promise was found broken. The other ten parts held, and nothing acknowledged was lost while a copy was left.
+
+| part | faults | appends saved | verdict |
+|---|--:|--:|---|
+| three replicas | 112 | 2,433,031 | held |
+| long faults | 32 | 466,210 | **failed** 74 and 103. None lost, and the general workload's 32 checks passed |
+| long faults again, with the same seed and one line added to the checker | 25 | 574,938 | held |
+| five replicas, nine stores in three racks | 67 | 1,092,888 | held |
+| old and empty disks in turn | 12 | 151,987 | held |
+| two meta disks 10 s old | 1 | 57,567 | held: the cluster stopped, and with the right folders back had lost nothing |
+| all meta disks 10 s old | 1 | 51,117 | held, in the same way |
+| all meta disks 1 s old | 1 | 28,198 | held, in the same way |
+| two meta disks 0.1 s old, beside one that lagged | 1 | 36,389 | held, in the same way |
+| all meta disks 10 s old, which could not call the stores in those seconds | 1 | 50,401 | held, in the same way |
+| all meta disks and three stores 10 s old, and the other stores late | 1 | 50,391 | held, in the same way |
+| three stores of five empty | 1 | 72,620 | no wrong answer. Seven slabs had no copy left, so 125 files could not be read, and the status and fsck said so |
+
+The last seven rows are from runs of those parts by themselves, with the same seed, while the long faults stood still.
+
+### Eleven minutes without a meta node
+
+As the groups went from three replicas to five, a full disk ended meta-3, and meta-2 and meta-5 were restarted. Ten groups of 17 then waited for meta-3, the root group among them, and the status said so.
+That is [as documented](../docs/guarantees.md#what-it-takes-to-keep-serving). The metrics showed that none of the ten had reached five replicas: each had three on living nodes, one of them on meta-2.
+The three groups with four living replicas served. The checker sent its next order for eleven minutes, and did not start meta-3 meanwhile. Once it did, the groups went on within two seconds.
+
+The checker expects no outage that long:
+
+- **74.** It runs `quarry tail -f --retry-for 5m`, which gave up as it was told to, with exit code 6 and a message. Whether the 500,050 bytes that it had printed were right was not judged.
+  The other 15,677 cases of that promise passed.
+- **103.** It demands exit code 0 of `quarry append`. With `--split`, that waited out the outage, named five lines as perhaps stored twice, and exited with 7. Promise 105 allows that, and it is
+  the recorded [cost of a fix](bugs/shipper-takes-others-bytes-for-its-own.md): on 0742b95 a file's only writer was promised each line exactly once. The checker then did not compare those twelve files.
+  The pipe into one file stored each line exactly once through the same outage.
+
+The added line starts any node that has ended between two attempts at an order. The limits, the load and the verdicts are as they were. That run had no such outage, so it says nothing of one.
