@@ -734,3 +734,9 @@ The checker expects no outage that long:
   The pipe into one file stored each line exactly once through the same outage.
 
 The added line starts any node that has ended between two attempts at an order. The limits, the load and the verdicts are as they were. That run had no such outage, so it says nothing of one.
+
+## New seeds and the original reproductions on a67ae2c
+
+- 1,000 new seeds of each of the three simulations, from 12000001: passed.
+- 2,000 more of `TestReshaping`, from 12100001: two FAILED. 12100855 is [a storm](bugs/simulation-storms.md), which is open. 12101991 was [the checker's mistake](replaced-tests.md#the-simulations-contested-repack).
+- `make race` on e0bb6b7, on a starved machine: FAILED `TestALongPipelinedUploadKeepsItsTail/6000` again, whose limit was then [replaced](replaced-tests.md). All else passed, as did `make test-tools` and `make models`.

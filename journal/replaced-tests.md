@@ -641,3 +641,11 @@ The review refused a first replacement, three minutes for each 16 MiB of any raw
 Now only this test changes. It has three minutes for each thousand files, so the control's limit is the same, and that of the 6,000 is six times as long. In return each MiB must be taken
 within a minute, where a standstill could last for three. At a load of about 200 the slowest took 1.6 s. The bytes, the close without reading, the wait after it and the demand for
 every file are the same. On 0742b95 the test still fails, with 5,743 of 6,000 files stored, and its control passes.
+
+Someone who did not write the final form of `TestALongPipelinedUploadKeepsItsTail` has read it, and accepts it: only its own limit on the total grows, and a standstill fails it sooner.
+
+## The simulation's contested repack
+
+Seed 12101991 of `TestReshaping` on a67ae2c called a swap wrongly accepted. A fault held the contesting link up for ten seconds. The repack's write, which waits for the link, gave up after
+five; it planned again with a narrower code, found nothing to do, and ended before the link committed. So there was no swap. A repack that succeeds while its writes are all still held
+now counts as a contest that could not be carried out, which fails the run unless a fault excuses it.

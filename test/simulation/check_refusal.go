@@ -66,15 +66,20 @@ func (l *load) contestRepacks() {
 // contest returns an error if it could not be carried out.
 func (l *load) contest(ctx context.Context, g *node.Gateway, info *catalog.Info, change *files.Request) error {
 	var user *task.Future[*catalog.Info]
+	released := false
 	repacked := g.Repacker.File(context.WithValue(ctx, beforeAppend{}, func() {
 		if user == nil {
 			user = task.Start(g.Runtime, func() (*catalog.Info, error) { return g.Files.Change(ctx, change) })
 		}
 		_, _ = user.Result() // Looked at below.
+		released = true
 	}), info)
 	refused := errors.Is(repacked, repack.ErrInputsChanged)
 	if user == nil || repacked != nil && !refused {
 		return repacked
+	}
+	if !released && !refused {
+		return errors.New("the repack ended before the change did, and so without a swap")
 	}
 	if _, err := user.Result(); err != nil {
 		return err

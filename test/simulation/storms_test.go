@@ -1,0 +1,17 @@
+package simulation
+
+import (
+	"testing"
+
+	"fernhill.example/quarry/test/knownbug"
+)
+
+// Any change to the product gives these seeds other histories. About one seed in 2,000 shows it.
+func TestBusyHistoriesStayWithinTheLimitOnSteps(t *testing.T) {
+	knownbug.Open(t, "simulation-storms")
+	for _, seed := range []uint64{9720084, 12100855} {
+		if err := RunReshaping(seed, nil).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
