@@ -649,3 +649,12 @@ Someone who did not write the final form of `TestALongPipelinedUploadKeepsItsTai
 Seed 12101991 of `TestReshaping` on a67ae2c called a swap wrongly accepted. A fault held the contesting link up for ten seconds. The repack's write, which waits for the link, gave up after
 five; it planned again with a narrower code, found nothing to do, and ended before the link committed. So there was no swap. A repack that succeeds while its writes are all still held
 now counts as a contest that could not be carried out, which fails the run unless a fault excuses it.
+
+Someone who did not write the change has checked it, and accepts it as it is.
+
+- **The test was wrong.** A trace of the seed shows the link begun at 32.2 s and answered at 42.9 s. The first plan, for 4+2, failed in its write and swapped nothing. The second, for copies,
+  had no range to swap. The repack ended at 37.3 s.
+- **It is as strict.** A swap needs a finished write, each write runs under its own repack's context, and none is let through before the change has ended. So a repack that
+  swaps is judged as before. One that does not was counted as a good contest if the change was an append, and now needs a fault to excuse it too. 100 seeds of `TestSeeds` had 608 contests, and none ended this way.
+- **Wrong swaps are still caught.** The planted bugs "extents dropped from the digest" and "tier dropped from the digest" are each caught as a wrong verdict within six seeds. With a shard that
+  overlooks every input but the extents, 38 of 40 seeds fail: 12 after a link, 18 after a new expiry and 8 after a new tier.
