@@ -695,7 +695,7 @@ The code's author ran it, at a load average of up to 250. **Four tests failed.**
 | `TestReshaping`, seed 11 | [simulation-storms](bugs/simulation-storms.md) |
 
 The fixes have also made that upload slower. Someone else ran it twice on two commits side by side, at a load of about 100: it took 40 and 37 s on 389eabe, and 85 and 55 s on 177db96.
-That fits [what each write now costs](cost-of-the-fixes.md#telling-the-stores-and-macs).
+That fits [what each write now costs](cost-of-the-fixes.md#telling-the-stores-and-macs). The test has since been [replaced](replaced-tests.md#testalongpipelineduploadkeepsitstail).
 
 ## The check of the promises on 177db96
 
@@ -717,7 +717,8 @@ in the part with long faults. The cause is [in the checker](#eleven-minutes-with
 | all meta disks and three stores 10 s old, and the other stores late | 1 | 50,391 | held, in the same way |
 | three stores of five empty | 1 | 72,620 | no wrong answer. Seven slabs had no copy left, so 125 files could not be read, and the status and fsck said so |
 
-The last seven rows are from runs of those parts by themselves, with the same seed, while the long faults stood still.
+The last seven rows are from runs of those parts by themselves, with the same seed, while the long faults stood still. They then ran again in their turn, and held again.
+That time the three empty stores left 373 files unreadable, with no wrong answer from the others.
 
 ### Eleven minutes without a meta node
 
