@@ -658,3 +658,8 @@ Someone who did not write the change has checked it, and accepts it as it is.
   swaps is judged as before. One that does not was counted as a good contest if the change was an append, and now needs a fault to excuse it too. 100 seeds of `TestSeeds` had 608 contests, and none ended this way.
 - **Wrong swaps are still caught.** The planted bugs "extents dropped from the digest" and "tier dropped from the digest" are each caught as a wrong verdict within six seeds. With a shard that
   overlooks every input but the extents, 38 of 40 seeds fail: 12 after a link, 18 after a new expiry and 8 after a new tier.
+
+## The snapshots of all meta nodes waited for nothing
+
+`snapshotAllMetas` in `meta/witnessed_test.go` returned before the copies of the machines listened. The next write then also waited in a snapshot, which carried it out again after the revert.
+So `TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite` found the file or not, as the timing fell, and had come to pass in 20 runs of 20. The helper now waits a second. No check has changed.

@@ -5,7 +5,7 @@ In a second case, two of four stores did not come back from the power cut that h
 
 **Cause.** Restarted replicas needed answers from a majority of all stores in the roster.
 
-**Fix,** for the first case. The roster lists excused witnesses (`meta/excused.go`), and a majority of the others is enough.
+**Fix,** for the first case. The roster lists excused witnesses (`meta/excused.go`), and the others are enough.
 
 - The root group's leader excuses a store that has been down for five minutes. Three stores always count.
 - It does so only while at least half of those that count keep up with its log. Half overlap every majority, so a backup from before the change, which still counts the dead stores, meets an objection.
@@ -32,3 +32,10 @@ But a gateway often shares a machine with a meta node, and would go back with it
 
 **Review.** The reproduction's first case passes, and its second fails. In 24 random histories, four to seven stores came and went, whole machines went back, and exactly those stores were up that had missed a later write.
 Old metadata started four times, each time on a majority of all stores, as it did before. None of the 24 met the cost above. It follows from the rule all the same: with three of six excused, two stores that missed everything since the backup can start it.
+
+**Second fix,** for that cost. Three stores of six were excused, a backup was taken, and two of the others went down. The excused ones returned and took a write with the third. The backup then started on the two, and denied the write.
+A start without a majority of all stores now needs every store that counts, so any one of those that hears of a change protects it. Three always count, or two of four.
+`TestTwoStoresOfSixThatMissedEverythingStartNoOldMachines` shows it. It costs availability only where no majority is up: the cluster now waits if one more store dies with the restart, or if only two of five or more are left.
+
+The same history with all three stores down stays open, as no rule tells it from the first case above. The folders and the three stores are then the same in both. So either the restart beside long-dead stores must wait, or the three that have
+returned must refuse writes while those that count are down, and the guarantees promise writes with any three. `TestOldMachinesDoNotStartOnAllTheStoresThatCountedInTheirTime` shows it, and is expected to fail.

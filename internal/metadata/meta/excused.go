@@ -14,11 +14,20 @@ import (
 // A restart needs a majority of the witnesses, so stores that have died must cease to count. The root
 // group's leader excuses them, but only while half of those that count keep up with its log. These
 // overlap every majority, so a backup that still counts the dead ones is known to be old.
+// Excused stores may return, and make a majority with any one of the others. So a start without a majority needs all of those.
 
 // excuseAfter is far longer than a restart takes, and than repair waits for a store.
 const excuseAfter = 5 * time.Minute
 
-// areEnough reports whether some stores are a majority of all, or of those that are not excused.
+// fewestCounting is how many of the stores are never excused: three, unless two are half of them.
+func fewestCounting(stores int) int {
+	if stores == 4 {
+		return 2
+	}
+	return config.MinStores
+}
+
+// areEnough reports whether some stores are a majority of all, or include all that are not excused.
 func areEnough(vouching []string, known *roster.Roster) bool {
 	stores := witnessesIn(known)
 	counting, present := 0, 0
@@ -29,7 +38,7 @@ func areEnough(vouching []string, known *roster.Roster) bool {
 			}
 		}
 	}
-	return 2*len(vouching) > len(stores) || counting >= config.MinStores && 2*present > counting
+	return 2*len(vouching) > len(stores) || counting >= fewestCounting(len(stores)) && present == counting
 }
 
 // reviseWitnesses excuses the dead stores, and counts again those that have caught up.
@@ -57,7 +66,7 @@ func (s *Server) reviseWitnesses(ctx context.Context, all []*witness, root *time
 		}
 	}
 	if 2*informed >= counting {
-		excused = append(excused, dead[:min(len(dead), max(counting-config.MinStores, 0))]...)
+		excused = append(excused, dead[:min(len(dead), max(counting-fewestCounting(len(all)), 0))]...)
 	}
 	if slices.Sort(excused); slices.Equal(excused, current.ExcusedWitnesses) {
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -98,4 +99,32 @@ func TestExcusedWitnessesLetNoOldMetadataStart(t *testing.T) {
 			})
 		})
 	}
+}
+
+// missEverything has some of the three stores that count miss the return of the excused ones, and a
+// write. Then the meta nodes' machines go back, and only those stores are up.
+func missEverything(c *rig.Cluster, ignorant []string) {
+	forEachNode(allStores, c.CutPower)
+	awaitExcused(c, allStores...)
+	backup := backUpMachines(c, allMetas)
+	forEachNode(ignorant, c.CutPower)
+	forEachNode(allStores, c.Start)
+	awaitExcused(c)
+	c.Until("a write", time.Minute, func() bool { return c.Append("default/later", []byte("x")) == nil })
+	c.Sleep(witnessWindow)
+	forEachNode(slices.DeleteFunc(storeNames(6), func(store string) bool { return slices.Contains(ignorant, store) }), c.CutPower)
+	restartMachines(c, allMetas, backup)
+	forEachNode(ignorant, c.Start)
+	c.Sleep(time.Minute)
+	wantNotDenied(c, "default/later")
+}
+
+func TestTwoStoresOfSixThatMissedEverythingStartNoOldMachines(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, sixStores, func(c *rig.Cluster) { missEverything(c, laterStores[:2]) })
+}
+
+func TestOldMachinesDoNotStartOnAllTheStoresThatCountedInTheirTime(t *testing.T) {
+	knownbug.Open(t, "recent-meta-backup-loses-writes")
+	rig.Play(t, sixStores, func(c *rig.Cluster) { missEverything(c, laterStores) })
 }

@@ -87,6 +87,7 @@ func snapshotAllMetas(c *rig.Cluster) (revert func()) {
 	for _, name := range allMetas {
 		reverts = append(reverts, c.SnapshotMachine(name))
 	}
+	c.Sleep(time.Second) // Until the copies listen, a request would wait in the snapshot, and be carried out again after the revert.
 	return func() {
 		for _, revert := range reverts {
 			revert()
