@@ -1,0 +1,16 @@
+# A client that keeps its pipeline full gets no answers
+
+**How it showed.** A client pipelined thousands of appends from a connection's start, and read its answers. It got none in 12 s. Before
+[the first answers were held](unread-answers-cost-unsent-writes.md) it got each at once. Its writes are carried out, and their answers come whole and in order once it lets up.
+
+**Cause.** The answers are held until the client pauses, and a pause needs the gateway to have caught up. This client's backlog never ends.
+
+**Why it is open.** Until the first answer, this client sends the same bytes at the same times as one that will close without reading. For that one, the first answer
+makes its own machine drop the writes that it has not sent. So a rule that answers the first after some time or count loses the tail of the second, if its pipeline is longer.
+
+That was tried. With a limit of two seconds on the wait, the test below passed, and `TestAPipelineOfWritesWithLengthsKeepsItsTail` stored 967 of 1,000 files. Lost writes are worse than late answers,
+so the limit was taken out again. Reading the backlog ahead into a file was not tried. It would end the wait only for a pipeline that ends, and each request in that file would need [its own age](frozen-gateway-replays-old-writes.md).
+
+**Tests.** `TestAClientThatKeepsItsPipelineFullIsAnswered`, which is expected to fail.
+
+**What a client can do.** Wait for the first answer on each connection. After that no answer to a write with a `Content-Length` is held.
